@@ -1,0 +1,1 @@
+//! Runs nodes: control connection, storage, UDP socket and application proxies.

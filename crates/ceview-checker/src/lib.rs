@@ -1,0 +1,1 @@
+//! The history format and the checker that judges it against the promises.

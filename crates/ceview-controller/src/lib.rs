@@ -1,0 +1,1 @@
+//! A controller replica: Raft, node connections and the operator API.

@@ -1,0 +1,1 @@
+//! Launches clusters and runs scenarios of traffic, changes and faults.

@@ -1,0 +1,209 @@
+//! The messages of the control connection between a node and a controller.
+//!
+//! The node sends [`NodeMessage::Hello`] and waits. The controller answers with one of:
+//!
+//! - `Reject`, and closes the connection;
+//! - `ResyncRequired`, to which the node replies `Resync`; then `Welcome` and a `Snapshot` follow;
+//! - `Welcome`, followed by a `Snapshot` for a new node or by one `Update` with the whole backlog.
+//!
+//! Reports are idempotent, and a controller can lose those that it has not committed. After each
+//! `Welcome` a node therefore repeats its `Ack`, `Status` and `SetEndpoints`, and whichever
+//! `OfferKeys`, `ConfirmKeys`, `RequestLease`, `RequestPeering` and `ReportIdle` still apply.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, WireguardKey};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NodeMessage {
+    Hello(Box<Hello>),
+    /// Answered with an empty `Update` if the node is behind the head, or else with `Heartbeat`.
+    Heartbeat,
+    /// Every generation up to this one is enforced and on disk (R4).
+    Ack(Generation),
+    Status(NodeStatus),
+    /// Asks for a lease, which the node counts from the moment of this request (R17).
+    /// `request_id` is random, so that a grant to an earlier process never matches.
+    RequestLease {
+        request_id: u64,
+    },
+    /// The node has stopped forwarding. Answered with `LeaseReleased` once committed.
+    ReleaseLease {
+        epoch: u64,
+    },
+    /// Answers [`NodeView::key_request`] once the new private keys are on disk.
+    OfferKeys(Box<KeyOffer>),
+    /// At `generation` each of `owners` is switched, and this node has no live session on the
+    /// owner's old key (R12). The node lists itself for its own key.
+    ConfirmKeys {
+        generation: Generation,
+        owners: Vec<NodeId>,
+    },
+    /// Answered with `PeeringRefused`, or by a generation that adds the peer.
+    RequestPeering(PeerTarget),
+    /// These peers have had no traffic and no conntrack entry for `peering_idle_timeout`.
+    ReportIdle(Vec<NodeId>),
+    SetEndpoints(Box<Endpoints>),
+    /// Answers `ResyncRequired`, with keys if that message carried a `key_request`.
+    Resync(Option<Box<KeyOffer>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ControllerMessage {
+    Welcome {
+        node_id: NodeId,
+        incarnation: u32,
+        peering_idle_timeout: Duration,
+    },
+    Reject(Rejection),
+    /// The node cannot replay. If `reason` is `CutOff`, it stops forwarding and discards its lease.
+    ResyncRequired {
+        reason: ResyncReason,
+        key_request: Option<Generation>,
+    },
+    /// Replaces the node's view. A node refuses one from an earlier epoch, or from an earlier
+    /// generation of its own epoch.
+    Snapshot(Box<NodeView>),
+    Update(Update),
+    Heartbeat,
+    Lease(LeaseGrant),
+    LeaseReleased,
+    /// Peers' endpoints. The node has now seen every change up to `version`.
+    Endpoints {
+        version: u64,
+        peers: Vec<(NodeId, Arc<Endpoints>)>,
+    },
+    PeeringRefused {
+        target: PeerTarget,
+        reason: PeeringRefusal,
+    },
+    /// Replaces the stored cluster description. Sent when [`Hello::cluster_version`] is behind.
+    Cluster(Arc<ClusterInfo>),
+    /// Asks the node to move to this less loaded controller. The connection stays usable.
+    Redirect {
+        address: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hello {
+    /// The applied head, or `None` if the node has no view.
+    pub head: Option<Head>,
+    /// One proof for each identity key that the node holds besides the TLS client key. A node in
+    /// a rotation cannot know which of its keys are committed, so it proves all of them.
+    pub proofs: Vec<IdentityProof>,
+    /// Present until the node has a view. Ignored if a proven key is already enrolled.
+    pub enrollment: Option<EnrollmentRequest>,
+    /// The silence after which the controller reports this node offline.
+    pub heartbeat_timeout: Duration,
+    /// The `version` of the last `Endpoints` message that the view includes, or 0.
+    pub endpoints_version: u64,
+    pub cluster_version: u64,
+}
+
+impl Hello {
+    pub const MAX_PROOF_COUNT: usize = 4;
+    pub const MAX_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(600);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EnrollmentRequest {
+    pub token_secret: [u8; 32],
+    pub name: SmolStr,
+    /// Paired with the TLS client key.
+    pub wireguard_key: WireguardKey,
+}
+
+/// A signature by `key` that binds it to this TLS connection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IdentityProof {
+    pub key: IdentityKey,
+    pub signature: Vec<u8>,
+}
+
+/// The public halves of the key pair that a node generated for `request`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyOffer {
+    pub request: Generation,
+    pub wireguard_key: WireguardKey,
+    pub identity: IdentityProof,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node is leased, has its listeners bound and passes traffic.
+    pub is_forwarding: bool,
+    /// Why the node cannot apply or persist generations.
+    pub error: Option<SmolStr>,
+}
+
+/// Permission to forward for `duration` from the request, once `generation` is applied (R17, R19).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeaseGrant {
+    pub request_id: u64,
+    pub epoch: u64,
+    pub generation: Generation,
+    pub duration: Duration,
+    /// The node may resume from disk within this lease, and does not release it (`offline_start`).
+    pub allows_offline_start: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
+pub enum PeerTarget {
+    Address(Ipv4Addr),
+    Name(SmolStr),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display, Serialize, Deserialize)]
+pub enum PeeringRefusal {
+    /// Also the answer for a node that does not exist, which a node must not be able to tell.
+    #[display("denied by policy")]
+    DeniedByPolicy,
+    #[display("address retired")]
+    AddressRetired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Display, Serialize, Deserialize)]
+pub enum ResyncReason {
+    #[display("the node was cut off")]
+    CutOff,
+    #[display("the node's disk is older than what it acknowledged")]
+    OldDisk,
+    #[display("the controllers started a new recovery epoch")]
+    NewEpoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum Rejection {
+    /// Temporary: the node tries another controller.
+    #[error("this controller is behind, overloaded or without a leader")]
+    Unavailable,
+    /// The node keeps its view and lease, and tries another controller.
+    #[error("the controller's history differs from the node's at generation={0}")]
+    DifferentHistory(Generation),
+    #[error("no identity key of this node is enrolled; enroll it again with a new token")]
+    UnknownKey,
+    /// Final: the node stops forwarding.
+    #[error("the node was revoked")]
+    Revoked,
+    #[error("enrollment refused: {0}")]
+    Enrollment(String),
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+}
+
+/// How to find and authenticate the controllers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterInfo {
+    pub version: u64,
+    /// The `host:port` on which each controller serves nodes.
+    pub controllers: Vec<String>,
+    /// DER certificates, any of which may sign a controller's certificate.
+    pub trust_anchors: Vec<Vec<u8>>,
+}

@@ -1,0 +1,17 @@
+//! Identifiers, rules, generations and the control messages that carry them.
+//!
+//! A controller holds the state of the whole mesh. A node holds a [`NodeView`]: the projection of
+//! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
+
+pub mod control;
+mod ids;
+mod record;
+mod rules;
+mod view;
+
+pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
+pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
+pub use rules::{
+    ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,
+};
+pub use view::{Delta, NodeView, Operation, Peer, Update, UpdateError, ViewChange};

@@ -1,0 +1,196 @@
+//! A node's projection of the mesh, and the updates that advance it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, RuleDelta, RuleSet,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub record: NodeRecord,
+    pub endpoints: Arc<Endpoints>,
+}
+
+/// One edit of a [`NodeView`]. A `NodeId` names the node itself or one of its peers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    EditRules(Arc<RuleDelta>),
+    AddPeer(Arc<Peer>),
+    RemovePeer(NodeId),
+    SetIdentity(NodeId, Arc<Identity>),
+    SetAddresses(NodeId, Addresses),
+    SetKeys(NodeId, Arc<Keys>),
+    SetCutOff(NodeId, bool),
+    SetKeyRequest(Option<Generation>),
+}
+
+/// What one generation changes on one node. Like nodes share the allocation.
+pub type Delta = Arc<[Operation]>;
+
+/// Every generation in `(from, to]`. A generation that `deltas` omits is empty for this node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Update {
+    pub from: Head,
+    pub to: Head,
+    pub deltas: Vec<(Generation, Delta)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpdateError {
+    #[error("update starts at {from:?}, but the node is at {head:?}")]
+    DifferentHistory { from: Head, head: Head },
+    #[error("generation={generation} is out of order in the update from={from} to={to}")]
+    OutOfOrder { generation: Generation, from: Generation, to: Generation },
+    #[error("generation={generation} edits node_id={node_id}, which is not a peer")]
+    UnknownPeer { generation: Generation, node_id: NodeId },
+}
+
+/// What an update touched, so that derived state is refreshed in proportion to the update.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ViewChange {
+    pub has_rule_changes: bool,
+    /// The record from before the update of each node that was edited, the local one included.
+    /// `None` marks a node that was not a peer.
+    pub previous_records: BTreeMap<NodeId, Option<NodeRecord>>,
+}
+
+/// Everything that one node knows about the mesh at generation `head` (R2).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeView {
+    pub head: Head,
+    pub local: NodeRecord,
+    /// Set while a rotation waits for this node's new keys. The value identifies the request, so
+    /// that a replay does not generate keys twice.
+    pub key_request: Option<Generation>,
+    /// The rules that involve this node.
+    pub rules: RuleSet,
+    pub peers: BTreeMap<NodeId, Peer>,
+}
+
+impl NodeView {
+    /// Returns the record of this node or of one of its peers.
+    pub fn get_record(&self, node_id: NodeId) -> Option<&NodeRecord> {
+        if node_id == self.local.id {
+            return Some(&self.local);
+        }
+        self.peers.get(&node_id).map(|peer| &peer.record)
+    }
+
+    /// Applies all generations of `update` in order, or none of them.
+    ///
+    /// The packet path borrows the view, so it cannot observe an intermediate generation (R4).
+    pub fn apply_update(&mut self, update: &Update) -> Result<ViewChange, UpdateError> {
+        self.validate_update(update)?;
+        let mut change = ViewChange::default();
+        for operation in update.deltas.iter().flat_map(|(_, delta)| delta.iter()) {
+            self.apply_operation(operation, &mut change);
+        }
+        self.head = update.to;
+        Ok(change)
+    }
+
+    /// Replaces this view with `snapshot`.
+    pub fn apply_snapshot(&mut self, snapshot: NodeView) -> ViewChange {
+        let previous = std::mem::replace(self, snapshot);
+        let mut previous_records: BTreeMap<_, _> =
+            self.peers.keys().map(|&id| (id, None)).collect();
+        previous_records
+            .extend(previous.peers.into_iter().map(|(id, peer)| (id, Some(peer.record))));
+        previous_records.insert(previous.local.id, Some(previous.local));
+        ViewChange { has_rule_changes: true, previous_records }
+    }
+
+    /// Stores `endpoints` if `node_id` is a peer and they are newer. Returns whether it did.
+    pub fn set_endpoints(&mut self, node_id: NodeId, endpoints: Arc<Endpoints>) -> bool {
+        let peer = self.peers.get_mut(&node_id);
+        peer.filter(|peer| peer.endpoints.version < endpoints.version)
+            .map(|peer| peer.endpoints = endpoints)
+            .is_some()
+    }
+
+    fn validate_update(&self, update: &Update) -> Result<(), UpdateError> {
+        if update.from != self.head || update.to.epoch != self.head.epoch {
+            return Err(UpdateError::DifferentHistory { from: update.from, head: self.head });
+        }
+        let (from, to) = (update.from.generation, update.to.generation);
+        if to < from {
+            return Err(UpdateError::OutOfOrder { generation: to, from, to });
+        }
+        let mut previous = from;
+        let mut staged_peers = BTreeMap::new();
+        for &(generation, ref delta) in &update.deltas {
+            if generation <= previous || generation > to {
+                return Err(UpdateError::OutOfOrder { generation, from, to });
+            }
+            previous = generation;
+            for operation in delta.iter() {
+                let Some(node_id) = operation.get_node_id() else { continue };
+                if let Operation::AddPeer(_) | Operation::RemovePeer(_) = operation {
+                    staged_peers.insert(node_id, matches!(operation, Operation::AddPeer(_)));
+                    continue;
+                }
+                let is_staged = staged_peers.get(&node_id).copied();
+                if !is_staged.unwrap_or_else(|| self.get_record(node_id).is_some()) {
+                    return Err(UpdateError::UnknownPeer { generation, node_id });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_operation(&mut self, operation: &Operation, change: &mut ViewChange) {
+        if let Some(node_id) = operation.get_node_id() {
+            let entry = change.previous_records.entry(node_id);
+            entry.or_insert_with(|| self.get_record(node_id).cloned());
+        }
+        match operation {
+            Operation::EditRules(delta) => {
+                self.rules.apply_delta(delta);
+                change.has_rule_changes = true;
+            }
+            Operation::AddPeer(peer) => drop(self.peers.insert(peer.record.id, Peer::clone(peer))),
+            Operation::RemovePeer(node_id) => drop(self.peers.remove(node_id)),
+            Operation::SetKeyRequest(request) => self.key_request = *request,
+            Operation::SetIdentity(node_id, _)
+            | Operation::SetAddresses(node_id, _)
+            | Operation::SetKeys(node_id, _)
+            | Operation::SetCutOff(node_id, _) => {
+                let peer = self.peers.get_mut(node_id);
+                operation.edit_record(peer.map_or(&mut self.local, |peer| &mut peer.record));
+            }
+        }
+    }
+}
+
+impl Operation {
+    /// Returns the node whose record this operation adds, removes or edits.
+    pub fn get_node_id(&self) -> Option<NodeId> {
+        match self {
+            Self::EditRules(_) | Self::SetKeyRequest(_) => None,
+            Self::AddPeer(peer) => Some(peer.record.id),
+            Self::RemovePeer(node_id)
+            | Self::SetIdentity(node_id, _)
+            | Self::SetAddresses(node_id, _)
+            | Self::SetKeys(node_id, _)
+            | Self::SetCutOff(node_id, _) => Some(*node_id),
+        }
+    }
+
+    /// Writes the field that this operation sets, if any, into `record`.
+    pub fn edit_record(&self, record: &mut NodeRecord) {
+        match self {
+            Self::SetIdentity(_, identity) => record.identity = identity.clone(),
+            Self::SetAddresses(_, addresses) => record.addresses = *addresses,
+            Self::SetKeys(_, keys) => record.keys = **keys,
+            Self::SetCutOff(_, is_cut_off) => record.is_cut_off = *is_cut_off,
+            Self::EditRules(_)
+            | Self::AddPeer(_)
+            | Self::RemovePeer(_)
+            | Self::SetKeyRequest(_) => {}
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The protocol logic of one node, without I/O.

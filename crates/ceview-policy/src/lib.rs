@@ -1,0 +1,1 @@
+//! Parses, compiles, tests and compares policies and inventories.

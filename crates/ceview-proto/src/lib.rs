@@ -1,0 +1,1 @@
+//! Framing, TLS identities and protocol versions.

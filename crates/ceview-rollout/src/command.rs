@@ -1,0 +1,331 @@
+//! The inputs of the state machine, which are the payloads of Raft log entries, and its replies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::{ClusterInfo, NodeStatus, PeerTarget};
+use ceview_model::{
+    ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleSet, WireguardKey,
+};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub stamp: Stamp,
+    pub command: Command,
+}
+
+/// The leader's clocks when it proposed an entry. The replicated clock derives from them (R5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random for each process. Only readings with the same `clock_id` are compared.
+    pub clock_id: u64,
+    pub monotonic_ms: u64,
+    /// Used for display and token expiry, never by a gate.
+    pub unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Only advances the clock. A leader proposes one after [`Command::TICK_INTERVAL`] without
+    /// another entry.
+    Tick,
+    /// What the nodes of one replica reported. An empty batch shows that the replica is alive.
+    Reports {
+        replica: ReplicaId,
+        reports: Vec<(NodeId, Report)>,
+    },
+    Enroll(Vec<Enrollment>),
+    Operate(Box<Request>),
+}
+
+impl Command {
+    pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+}
+
+/// Identifies one run of a controller process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId(pub u64);
+
+/// A statement by or about one node. Applying a report twice, or late, is safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The node is connected to the reporting replica.
+    Online,
+    /// The reporting replica has not heard from the node for its heartbeat timeout.
+    Offline,
+    Ack {
+        epoch: u64,
+        generation: Generation,
+    },
+    Status(NodeStatus),
+    RequestLease {
+        request_id: u64,
+    },
+    ReleaseLease {
+        epoch: u64,
+    },
+    OfferKeys {
+        request: Generation,
+        keys: Box<PublicKeys>,
+    },
+    ConfirmKeys {
+        generation: Generation,
+        owners: Vec<NodeId>,
+    },
+    RequestPeering(PeerTarget),
+    Idle(Vec<NodeId>),
+    SetEndpoints(Box<Endpoints>),
+    /// Ends `incarnation`. `has_lost_new_keys` restarts the node's part in an open rotation.
+    Resync {
+        incarnation: u32,
+        has_lost_new_keys: bool,
+        keys: Option<Box<(Generation, PublicKeys)>>,
+    },
+}
+
+/// A node's two public keys, which are generated and retired together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKeys {
+    pub wireguard: WireguardKey,
+    pub identity: IdentityKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    pub token_hash: TokenHash,
+    pub name: SmolStr,
+    pub keys: PublicKeys,
+}
+
+/// An operator's request. A repeated `idempotency_key` returns the first outcome (R1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub idempotency_key: u128,
+    /// Who asked, for the audit log.
+    pub actor: SmolStr,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Sets the address range of a new mesh. Refused once a range is set.
+    Initialize {
+        range: Ipv4Net,
+    },
+    /// The state machine assigns `version`, and ignores a description that changes nothing.
+    SetCluster(ClusterInfo),
+    /// Declares that saved changes may have been lost. Every node resyncs (R21).
+    StartRecoveryEpoch,
+    SetSettings(Settings),
+    ApplyPolicy(PolicyRequest),
+    Renumber(RenumberRequest),
+    RotateKeys {
+        selection: NodeSelection,
+        deadline: Option<Duration>,
+    },
+    Abort(ChangeId),
+    /// Lets a renumber with `is_retire_manual` retire its old addresses.
+    ApproveRetire(ChangeId),
+    /// Lets a deadline cut off more than 100 nodes and more than half the fleet (R18).
+    ApproveCutOff(ChangeId),
+    /// States that the named node is powered off: ends its lease and cuts it off.
+    ConfirmDown(SmolStr),
+    Revoke(SmolStr),
+    /// Revokes the named node, or deletes its reservation, and frees its name and address.
+    Remove(SmolStr),
+    /// Reserves names, addresses and tags for nodes that enroll later.
+    ImportInventory(Vec<Reservation>),
+    CreateToken {
+        hash: TokenHash,
+        token: Token,
+    },
+    /// Takes the [`TokenHash::to_id`] of the token.
+    RevokeToken(SmolStr),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyRequest {
+    /// From `Mesh::compile_policy`. `None` keeps the rules, for a change that only retags.
+    pub policy: Option<CompiledPolicy>,
+    /// New tags and users by node name, which take effect in the same generation as the rules.
+    pub retags: Vec<Identity>,
+    /// Refuse unless this is the newest saved rule change. `ChangeId(0)` stands for none.
+    pub if_match: Option<ChangeId>,
+    /// Start without waiting for earlier rule changes (R9).
+    pub is_overlapping: bool,
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompiledPolicy {
+    pub text: Arc<str>,
+    pub rules: Arc<RuleSet>,
+    /// The address plan that the literals refer to. A renumber or its abort starts a new one.
+    pub address_version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenumberRequest {
+    /// The current range moves only the nodes in `explicit_addresses`.
+    pub range: Ipv4Net,
+    /// New addresses by node name. The other nodes keep their host offsets where those fit.
+    pub explicit_addresses: BTreeMap<SmolStr, Ipv4Addr>,
+    pub is_retire_manual: bool,
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeSelection {
+    All,
+    Tag(SmolStr),
+    Node(SmolStr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub identity: Identity,
+    /// `None` allocates an address.
+    pub address: Option<Ipv4Addr>,
+}
+
+/// The hash of a token's secret. The secret itself is never replicated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TokenHash(pub [u8; 32]);
+
+impl TokenHash {
+    pub fn from_secret(secret: &[u8]) -> Self {
+        Self(blake3::derive_key("ceview token v1", secret))
+    }
+
+    /// Returns the short public name of the token.
+    pub fn to_id(self) -> SmolStr {
+        blake3::Hash::from_bytes(self.0).to_hex()[..12].into()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub scope: TokenScope,
+    pub expires_unix_ms: Option<u64>,
+    pub is_revoked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenScope {
+    /// Enrolls nodes with `tags` and `user`. A reserved name takes the reservation's attributes
+    /// instead, and can be claimed if the reservation has all of `tags` and the same `user`, if any.
+    Enroll {
+        tags: Vec<SmolStr>,
+        user: Option<SmolStr>,
+        remaining_uses: Option<u32>,
+    },
+    /// Enrolls once under `name`, with the address and tags of the node that it revokes.
+    Replace {
+        name: SmolStr,
+    },
+    Operator {
+        name: SmolStr,
+        is_read_only: bool,
+    },
+}
+
+/// Mesh-wide settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The lease duration, and the default deadline of a change (R17).
+    pub offline_deadline: Duration,
+    /// Overrides `offline_deadline`. A node with several of these tags gets the longest.
+    pub offline_deadline_by_tag: BTreeMap<SmolStr, Duration>,
+    /// Nodes with these tags resume from disk without a controller. Empty by default, because a
+    /// rolled-back disk would then enforce removed rules; set it for nodes that reboot while their
+    /// site is isolated (R19, `journal/leases-and-cut-off.md`).
+    pub offline_start_tags: BTreeSet<SmolStr>,
+    /// Rule changes never wait for earlier ones. Off by default, because a removed flow can then
+    /// outlive the next change; turn it on where a dead pair of servers must not delay other
+    /// changes (R9, `journal/wait-or-overlap.md`).
+    pub is_overlapping: bool,
+    /// How long a wave waits for live nodes that have not acknowledged.
+    pub step_timeout: Duration,
+    /// The time between the last switch acknowledgement and the retirement of old addresses.
+    pub drain: Duration,
+    /// How long a node may owe a change something after its deadline before it is cut off.
+    pub grace: Duration,
+    /// How long a node counts as live after its controller stopped reporting.
+    pub replica_timeout: Duration,
+    pub peering_idle_timeout: Duration,
+    /// A rule's two groups are peered ahead of use if the smaller has at most this many nodes...
+    pub prepeer_small_group_size: u32,
+    /// ...and the larger at most this many.
+    pub prepeer_large_group_size: u32,
+    /// Keys older than this are rotated without an operator.
+    pub key_lifetime: Option<Duration>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            offline_deadline: Duration::from_secs(24 * 3600),
+            offline_deadline_by_tag: BTreeMap::new(),
+            offline_start_tags: BTreeSet::new(),
+            is_overlapping: false,
+            step_timeout: Duration::from_secs(2),
+            drain: Duration::from_secs(2),
+            grace: Duration::from_secs(10),
+            replica_timeout: Duration::from_secs(10),
+            peering_idle_timeout: Duration::from_secs(6 * 3600),
+            prepeer_small_group_size: 64,
+            prepeer_large_group_size: 1024,
+            key_lifetime: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Applied,
+    /// One result for each enrollment, in order.
+    Enrolled(Vec<Result<NodeId, Refusal>>),
+    /// The change that the action created or affected, if any.
+    Operated(Result<Option<ChangeId>, Refusal>),
+}
+
+/// Why a request changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("{message}")]
+pub struct Refusal {
+    pub kind: RefusalKind,
+    pub message: String,
+    /// The next step for the operator.
+    pub help: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefusalKind {
+    Invalid,
+    NotFound,
+    /// Valid in itself, but not in the current state.
+    Conflict,
+}
+
+impl Refusal {
+    pub fn invalid(message: impl Into<String>) -> Self {
+        Self { kind: RefusalKind::Invalid, message: message.into(), help: None }
+    }
+
+    pub fn not_found(message: impl Into<String>) -> Self {
+        Self { kind: RefusalKind::NotFound, ..Self::invalid(message) }
+    }
+
+    pub fn conflict(message: impl Into<String>) -> Self {
+        Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
+    }
+
+    pub fn with_help(self, help: impl Into<String>) -> Self {
+        Self { help: Some(help.into()), ..self }
+    }
+}

@@ -1,0 +1,1 @@
+//! WireGuard sessions under two keys, the packet filter and address translation.
