@@ -25,8 +25,12 @@ pub enum NodeMessage {
     Hello(Box<Hello>),
     /// Answered with an empty `Update` if the node is behind the head, or else with `Heartbeat`.
     Heartbeat,
-    /// Every generation up to this one is enforced and on disk (R4).
-    Ack(Generation),
+    /// Every generation up to this one is enforced and on disk (R4). `epoch` is that of the
+    /// persisted [`Head`]; a controller ignores reports about another epoch.
+    Ack {
+        epoch: u64,
+        generation: Generation,
+    },
     Status(NodeStatus),
     /// Asks for a lease, which the node counts from the moment of this request (R17).
     /// `request_id` is random, so that a grant to an earlier process never matches.
@@ -42,6 +46,7 @@ pub enum NodeMessage {
     /// At `generation` each of `owners` is switched, and this node has no live session on the
     /// owner's old key (R12). The node lists itself for its own key.
     ConfirmKeys {
+        epoch: u64,
         generation: Generation,
         owners: Vec<NodeId>,
     },
