@@ -1,1 +1,20 @@
 //! Runs nodes: control connection, storage, UDP socket and application proxies.
+//!
+//! A [`Host`] owns a data directory and runs one node or thousands, each as one task.
+//! Applications talk to a node through its [`NodeHandle`].
+
+mod config;
+mod error;
+mod handle;
+pub mod hooks;
+mod host;
+mod packet_port;
+mod status;
+
+pub use ceview_node::{FlowRefusal, Refusal, StopReason};
+pub use config::NodeConfig;
+pub use error::AgentError;
+pub use handle::{NodeHandle, NodeState};
+pub use host::{DiskImage, Host};
+pub use packet_port::{PacketBatch, PacketPort, PacketSender, PortEvent, SendError};
+pub use status::{ControlCounters, PeerReport, StatusReport};

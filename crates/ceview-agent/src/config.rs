@@ -1,0 +1,42 @@
+//! The settings of one node.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use smol_str::SmolStr;
+
+use crate::hooks::Hooks;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// The name to enroll under, which also selects the node's state in the data directory.
+    pub name: SmolStr,
+    /// The enrollment token as `ceview token create` prints it. Needed until the node is enrolled.
+    pub token: Option<Arc<str>>,
+    /// The tunnel's UDP address. Port 0 reuses the port of the previous run if it is free.
+    pub listen: SocketAddr,
+    /// The endpoints to publish instead of the bound address.
+    pub advertise: Vec<SocketAddr>,
+    /// The source address of control connections. One address has about 28,000 ephemeral ports.
+    pub control_source: Option<IpAddr>,
+    /// Sends a heartbeat every 25 s instead of every 2 s.
+    pub is_metered: bool,
+    /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
+    pub waits_for_listeners: bool,
+    pub hooks: Hooks,
+}
+
+impl NodeConfig {
+    pub fn new(name: impl Into<SmolStr>, token: Option<Arc<str>>) -> Self {
+        Self {
+            name: name.into(),
+            token,
+            listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            advertise: Vec::new(),
+            control_source: None,
+            is_metered: false,
+            waits_for_listeners: false,
+            hooks: Hooks::default(),
+        }
+    }
+}

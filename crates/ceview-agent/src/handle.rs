@@ -1,0 +1,166 @@
+//! The interface between a running node and its applications.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use ceview_model::control::PeerTarget;
+use ceview_model::{Addresses, NodeId, NodeView};
+use ceview_node::{Refusal, StopReason};
+use smol_str::SmolStr;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{AgentError, PacketBatch, PacketPort, PacketSender, PortEvent, StatusReport};
+
+const PORT_QUEUE_LENGTH: usize = 256;
+
+/// The part of a node's state that applications follow. Rule changes do not touch it.
+#[derive(Clone, Debug)]
+pub struct NodeState {
+    /// `None` until the node has a view.
+    pub node_id: Option<NodeId>,
+    /// Published before the first inbound packet to a new address.
+    pub addresses: Option<Addresses>,
+    pub forwarding: Result<(), StopReason>,
+    /// Set when the node's task has ended.
+    pub exit: Option<Result<(), AgentError>>,
+}
+
+type ViewReader = Box<dyn FnOnce(Option<&NodeView>) + Send>;
+
+pub(crate) enum Command {
+    SendPackets { batch: PacketBatch, is_egress_checked: bool },
+    OpenPort(mpsc::Sender<PortEvent>),
+    Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
+    ReadView(ViewReader),
+    GetStatus(oneshot::Sender<StatusReport>),
+    SetListenersBound,
+    SetDiskFull(bool),
+    ShutDown,
+    Crash,
+}
+
+/// A cheap reference to a running node. Dropping it leaves the node running.
+#[derive(Clone)]
+pub struct NodeHandle {
+    pub(crate) name: Arc<SmolStr>,
+    pub(crate) listen: SocketAddr,
+    pub(crate) commands: mpsc::Sender<Command>,
+    pub(crate) state: watch::Receiver<NodeState>,
+}
+
+impl NodeHandle {
+    pub fn name(&self) -> &SmolStr {
+        &self.name
+    }
+
+    /// Returns the bound address of the tunnel's UDP socket.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.listen
+    }
+
+    pub fn get_state(&self) -> NodeState {
+        self.state.borrow().clone()
+    }
+
+    pub fn watch_state(&self) -> watch::Receiver<NodeState> {
+        self.state.clone()
+    }
+
+    /// Opens the node's packet port, which replaces any earlier one.
+    pub async fn open_packet_port(&self) -> PacketPort {
+        let (sender, receiver) = mpsc::channel(PORT_QUEUE_LENGTH);
+        self.send_command(Command::OpenPort(sender)).await;
+        PacketPort { sender: self.get_packet_sender(), receiver }
+    }
+
+    pub fn get_packet_sender(&self) -> PacketSender {
+        PacketSender { commands: self.commands.clone(), is_egress_checked: true }
+    }
+
+    /// Returns the address to use for `target`, after peering with it if this is the first use.
+    /// A name resolves to the address in use, and a valid address to itself.
+    pub async fn resolve(&self, target: PeerTarget) -> Result<Ipv4Addr, Refusal> {
+        let reply = self.request(|reply| Command::Resolve(target, reply)).await;
+        reply.unwrap_or(Err(StopReason::ShutDown.into()))
+    }
+
+    /// Runs `read` on the node's task. Returns `None` if the node has no view or has stopped.
+    pub async fn read_view<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&NodeView) -> T + Send + 'static,
+    ) -> Option<T> {
+        let build_command = |reply: oneshot::Sender<Option<T>>| {
+            Command::ReadView(Box::new(move |view| drop(reply.send(view.map(read)))))
+        };
+        self.request(build_command).await.ok().flatten()
+    }
+
+    pub async fn get_status(&self) -> Result<StatusReport, AgentError> {
+        self.request(Command::GetStatus).await
+    }
+
+    /// Lets a node with [`crate::NodeConfig::waits_for_listeners`] forward.
+    pub async fn set_listeners_bound(&self) {
+        self.send_command(Command::SetListenersBound).await;
+    }
+
+    /// Makes this node's writes fail as on a full disk, or succeed again.
+    pub async fn set_disk_full(&self, is_full: bool) {
+        self.send_command(Command::SetDiskFull(is_full)).await;
+    }
+
+    /// Waits until the node has a view, and returns its addresses.
+    pub async fn wait_until_enrolled(&self) -> Result<Addresses, AgentError> {
+        self.wait_for_state(|state| state.addresses).await
+    }
+
+    pub async fn wait_until_forwarding(&self) -> Result<(), AgentError> {
+        self.wait_for_state(|state| state.forwarding.ok()).await
+    }
+
+    /// Waits until the node's task has ended. The error says why it could not continue.
+    pub async fn wait_until_stopped(&self) -> Result<(), AgentError> {
+        self.wait_for_state(|state| state.exit.clone()).await?
+    }
+
+    /// Stops forwarding, releases the lease if a controller answers in time, and ends the node.
+    pub async fn shut_down(&self) {
+        self.send_command(Command::ShutDown).await;
+        let _ = self.wait_until_stopped().await;
+    }
+
+    /// Ends the node at once, without releasing its lease.
+    pub async fn crash(&self) {
+        self.send_command(Command::Crash).await;
+        let _ = self.wait_until_stopped().await;
+    }
+
+    /// A stopped node drops the command, and with it any reply channel.
+    async fn send_command(&self, command: Command) {
+        let _ = self.commands.send(command).await;
+    }
+
+    async fn request<T>(
+        &self,
+        build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, AgentError> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_command(build_command(reply)).await;
+        receiver.await.map_err(|_| self.get_exit_error())
+    }
+
+    async fn wait_for_state<T>(
+        &self,
+        select: impl Fn(&NodeState) -> Option<T>,
+    ) -> Result<T, AgentError> {
+        let mut state = self.state.clone();
+        let is_final = |state: &NodeState| state.exit.is_some() || select(state).is_some();
+        let value = state.wait_for(is_final).await.ok().and_then(|state| select(&state));
+        value.ok_or_else(|| self.get_exit_error())
+    }
+
+    fn get_exit_error(&self) -> AgentError {
+        let error = self.state.borrow().exit.clone().and_then(Result::err);
+        error.unwrap_or_else(|| AgentError::Stopped { name: self.name().clone() })
+    }
+}

@@ -1,0 +1,69 @@
+//! What `ceview status` shows about a node.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use ceview_model::{Generation, NodeId};
+use ceview_node::StopReason;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusReport {
+    pub name: SmolStr,
+    pub node_id: Option<NodeId>,
+    pub tags: Vec<SmolStr>,
+    /// The one in use first.
+    pub addresses: Vec<Ipv4Addr>,
+    /// WireGuard keys, the one in use first.
+    pub public_keys: Vec<String>,
+    /// The generation that the packet path enforces.
+    pub generation: Generation,
+    pub persisted_generation: Generation,
+    /// `None` while the node forwards.
+    pub stop_reason: Option<StopReason>,
+    pub lease_remaining_ms: Option<u64>,
+    pub controller: Option<SocketAddr>,
+    /// The last failure of the control connection or the disk, while it lasts.
+    pub error: Option<String>,
+    pub listen: SocketAddr,
+    pub rule_count: usize,
+    pub peers: Vec<PeerReport>,
+    /// Peers with a confirmed WireGuard session.
+    pub tunnel_count: usize,
+    /// Dropped packets by reason.
+    pub drops: BTreeMap<String, u64>,
+    pub control: ControlCounters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerReport {
+    pub name: SmolStr,
+    pub addresses: Vec<Ipv4Addr>,
+    pub public_keys: Vec<String>,
+    pub is_cut_off: bool,
+    pub has_session: bool,
+    pub endpoint: Option<SocketAddr>,
+}
+
+/// Control traffic since the node started, as the kernel counts it: TLS records and handshakes in
+/// the byte counts, and bare ACKs and retransmissions in the segment counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlCounters {
+    pub connection_count: u64,
+    pub sent_byte_count: u64,
+    pub received_byte_count: u64,
+    pub sent_segment_count: u64,
+    pub received_segment_count: u64,
+}
+
+impl ControlCounters {
+    /// An IPv4 header and a TCP header with the timestamp option.
+    const HEADER_SIZE: u64 = 52;
+
+    /// Returns the bytes that a carrier would meter, in both directions.
+    pub fn count_metered_bytes(&self) -> u64 {
+        let segment_count = self.sent_segment_count + self.received_segment_count;
+        self.sent_byte_count + self.received_byte_count + segment_count * Self::HEADER_SIZE
+    }
+}

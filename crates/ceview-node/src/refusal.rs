@@ -1,0 +1,60 @@
+//! Why a node passes no traffic, or refuses one flow.
+
+use std::net::SocketAddrV4;
+
+use ceview_model::control::PeeringRefusal;
+use serde::{Deserialize, Serialize};
+
+/// Why a node forwards nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopReason {
+    #[error("this node has no lease yet; it needs a controller majority to start")]
+    NoLease,
+    #[error("this node has not bound its listeners yet")]
+    ListenersNotBound,
+    #[error("this node's lease expired; it resumes when it reaches a controller")]
+    LeaseExpired,
+    #[error("this node was cut off; it resyncs when it reaches a controller")]
+    CutOff,
+    #[error("this node lost the keys that its peers know; it gets new ones from a controller")]
+    KeysLost,
+    #[error("this node was revoked")]
+    Revoked,
+    #[error("this node is shutting down")]
+    ShutDown,
+}
+
+/// Why a peer cannot be reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Refusal {
+    /// Also the answer for a node that does not exist.
+    #[error("denied by policy")]
+    DeniedByPolicy,
+    #[error("address retired")]
+    AddressRetired,
+    #[error("peer cut off")]
+    PeerCutOff,
+    #[error("peering timed out; first contact with a peer needs a controller majority")]
+    PeeringTimeout,
+    #[error(transparent)]
+    Stopped(#[from] StopReason),
+}
+
+impl From<PeeringRefusal> for Refusal {
+    fn from(refusal: PeeringRefusal) -> Self {
+        match refusal {
+            PeeringRefusal::DeniedByPolicy => Self::DeniedByPolicy,
+            PeeringRefusal::AddressRetired => Self::AddressRetired,
+        }
+    }
+}
+
+/// An outbound flow that was refused, with the addresses that the local application used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowRefusal {
+    pub protocol: u8,
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+    pub reason: Refusal,
+}
