@@ -1,0 +1,267 @@
+//! What a history records. Changing a type here changes the stored format: raise its version.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use derive_more::Display;
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+use crate::{Policy, Protocol, Timestamp};
+
+/// Numbers the nodes of a run from 0, without gaps. Unrelated to the product's node IDs.
+pub type NodeIndex = u32;
+/// Numbers the flows of a run from 0, without gaps.
+pub type FlowIndex = u32;
+/// Identifies an operator's request across its retries.
+pub type RequestId = u32;
+/// The ID that the API gave a change.
+pub type ChangeId = u64;
+pub type FaultId = u32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    /// The source is about to send a probe, or to write a chunk to a stream. Not recorded for replies.
+    Sent { flow: FlowIndex },
+    /// A probe or chunk reached the application. `sent_at` comes from the payload: the sender's
+    /// clock just before it handed over this packet. A reply carries the time of the reply.
+    Delivered { flow: FlowIndex, is_reply: bool, sent_at: Timestamp },
+    /// Recorded by the process that hosts `node`, in the order of occurrence.
+    Node { node: NodeIndex, event: NodeEvent },
+    /// An API reply that has just arrived gave this generation and state for `node`.
+    Reported { node: NodeIndex, generation: u64, state: NodeState },
+
+    /// Exactly one per history.
+    Run(Box<RunDeclaration>),
+    /// Recorded once per node, when it is enrolled. The node is not live before this event.
+    DeclareNode(Box<NodeDeclaration>),
+    /// The flow has to deliver from this event, or from `Steady` if that is later.
+    DeclareFlow(Box<FlowDeclaration>),
+    /// The source stops sending on purpose before `Draining`.
+    FlowStopped { flow: FlowIndex },
+    /// An open TCP connection was reset or timed out. A failure to connect is not recorded.
+    StreamReset { flow: FlowIndex },
+    /// A payload differs from what was sent, or reached another node than the destination.
+    Corrupted { flow: FlowIndex },
+    /// Warm-up is over. Gaps and change latencies count from here; P2 holds at all times.
+    Steady,
+    /// Senders are about to stop. Gaps count until here.
+    Draining,
+
+    /// Recorded just before the first attempt is sent. Every change needs one, also in warm-up.
+    Requested { request: RequestId, action: Box<Action> },
+    /// A definite answer. A request with an unknown outcome is retried until it has one.
+    Replied { request: RequestId, outcome: Outcome },
+    /// A linearizable read, sent at `read_started_at`, has just returned `changes`.
+    /// `is_full_list` says that they are all the changes. A run ends with a full list.
+    Observed { read_started_at: Timestamp, changes: Vec<ObservedChange>, is_full_list: bool },
+
+    /// Recorded before the fault takes effect. `nodes` is empty for the controller kinds.
+    FaultStarted { fault: FaultId, kind: FaultKind, nodes: Vec<NodeIndex> },
+    /// Recorded after the fault is undone. A fault without this event lasts to the end.
+    FaultEnded { fault: FaultId },
+
+    /// The resident memory of one controller process.
+    ControllerMemory { rss_bytes: u64 },
+    /// Any other figure. The report keeps the maximum for each `name`.
+    Measurement { name: String, value: f64 },
+    /// Written by [`crate::HistoryWriter::close`]. A file without it has lost its tail.
+    Closed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NodeEvent {
+    /// The node started, with this head from its disk. Optional for a node's first start.
+    Started {
+        head: Option<Head>,
+    },
+    /// The packet path now uses `to`. Also recorded for an empty range.
+    Applied {
+        from: Head,
+        to: Head,
+    },
+    /// The packet path now uses a snapshot at `head`.
+    Snapshot {
+        head: Head,
+        incarnation: u32,
+    },
+    /// The node is about to send this acknowledgement.
+    Acked {
+        generation: u64,
+    },
+    /// The node's valid addresses changed. Follows the `Applied` or `Snapshot` that changed them.
+    Addresses {
+        active: Ipv4Addr,
+        standby: Option<Ipv4Addr>,
+    },
+    /// As `Addresses`, for the first 8 bytes of the node's WireGuard public keys.
+    Keys {
+        active: u64,
+        standby: Option<u64>,
+    },
+    Forwarding(bool),
+    /// The node learned that it is cut off.
+    CutOff,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub epoch: u64,
+    pub generation: u64,
+    /// The first 8 bytes of the history hash.
+    pub hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    Live,
+    Offline,
+    CutOff,
+}
+
+/// What the run is set up to do. A run that stays below one of the minimums fails.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunDeclaration {
+    pub name: String,
+    pub seed: u64,
+    /// The mesh's address range at the start.
+    pub range: Ipv4Net,
+    /// The shortest lease duration in the mesh's settings.
+    pub offline_deadline: Duration,
+    /// How long a node or flow may take to work again after a fault, or to make first contact.
+    pub recovery_timeout: Duration,
+    /// The mesh rotates keys without a request (`key_lifetime`).
+    pub has_automatic_rotation: bool,
+    pub min_node_count: u64,
+    /// Node pairs with a delivery between `Steady` and `Draining`.
+    pub min_tunnel_count: u64,
+    pub min_sent_count: u64,
+    /// Changes saved after `Steady`.
+    pub min_change_count: u64,
+    pub min_fault_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeDeclaration {
+    pub node: NodeIndex,
+    pub name: String,
+    /// The tags at enrollment.
+    pub tags: Vec<String>,
+    /// An address that is valid at the time of this event.
+    pub address: Ipv4Addr,
+    /// The share of tunnel packets, from 0 to 1, that the node's link loses in each direction.
+    pub loss_rate: f64,
+    /// The largest one-way delay of the node's link, jitter included.
+    pub max_delay: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FlowDeclaration {
+    pub flow: FlowIndex,
+    pub source: NodeIndex,
+    pub destination: NodeIndex,
+    pub protocol: Protocol,
+    /// 0 for ICMP.
+    pub port: u16,
+    /// 0 if the stack chooses it.
+    pub source_port: u16,
+    /// The time between probes or chunks.
+    pub interval: Duration,
+    /// The destination answers each probe.
+    pub has_replies: bool,
+    /// The flow is a real TCP connection, which retransmits and reconnects after a reset.
+    pub is_stream: bool,
+    /// The source skips its egress check, so only the destination can stop the flow.
+    pub is_hostile: bool,
+    /// Each probe opens a new flow with the address or key that this request retires.
+    pub retired_by: Option<RequestId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    ApplyPolicy {
+        /// `None` keeps the rules. A rollback repeats the earlier policy.
+        policy: Option<Policy>,
+        /// The new tags of each retagged node.
+        retags: Vec<(NodeIndex, Vec<String>)>,
+        /// Set by `--overlap` or by the mesh-wide setting.
+        is_overlapping: bool,
+        deadline: Option<Duration>,
+    },
+    /// Nodes keep their host offsets, except those in `explicit_addresses`. A renumber that
+    /// compacts lists every node there.
+    Renumber {
+        range: Ipv4Net,
+        explicit_addresses: Vec<(NodeIndex, Ipv4Addr)>,
+        deadline: Option<Duration>,
+    },
+    RotateKeys {
+        /// `None` selects all nodes.
+        nodes: Option<Vec<NodeIndex>>,
+        deadline: Option<Duration>,
+    },
+    Abort(ChangeId),
+    Revoke(NodeIndex),
+    ConfirmDown(NodeIndex),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// With the change that the request created, if it creates one.
+    Saved(Option<ChangeId>),
+    Refused(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObservedChange {
+    pub id: ChangeId,
+    pub kind: ChangeKind,
+    pub state: ChangeState,
+    /// The generation that carries a rule change, once it has started.
+    pub generation: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Policy,
+    Renumber,
+    KeyRotation,
+    Revocation,
+}
+
+/// In the order in which a change can pass through them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum ChangeState {
+    Queued,
+    Running,
+    Enforced,
+    Complete,
+    Aborted,
+}
+
+/// An isolated site is a `TunnelPartition` and a `ControlPartition` of the same nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FaultKind {
+    /// The nodes are crashed, stopped or paused.
+    NodeDown,
+    /// The nodes run, but all their traffic is lost.
+    NodeOffline,
+    /// The nodes cannot reach the controllers, in one direction or both. Their tunnels work.
+    ControlPartition,
+    /// Tunnels between these nodes and all others lose everything, in one direction or both.
+    TunnelPartition,
+    /// The nodes' disks are full or failing.
+    DiskFailure,
+    /// The disks of the nodes, which are down, are replaced by older or empty ones.
+    DiskRollback,
+    /// The nodes' wall clocks step. This excuses nothing.
+    ClockStep,
+    /// A minority of the controllers is down, paused or cut off. This excuses nothing.
+    ControllerMinority,
+    /// No majority of the controllers works.
+    ControllerMajority,
+}

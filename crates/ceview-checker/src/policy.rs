@@ -1,0 +1,58 @@
+//! The reference policy: what a rule set means, stated without any product code.
+
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+/// Whatever no grant allows is denied.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    pub grants: Vec<Grant>,
+}
+
+/// Allows each source to open flows to each service on each destination.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub sources: Vec<Selector>,
+    pub destinations: Vec<Selector>,
+    pub services: Vec<Service>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Selector {
+    Any,
+    /// Spelled as in [`crate::NodeDeclaration::tags`].
+    Tag(String),
+    Name(String),
+    /// The nodes whose address is in this network when the policy is submitted. While a renumber
+    /// is open, the old and the new address both count. Later renumbers change nothing (R10).
+    Network(Ipv4Net),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Protocol {
+    Icmp,
+    Tcp,
+    Udp,
+}
+
+/// An inclusive range of destination ports. ICMP is looked up with port 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Service {
+    /// `None` matches every protocol.
+    pub protocol: Option<Protocol>,
+    pub first_port: u16,
+    pub last_port: u16,
+}
+
+impl Service {
+    pub const ANY: Self = Self { protocol: None, first_port: 0, last_port: u16::MAX };
+
+    pub fn from_port(protocol: Protocol, port: u16) -> Self {
+        Self { protocol: Some(protocol), first_port: port, last_port: port }
+    }
+
+    pub fn contains(self, protocol: Protocol, port: u16) -> bool {
+        self.protocol.is_none_or(|own| own == protocol)
+            && (self.first_port..=self.last_port).contains(&port)
+    }
+}
