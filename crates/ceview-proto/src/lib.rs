@@ -1,1 +1,24 @@
 //! Framing, TLS identities and protocol versions.
+//!
+//! A node connects with a [`NodeConnector`] and a controller accepts with a [`NodeAcceptor`]. Each
+//! end gets a [`MessageStream`] of the messages in [`ceview_model::control`].
+
+mod authority;
+mod frame;
+mod identity;
+mod node_tls;
+mod secret_file;
+pub mod tls;
+mod token;
+
+pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
+pub use frame::{Frame, FrameError, MessageStream, StreamEvent};
+pub use identity::{ChannelBinding, IdentityKeyPair};
+pub use node_tls::{
+    AcceptedNode, ConnectedController, ControllerSideStream, MAX_CONTROLLER_FRAME_BYTES,
+    MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
+    NodeSideStream,
+};
+pub use secret_file::{create_private_directory, write_secret_file};
+pub use tls::HandshakeError;
+pub use token::{EnrollmentToken, TokenError};

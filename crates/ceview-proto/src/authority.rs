@@ -1,0 +1,172 @@
+//! The cluster's certificate authority.
+//!
+//! A rotation signs the new root with the old key, and controllers present that cross-certificate
+//! in their chain. A node, token or operator file that knows only an old root therefore still
+//! reaches the controllers, however long it was away.
+
+use std::fmt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
+
+use crate::tls;
+
+/// Path validation follows at most six intermediate certificates.
+const MAX_CROSS_CERTIFICATE_COUNT: usize = 6;
+/// X.509 cannot express a time after the year 9999.
+const MAX_LIFETIME: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorityError {
+    #[error("cannot issue a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("cannot load a certificate's key: {0}")]
+    Key(#[from] rustls::Error),
+    #[error("lifetime={0:?} is not between 1 second and 100 years")]
+    Lifetime(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeafKeyAlgorithm {
+    /// The cheapest handshake.
+    Ed25519,
+    /// For browsers, which do not support Ed25519 certificates.
+    EcdsaP256,
+}
+
+/// A root certificate with its private key, and what remains of earlier roots.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertificateAuthority {
+    name: String,
+    private_key_der: Vec<u8>,
+    certificate: Vec<u8>,
+    created_unix_seconds: u64,
+    lifetime: Duration,
+    /// Each root signed by its predecessor, newest first.
+    cross_certificates: Vec<Vec<u8>>,
+    /// Earlier roots that are still trusted, newest first.
+    previous_roots: Vec<Vec<u8>>,
+}
+
+impl CertificateAuthority {
+    pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
+
+    /// Creates a root that expires `lifetime` after `now`.
+    pub fn generate(now: SystemTime, lifetime: Duration) -> Result<Self, AuthorityError> {
+        if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
+            return Err(AuthorityError::Lifetime(lifetime));
+        }
+        let key_pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let mut authority = Self {
+            name: format!("Ceview {:08x}", rand::random::<u32>()),
+            private_key_der: key_pair.serialize_der(),
+            certificate: Vec::new(),
+            created_unix_seconds: now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
+            lifetime,
+            cross_certificates: Vec::new(),
+            previous_roots: Vec::new(),
+        };
+        authority.certificate =
+            authority.build_root_params().self_signed(&key_pair)?.der().to_vec();
+        Ok(authority)
+    }
+
+    /// Returns a successor with a new key. The old root stays a trust anchor until
+    /// [`Self::retire_previous_roots`].
+    pub fn rotate(&self, now: SystemTime, lifetime: Duration) -> Result<Self, AuthorityError> {
+        let mut successor = Self::generate(now, lifetime)?;
+        let cross_certificate = successor
+            .build_root_params()
+            .signed_by(&successor.load_key_pair()?, &self.build_issuer()?)?;
+        successor.cross_certificates = std::iter::once(cross_certificate.der().to_vec())
+            .chain(self.cross_certificates.iter().cloned())
+            .take(MAX_CROSS_CERTIFICATE_COUNT)
+            .collect();
+        successor.previous_roots = self.get_trust_anchors();
+        successor.previous_roots.truncate(MAX_CROSS_CERTIFICATE_COUNT);
+        Ok(successor)
+    }
+
+    /// Stops trusting certificates from earlier roots. The cross-certificates stay.
+    pub fn retire_previous_roots(&mut self) {
+        self.previous_roots.clear();
+    }
+
+    /// Returns the trusted roots as DER, the current one first.
+    pub fn get_trust_anchors(&self) -> Vec<Vec<u8>> {
+        std::iter::once(&self.certificate).chain(&self.previous_roots).cloned().collect()
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn get_lifetime(&self) -> Duration {
+        self.lifetime
+    }
+
+    /// Returns when the root and every certificate that it issued expire.
+    pub fn get_expiry(&self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_secs(self.created_unix_seconds) + self.lifetime
+    }
+
+    /// Issues a controller certificate with a new key, for [`tls::CONTROLLER_NAME`] and `hosts`
+    /// (DNS names or IP addresses).
+    pub fn issue_certificate(
+        &self,
+        algorithm: LeafKeyAlgorithm,
+        hosts: &[String],
+    ) -> Result<CertifiedKey, AuthorityError> {
+        let key_pair = KeyPair::generate_for(match algorithm {
+            LeafKeyAlgorithm::Ed25519 => &rcgen::PKCS_ED25519,
+            LeafKeyAlgorithm::EcdsaP256 => &rcgen::PKCS_ECDSA_P256_SHA256,
+        })?;
+        let names = [&[tls::CONTROLLER_NAME.to_owned()], hosts].concat();
+        let mut params = self.build_params("controller");
+        params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let leaf = params.signed_by(&key_pair, &self.build_issuer()?)?;
+        let chain = std::iter::once(leaf.der().clone())
+            .chain(self.cross_certificates.iter().cloned().map(CertificateDer::from))
+            .collect();
+        let private_key = PrivatePkcs8KeyDer::from(key_pair.serialize_der()).into();
+        Ok(CertifiedKey::from_der(chain, private_key, &tls::get_crypto_provider())?)
+    }
+
+    /// The validity starts in 1970, so that a node whose clock was reset can still connect.
+    fn build_params(&self, common_name: &str) -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, common_name);
+        params.not_before = UNIX_EPOCH.into();
+        params.not_after = self.get_expiry().into();
+        params
+    }
+
+    fn build_root_params(&self) -> CertificateParams {
+        let mut params = self.build_params(&self.name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params
+    }
+
+    fn load_key_pair(&self) -> Result<KeyPair, rcgen::Error> {
+        KeyPair::try_from(self.private_key_der.as_slice())
+    }
+
+    fn build_issuer(&self) -> Result<Issuer<'static, KeyPair>, rcgen::Error> {
+        Ok(Issuer::new(self.build_root_params(), self.load_key_pair()?))
+    }
+}
+
+impl fmt::Debug for CertificateAuthority {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "CertificateAuthority({})", self.name)
+    }
+}

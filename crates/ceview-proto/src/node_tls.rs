@@ -1,0 +1,178 @@
+//! The control connection between a node and a controller.
+//!
+//! The controller presents a certificate from the cluster's authority. The node presents its
+//! identity key as a raw public key. The handshake proves only that the node holds that key; the
+//! controller authorizes it afterwards against replicated state.
+
+use std::sync::Arc;
+
+use ceview_model::IdentityKey;
+use ceview_model::control::{ControllerMessage, NodeMessage};
+use rustls::client::AlwaysResolvesClientRawPublicKeys;
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::identity::parse_spki;
+use crate::tls::{self, ReplaceableCertificate};
+use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
+
+/// The ALPN name, which carries the version of the messages in [`ceview_model::control`].
+pub const NODE_PROTOCOL: &str = "ceview-node/1";
+/// The limit on a frame from a node that is not yet authorized.
+pub const MAX_HELLO_FRAME_BYTES: usize = 2 << 10;
+/// The limit on a frame from an authorized node.
+pub const MAX_NODE_FRAME_BYTES: usize = 1 << 20;
+/// The limit on a frame from a controller, such as a hub's snapshot or a long backlog.
+pub const MAX_CONTROLLER_FRAME_BYTES: usize = 256 << 20;
+
+/// The controller's end of a control connection.
+pub type ControllerSideStream<S = TcpStream> =
+    MessageStream<server::TlsStream<S>, NodeMessage, ControllerMessage>;
+/// The node's end of a control connection.
+pub type NodeSideStream<S = TcpStream> =
+    MessageStream<client::TlsStream<S>, ControllerMessage, NodeMessage>;
+
+pub struct AcceptedNode<S = TcpStream> {
+    /// Limited to [`MAX_HELLO_FRAME_BYTES`]. Raise that to [`MAX_NODE_FRAME_BYTES`] once authorized.
+    pub stream: ControllerSideStream<S>,
+    /// A key that the client holds. It may belong to no node.
+    pub identity_key: IdentityKey,
+    pub binding: ChannelBinding,
+}
+
+pub struct ConnectedController<S = TcpStream> {
+    pub stream: NodeSideStream<S>,
+    pub binding: ChannelBinding,
+}
+
+/// Runs the controller's side of the handshake. Clones share the configuration.
+#[derive(Clone)]
+pub struct NodeAcceptor(TlsAcceptor);
+
+impl NodeAcceptor {
+    pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
+        let config = tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
+        Self(Arc::new(config).into())
+    }
+
+    /// The caller sets `TCP_NODELAY` on `io`, and applies a timeout.
+    pub async fn accept<S>(&self, io: S) -> Result<AcceptedNode<S>, HandshakeError>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        // Boxed, so that the handshake's state is not a permanent part of the connection's task.
+        let tls_stream = Box::pin(self.0.accept(io)).await.map_err(classify_error)?;
+        let connection = tls_stream.get_ref().1;
+        tls::check_protocol(connection, NODE_PROTOCOL)?;
+        let identity_key = (connection.peer_certificates())
+            .and_then(|certificates| parse_spki(certificates.first()?))
+            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL))?;
+        let binding = export_binding(connection)?;
+        let stream = MessageStream::new(tls_stream, MAX_HELLO_FRAME_BYTES);
+        Ok(AcceptedNode { stream, identity_key, binding })
+    }
+}
+
+/// Runs the node's side of the handshake. Nodes with the same trust anchors can share one.
+#[derive(Clone)]
+pub struct NodeConnector(Arc<rustls::ClientConfig>);
+
+impl NodeConnector {
+    /// `trust_anchors` are DER certificates, from the enrollment token or a `ClusterInfo`.
+    pub fn new(trust_anchors: &[Vec<u8>]) -> Result<Self, HandshakeError> {
+        Ok(Self(Arc::new(tls::build_client_config(trust_anchors, NODE_PROTOCOL)?)))
+    }
+
+    /// The caller sets `TCP_NODELAY` on `io`, and applies a timeout.
+    pub async fn connect<S>(
+        &self,
+        io: S,
+        identity: &IdentityKeyPair,
+    ) -> Result<ConnectedController<S>, HandshakeError>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let mut config = Arc::new(rustls::ClientConfig::clone(&self.0));
+        Arc::make_mut(&mut config).client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.to_certified_key().into()));
+        let tls_stream =
+            Box::pin(TlsConnector::from(config).connect(tls::get_controller_name(), io))
+                .await
+                .map_err(classify_error)?;
+        tls::check_protocol(tls_stream.get_ref().1, NODE_PROTOCOL)?;
+        let binding = export_binding(tls_stream.get_ref().1)?;
+        let stream = MessageStream::new(tls_stream, MAX_CONTROLLER_FRAME_BYTES);
+        Ok(ConnectedController { stream, binding })
+    }
+}
+
+fn classify_error(error: std::io::Error) -> HandshakeError {
+    HandshakeError::from_io(error, NODE_PROTOCOL)
+}
+
+fn export_binding<Side>(
+    connection: &rustls::ConnectionCommon<Side>,
+) -> Result<ChannelBinding, HandshakeError> {
+    connection
+        .export_keying_material([0; 32], b"EXPORTER-ceview-identity", None)
+        .map(ChannelBinding)
+        .map_err(|error| HandshakeError::Io(std::io::Error::other(error)))
+}
+
+/// Accepts any Ed25519 raw public key whose holder signs the handshake.
+#[derive(Debug)]
+struct AnyIdentityKey;
+
+impl ClientCertVerifier for AnyIdentityKey {
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn verify_client_cert(
+        &self,
+        spki: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        if parse_spki(spki).is_none() || !intermediates.is_empty() {
+            return Err(CertificateError::BadEncoding.into());
+        }
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        spki: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        rustls::crypto::verify_tls13_signature_with_raw_key(
+            message,
+            &SubjectPublicKeyInfoDer::from(spki.as_ref()),
+            signature,
+            &tls::get_crypto_provider().signature_verification_algorithms,
+        )
+    }
+}
