@@ -1,1 +1,38 @@
 //! Types and client of the operator HTTP API.
+//!
+//! ```no_run
+//! # async fn apply(text: String) -> Result<(), Box<dyn std::error::Error>> {
+//! use ceview_api::{ChangeState, Client, Config, Operation, PolicyRequest};
+//!
+//! let client = Client::new(&Config::load("operator.toml".as_ref())?)?;
+//! let request = PolicyRequest { text, ..PolicyRequest::default() };
+//! let change = client.submit_change(&Operation::ApplyPolicy(request)).await?;
+//! client.wait_for_change(change.id, ChangeState::Enforced).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod config;
+mod failover;
+mod operation;
+mod transport;
+mod types;
+
+pub use client::Client;
+pub use config::{Config, ConfigError, format_operator_token};
+pub use failover::ClientError;
+pub use operation::Operation;
+pub use types::*;
+
+/// Makes a write safe to repeat: the same token, key, path and body return the first outcome.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+/// Asks the controller to commit a refusal, so that a delayed earlier attempt cannot take effect.
+pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
+
+/// The size limit of a request body.
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+
+/// The largest `limit` of a page.
+pub const MAX_PAGE_SIZE: usize = 200_000;

@@ -1,0 +1,280 @@
+//! The typed calls of the API.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use hyper::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::failover::Failover;
+use crate::operation::{encode_segment, to_json};
+use crate::transport::{Call, Transport};
+use crate::*;
+
+/// The length of one long poll, which bounds how long a paused controller goes unnoticed.
+const POLL_DURATION: Duration = Duration::from_millis(500);
+
+/// A client of one cluster. Clones share connections, and the choice of controller.
+#[derive(Clone, Debug)]
+pub struct Client {
+    failover: Arc<Failover>,
+    timeout: Duration,
+    is_stale_allowed: bool,
+}
+
+impl Client {
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Connects on first use, to the first of `config.controllers` that answers.
+    pub fn new(config: &Config) -> Result<Self, ConfigError> {
+        let failover = Arc::new(Failover::new(Transport::new(config)?));
+        Ok(Self { failover, timeout: Self::DEFAULT_TIMEOUT, is_stale_allowed: false })
+    }
+
+    /// Sets how long each call keeps trying to reach the cluster.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Lets reads return the state of one controller, which works without a majority.
+    pub fn with_stale_reads(self, is_stale_allowed: bool) -> Self {
+        Self { is_stale_allowed, ..self }
+    }
+
+    /// Returns once `operation` is saved. It takes effect at most once, however often it is retried.
+    pub async fn submit(&self, operation: &Operation) -> Result<Outcome, ClientError> {
+        let (path, body) = operation.to_path_and_body();
+        parse_json(&self.post_bytes(path, body, Some(rand::random())).await?)
+    }
+
+    /// Submits an operation that creates or affects a change, and returns that change.
+    pub async fn submit_change(&self, operation: &Operation) -> Result<Change, ClientError> {
+        let change = self.submit(operation).await?.change;
+        change.ok_or_else(|| ClientError::Response("it names no change".into()))
+    }
+
+    /// Returns what `operation` would do, in [`Outcome::preview`].
+    pub async fn preview(&self, operation: &Operation) -> Result<Outcome, ClientError> {
+        let (path, body) = operation.to_path_and_body();
+        parse_json(&self.post_bytes(path + "?dry_run=true", body, None).await?)
+    }
+
+    /// Returns change `id` as soon as its state is `until` or a later one, which includes `Aborted`.
+    /// The wait has no limit while the cluster is reachable.
+    pub async fn wait_for_change(
+        &self,
+        id: u64,
+        until: ChangeState,
+    ) -> Result<Change, ClientError> {
+        let query = WaitQuery { until, timeout_ms: Some(POLL_DURATION.as_millis() as u64) };
+        let path = format!("/v1/changes/{id}/wait");
+        loop {
+            let change: Change =
+                parse_json(&self.get_bytes(&path, &[to_query(&query)], POLL_DURATION).await?)?;
+            if change.state >= until {
+                return Ok(change);
+            }
+        }
+    }
+
+    /// Returns change `id` with at most `limit` entries in each list.
+    pub async fn get_change(&self, id: u64, limit: usize) -> Result<ChangeDetail, ClientError> {
+        self.get(&format!("/v1/changes/{id}"), &DetailQuery { limit: Some(limit) }).await
+    }
+
+    /// Lists up to `limit` changes, newest first.
+    pub async fn list_changes(
+        &self,
+        filter: &ChangeFilter,
+        limit: usize,
+    ) -> Result<Vec<Change>, ClientError> {
+        self.list("/v1/changes", filter, limit).await
+    }
+
+    pub async fn get_address_map(&self, id: u64) -> Result<AddressMap, ClientError> {
+        self.get(&format!("/v1/changes/{id}/address-map"), &()).await
+    }
+
+    pub async fn list_old_address_uses(&self, id: u64) -> Result<Vec<OldAddressUse>, ClientError> {
+        self.list(&format!("/v1/changes/{id}/old-address-uses"), &(), usize::MAX).await
+    }
+
+    /// Lists every matching node, in name order.
+    pub async fn list_nodes(&self, filter: &NodeFilter) -> Result<Vec<Node>, ClientError> {
+        self.list("/v1/nodes", filter, usize::MAX).await
+    }
+
+    /// Returns the node with a name or address, and at most `limit` of its peers.
+    pub async fn get_node(&self, name: &str, limit: usize) -> Result<NodeDetail, ClientError> {
+        let path = format!("/v1/nodes/{}", encode_segment(name));
+        self.get(&path, &DetailQuery { limit: Some(limit) }).await
+    }
+
+    /// Returns the newest saved policy.
+    pub async fn get_policy(&self) -> Result<PolicyText, ClientError> {
+        self.get("/v1/policy", &()).await
+    }
+
+    pub async fn get_policy_version(&self, id: u64) -> Result<PolicyText, ClientError> {
+        self.get(&format!("/v1/policy/versions/{id}"), &()).await
+    }
+
+    /// Lists up to `limit` retained policies, newest first.
+    pub async fn list_policy_versions(
+        &self,
+        limit: usize,
+    ) -> Result<Vec<PolicyVersion>, ClientError> {
+        self.list("/v1/policy/versions", &(), limit).await
+    }
+
+    pub async fn diff_policies(&self, query: DiffQuery) -> Result<PolicyDiff, ClientError> {
+        self.get("/v1/policy/diff", &query).await
+    }
+
+    pub async fn explain_flow(&self, query: &ExplainQuery) -> Result<Explanation, ClientError> {
+        self.get("/v1/policy/explain", query).await
+    }
+
+    pub async fn create_token(
+        &self,
+        scope: TokenScope,
+        expires_in: Option<Duration>,
+    ) -> Result<CreatedToken, ClientError> {
+        let secret = Some(STANDARD.encode(rand::random::<[u8; 32]>()));
+        self.post("/v1/tokens", &TokenRequest { scope, expires_in, secret }).await
+    }
+
+    pub async fn list_tokens(&self) -> Result<Vec<Token>, ClientError> {
+        self.list("/v1/tokens", &(), usize::MAX).await
+    }
+
+    pub async fn get_overview(&self) -> Result<Overview, ClientError> {
+        self.get("/v1/overview", &()).await
+    }
+
+    pub async fn get_settings(&self) -> Result<Settings, ClientError> {
+        self.get("/v1/settings", &()).await
+    }
+
+    /// Lists up to `limit` audit entries, newest first.
+    pub async fn list_audit(&self, limit: usize) -> Result<Vec<Event>, ClientError> {
+        self.list("/v1/audit", &(), limit).await
+    }
+
+    /// Lists the newest `limit` events, oldest first.
+    pub async fn list_events(&self, limit: usize) -> Result<Vec<Event>, ClientError> {
+        self.get("/v1/events", &EventQuery { limit: Some(limit), ..EventQuery::default() }).await
+    }
+
+    /// Waits for events after `sequence`, and returns them oldest first.
+    pub async fn wait_for_events(&self, sequence: u64) -> Result<Vec<Event>, ClientError> {
+        let timeout_ms = Some(POLL_DURATION.as_millis() as u64);
+        let query = EventQuery { after: Some(sequence), limit: Some(MAX_PAGE_SIZE), timeout_ms };
+        loop {
+            let body = self.get_bytes("/v1/events", &[to_query(&query)], POLL_DURATION).await?;
+            let events: Vec<Event> = parse_json(&body)?;
+            if !events.is_empty() {
+                return Ok(events);
+            }
+        }
+    }
+
+    /// Reads `path`. `query` is a struct of query parameters, or `()`.
+    pub async fn get<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        parse_json(&self.get_bytes(path, &[to_query(query)], Duration::ZERO).await?)
+    }
+
+    /// Reads a response that is not JSON.
+    pub async fn download(&self, path: &str) -> Result<Bytes, ClientError> {
+        self.get_bytes(path, &[], Duration::ZERO).await
+    }
+
+    /// Writes to `path`, whose handler must tolerate concurrent repetitions of the request.
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        parse_json(&self.post_bytes(path.into(), to_json(body), Some(rand::random())).await?)
+    }
+
+    async fn list<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        filter: &impl Serialize,
+        limit: usize,
+    ) -> Result<Vec<T>, ClientError> {
+        let (mut items, mut after) = (Vec::new(), None);
+        while items.len() < limit {
+            let paging = PageQuery { after, limit: Some((limit - items.len()).min(MAX_PAGE_SIZE)) };
+            let queries = [to_query(filter), to_query(&paging)];
+            let page: Page<T> = parse_json(&self.get_bytes(path, &queries, Duration::ZERO).await?)?;
+            items.extend(page.items);
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(items)
+    }
+
+    async fn get_bytes(
+        &self,
+        path: &str,
+        queries: &[String],
+        hold_time: Duration,
+    ) -> Result<Bytes, ClientError> {
+        let parts = queries.iter().map(String::as_str).filter(|query| !query.is_empty());
+        let parts: Vec<_> = parts.chain(self.is_stale_allowed.then_some("stale=true")).collect();
+        let path_and_query = format!("{path}?{}", parts.join("&"));
+        let call = Call {
+            method: Method::GET,
+            path_and_query,
+            body: Bytes::new(),
+            idempotency_key: None,
+            hold_time,
+        };
+        self.failover.send(&call, self.timeout).await
+    }
+
+    async fn post_bytes(
+        &self,
+        path_and_query: String,
+        body: Vec<u8>,
+        idempotency_key: Option<u128>,
+    ) -> Result<Bytes, ClientError> {
+        if body.len() > MAX_BODY_BYTES {
+            let message =
+                format!("the request has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
+            return Err(ClientError::Refused(Problem {
+                code: ProblemCode::TooLarge,
+                message,
+                help: None,
+            }));
+        }
+        let call = Call {
+            method: Method::POST,
+            path_and_query,
+            body: body.into(),
+            idempotency_key,
+            hold_time: Duration::ZERO,
+        };
+        self.failover.send(&call, self.timeout).await
+    }
+}
+
+fn to_query(parameters: &impl Serialize) -> String {
+    serde_urlencoded::to_string(parameters).expect("query types are flat structs")
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(body).map_err(|error| ClientError::Response(error.to_string()))
+}

@@ -1,0 +1,60 @@
+//! The writes of the API, each with its path and body.
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+
+use crate::{
+    Inventory, PolicyRequest, RenumberRequest, RollbackRequest, RotationRequest, TagRequest,
+};
+
+/// A write. Each one can be submitted or previewed.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    ApplyPolicy(PolicyRequest),
+    RollBackPolicy(RollbackRequest),
+    Renumber(RenumberRequest),
+    RotateKeys(RotationRequest),
+    AbortChange(u64),
+    ApproveRetire(u64),
+    ApproveCutOff(u64),
+    TagNode(String, TagRequest),
+    ConfirmDown(String),
+    RevokeNode(String),
+    RemoveNode(String),
+    ImportInventory(Inventory),
+    RevokeToken(String),
+    /// A JSON merge patch (RFC 7396) of [`Settings`](crate::Settings).
+    UpdateSettings(serde_json::Value),
+}
+
+impl Operation {
+    pub(crate) fn to_path_and_body(&self) -> (String, Vec<u8>) {
+        let to_node_path = |name, verb| format!("/v1/nodes/{}/{verb}", encode_segment(name));
+        match self {
+            Self::ApplyPolicy(body) => ("/v1/policy".into(), to_json(body)),
+            Self::RollBackPolicy(body) => ("/v1/policy/rollback".into(), to_json(body)),
+            Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
+            Self::RotateKeys(body) => ("/v1/keys/rotate".into(), to_json(body)),
+            Self::AbortChange(id) => (format!("/v1/changes/{id}/abort"), Vec::new()),
+            Self::ApproveRetire(id) => (format!("/v1/changes/{id}/approve-retire"), Vec::new()),
+            Self::ApproveCutOff(id) => (format!("/v1/changes/{id}/approve-cut-off"), Vec::new()),
+            Self::TagNode(name, body) => (to_node_path(name, "tags"), to_json(body)),
+            Self::ConfirmDown(name) => (to_node_path(name, "confirm-down"), Vec::new()),
+            Self::RevokeNode(name) => (to_node_path(name, "revoke"), Vec::new()),
+            Self::RemoveNode(name) => (to_node_path(name, "remove"), Vec::new()),
+            Self::ImportInventory(body) => ("/v1/inventory".into(), to_json(body)),
+            Self::RevokeToken(id) => {
+                (format!("/v1/tokens/{}/revoke", encode_segment(id)), Vec::new())
+            }
+            Self::UpdateSettings(body) => ("/v1/settings".into(), to_json(body)),
+        }
+    }
+}
+
+pub(crate) fn encode_segment(text: &str) -> String {
+    utf8_percent_encode(text, NON_ALPHANUMERIC).to_string()
+}
+
+pub(crate) fn to_json(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("request types have string keys")
+}

@@ -1,0 +1,156 @@
+//! Sends one HTTPS request to one controller, over a pool of kept-alive connections.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ceview_proto::tls;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::http::uri::Authority;
+use hyper::{Method, Request};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+
+use crate::{
+    Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode,
+};
+
+/// Shorter than the controller's own, so that the client closes an idle connection first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Call {
+    pub method: Method,
+    pub path_and_query: String,
+    pub body: Bytes,
+    /// Set for the calls that can change something.
+    pub idempotency_key: Option<u128>,
+    /// How long the controller may deliberately hold the response.
+    pub hold_time: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) enum Failure {
+    Refused(Problem),
+    /// The controller did not act on the request.
+    Unavailable(String),
+    /// The controller's certificate does not verify, which no retry can change.
+    Untrusted(String),
+    /// The controller may have acted on the request, or may yet.
+    InDoubt(String),
+}
+
+#[derive(Debug)]
+pub(crate) struct Transport {
+    pub addresses: Vec<Authority>,
+    authorization: HeaderValue,
+    pool: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+impl Transport {
+    pub fn new(config: &Config) -> Result<Self, ConfigError> {
+        if config.controllers.is_empty() {
+            return Err(ConfigError::Invalid("`controllers` lists no address".into()));
+        }
+        let addresses = config.controllers.iter().map(|text| parse_address(text));
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
+            .map_err(|_| ConfigError::Invalid("`token` contains a control character".into()))?;
+        authorization.set_sensitive(true);
+
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let mut tls_config = tls::build_client_config(&config.parse_trust_anchors()?, "http/1.1")
+            .map_err(|error| ConfigError::Invalid(error.to_string()))?;
+        // The connector's builder requires an empty list.
+        tls_config.alpn_protocols.clear();
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls_config)
+            .https_only()
+            .with_server_name_resolver(FixedServerNameResolver::new(tls::get_controller_name()))
+            .enable_http1()
+            .wrap_connector(tcp);
+        let pool = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build(connector);
+        Ok(Self { addresses: addresses.collect::<Result<_, _>>()?, authorization, pool })
+    }
+
+    /// Returns the body of a successful response from controller `index`.
+    pub async fn send(&self, index: usize, call: &Call, is_final: bool) -> Result<Bytes, Failure> {
+        let mut builder = Request::builder()
+            .method(call.method.clone())
+            .uri(format!("https://{}{}", self.addresses[index], call.path_and_query))
+            .header(AUTHORIZATION, self.authorization.clone())
+            .header(CONTENT_TYPE, "application/json");
+        if let Some(key) = call.idempotency_key {
+            builder = builder.header(IDEMPOTENCY_KEY_HEADER, format!("{key:032x}"));
+        }
+        if is_final {
+            builder = builder.header(FINAL_ATTEMPT_HEADER, "true");
+        }
+        let request = builder.body(Full::new(call.body.clone())).map_err(|error| {
+            let message = format!("cannot build the request: {error}");
+            Failure::Refused(Problem { code: ProblemCode::Invalid, message, help: None })
+        })?;
+        let response = self.pool.request(request).await.map_err(|error| {
+            let cause = describe_cause(&error);
+            match (error.is_connect(), is_certificate_error(&error)) {
+                (true, true) => Failure::Untrusted(cause),
+                (true, false) => Failure::Unavailable(cause),
+                (false, _) => Failure::InDoubt(cause),
+            }
+        })?;
+        let status = response.status();
+        let body = response.into_body().collect().await;
+        let body = body.map_err(|error| Failure::InDoubt(describe_cause(&error)))?.to_bytes();
+        if status.is_success() {
+            return Ok(body);
+        }
+        Err(match serde_json::from_slice::<Problem>(&body) {
+            Ok(Problem { code: ProblemCode::Unavailable, message, .. }) => {
+                Failure::Unavailable(message)
+            }
+            Ok(Problem { code: ProblemCode::OutcomeUnknown, message, .. }) => {
+                Failure::InDoubt(message)
+            }
+            Ok(problem) => Failure::Refused(problem),
+            Err(_) if status.is_client_error() => {
+                let message = format!("the controller answered with HTTP status {status}");
+                Failure::Refused(Problem { code: ProblemCode::Invalid, message, help: None })
+            }
+            Err(_) => Failure::InDoubt(format!("HTTP status {status}")),
+        })
+    }
+}
+
+fn parse_address(text: &str) -> Result<Authority, ConfigError> {
+    let address = text.trim().trim_start_matches("https://").trim_end_matches('/');
+    let authority = address.parse::<Authority>().ok().filter(|it| it.port_u16().is_some());
+    authority.ok_or_else(|| ConfigError::Invalid(format!("controller {text:?} is not HOST:PORT")))
+}
+
+/// Iterates over `error` and its causes, also those that an `io::Error` wraps.
+fn iter_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| {
+        let wrapped = error.downcast_ref::<std::io::Error>().and_then(std::io::Error::get_ref);
+        wrapped.map(|wrapped| wrapped as &(dyn Error + 'static)).or_else(|| error.source())
+    })
+}
+
+fn describe_cause(error: &(dyn Error + 'static)) -> String {
+    iter_causes(error).last().unwrap_or(error).to_string()
+}
+
+fn is_certificate_error(error: &(dyn Error + 'static)) -> bool {
+    iter_causes(error)
+        .any(|cause| matches!(cause.downcast_ref(), Some(rustls::Error::InvalidCertificate(_))))
+}

@@ -1,0 +1,225 @@
+//! Changes, their progress, and the requests that start a renumber or a rotation.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use derive_more::Display;
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::NodeState;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Policy,
+    Renumber,
+    KeyRotation,
+    Revocation,
+}
+
+/// States only advance, in this order. `complete` and `aborted` are final.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum ChangeState {
+    Queued,
+    Running,
+    Enforced,
+    Complete,
+    Aborted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Change {
+    pub id: u64,
+    pub kind: ChangeKind,
+    pub state: ChangeState,
+    /// The name of the token that submitted the change.
+    pub actor: String,
+    pub description: String,
+    /// The generation that started the change.
+    pub generation: Option<u64>,
+    /// How many nodes that generation affected, offline ones included.
+    pub audience_count: u64,
+    /// The change is being undone, and ends as `aborted`.
+    pub is_aborting: bool,
+    pub saved_unix_ms: u64,
+    pub started_unix_ms: Option<u64>,
+    pub enforced_unix_ms: Option<u64>,
+    pub ended_unix_ms: Option<u64>,
+    pub deadline_unix_ms: u64,
+}
+
+/// A change and what it waits for. The lists are empty once it has ended.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ChangeDetail {
+    #[serde(flatten)]
+    pub change: Change,
+    pub steps: Vec<Step>,
+    /// What the change waits for besides nodes.
+    pub hold: Option<Hold>,
+    pub stragglers: Stragglers,
+    /// What a rule change removed and can still flow, cut to the request's `limit`.
+    pub open_flows: Vec<OpenFlow>,
+    pub open_flow_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Step {
+    pub name: String,
+    pub done_count: u64,
+    pub total_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    pub kind: HoldKind,
+    pub message: String,
+    /// The earlier rule change that is still open.
+    pub change: Option<u64>,
+    pub until_unix_ms: Option<u64>,
+    /// The command that resolves or explains the hold.
+    pub command: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldKind {
+    EarlierChange,
+    Drain,
+    RetireApproval,
+    CutOffApproval,
+}
+
+/// The nodes that a change waits for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Stragglers {
+    pub total_count: u64,
+    pub live_count: u64,
+    pub count_by_tag: BTreeMap<String, u64>,
+    /// When the last of them stops holding the change up, even if none returns.
+    pub until_unix_ms: Option<u64>,
+    /// The longest-waiting first, cut to the request's `limit`.
+    pub nodes: Vec<Straggler>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Straggler {
+    pub name: String,
+    pub state: NodeState,
+    /// `ack`, `new_keys` or `confirmation`.
+    pub owes: String,
+    pub since_unix_ms: u64,
+    /// When the change stops waiting: at the node's cut-off or at the end of its lease.
+    pub until_unix_ms: u64,
+    /// Why the node cannot apply generations, if it has said so.
+    pub error: Option<String>,
+}
+
+/// Removed traffic between two leased nodes of which neither has acknowledged the removal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenFlow {
+    pub source: String,
+    pub destination: String,
+    pub services: Vec<String>,
+    /// The earlier of the two lease expiries.
+    pub until_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeFilter {
+    /// Only changes that are neither complete nor aborted.
+    #[serde(default)]
+    pub open: bool,
+    pub kind: Option<ChangeKind>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DetailQuery {
+    /// How many entries each list holds at most; 100 by default.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// Return as soon as the change is in this state or a later one.
+    pub until: ChangeState,
+    /// Return the current state after this time: 30 s by default, and at most 60 s.
+    pub timeout_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RenumberRequest {
+    /// The new range. Null, or the current range, moves only the nodes in `addresses`.
+    #[schema(value_type = Option<String>, example = "100.64.0.0/10")]
+    pub range: Option<Ipv4Net>,
+    /// New addresses by node name. The other nodes keep their host offsets where those fit.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub addresses: BTreeMap<String, Ipv4Addr>,
+    /// Keep the old addresses until an operator approves their retirement.
+    #[serde(default)]
+    pub manual_retire: bool,
+    #[serde(default, with = "humantime_serde")]
+    #[schema(value_type = Option<String>, example = "24h")]
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RotationRequest {
+    pub nodes: NodeSelection,
+    #[serde(default, with = "humantime_serde")]
+    #[schema(value_type = Option<String>, example = "24h")]
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeSelection {
+    All,
+    Tag(String),
+    Node(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AddressMap {
+    #[schema(value_type = String)]
+    pub old_range: Ipv4Net,
+    #[schema(value_type = String)]
+    pub new_range: Ipv4Net,
+    /// In order of the old address.
+    pub moves: Vec<AddressMove>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AddressMove {
+    /// Null if no node has either address any more.
+    pub name: Option<String>,
+    #[schema(value_type = String)]
+    pub old: Ipv4Addr,
+    #[schema(value_type = String)]
+    pub new: Ipv4Addr,
+}
+
+/// A node that opened a flow to a peer's old address after that peer had switched.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OldAddressUse {
+    pub source: String,
+    pub destination: String,
+    #[schema(value_type = String)]
+    pub old_address: Ipv4Addr,
+    /// The service of the latest such flow, such as `tcp:443`.
+    pub service: String,
+    pub last_reported_unix_ms: u64,
+}

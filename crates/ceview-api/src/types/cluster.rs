@@ -1,0 +1,78 @@
+//! The mesh as a whole: its summary and its settings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Change, NodeState};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// The release of the controller that answered.
+    pub version: String,
+    /// The time of the last entry that this controller applied.
+    pub unix_ms: u64,
+    /// The new range during a renumber.
+    #[schema(value_type = Option<String>)]
+    pub range: Option<Ipv4Net>,
+    pub epoch: u64,
+    pub generation: u64,
+    pub policy_id: u64,
+    pub rule_count: u64,
+    pub peering_count: u64,
+    /// Has an entry for every state.
+    pub node_counts: BTreeMap<NodeState, u64>,
+    /// Live nodes with unacknowledged generations.
+    pub lagging_node_count: u64,
+    /// Nodes that report that they cannot apply generations.
+    pub failing_node_count: u64,
+    pub open_changes: Vec<Change>,
+    pub last_event_sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// How long a node forwards without a controller, and the default deadline of a change.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub offline_deadline: Duration,
+    /// Overrides `offline_deadline`. A node with several of these tags gets the longest.
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub offline_deadline_by_tag: BTreeMap<String, humantime_serde::Serde<Duration>>,
+    /// Nodes with these tags resume from disk without a controller.
+    pub offline_start_tags: BTreeSet<String>,
+    /// Rule changes never wait for earlier ones.
+    pub overlap: bool,
+    /// How long a wave waits for live nodes that have not acknowledged.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub step_timeout: Duration,
+    /// The time between the last switch and the retirement of old addresses.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub drain: Duration,
+    /// How long a node may owe a change something after its deadline before it is cut off.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub grace: Duration,
+    /// How long a node counts as live after its controller stopped reporting.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub replica_timeout: Duration,
+    /// Peerings without traffic for this long are dropped.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
+    pub peering_idle_timeout: Duration,
+    /// A rule's two groups are peered ahead of use if the smaller has at most this many nodes.
+    pub prepeer_small_group_size: u32,
+    /// The same limit for the larger group.
+    pub prepeer_large_group_size: u32,
+    /// Keys older than this are rotated without an operator.
+    #[serde(default, with = "humantime_serde")]
+    #[schema(value_type = Option<String>)]
+    pub key_lifetime: Option<Duration>,
+}

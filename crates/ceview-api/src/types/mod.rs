@@ -1,0 +1,95 @@
+//! The JSON bodies and query parameters of API version 1.
+//!
+//! Responses may gain fields within a version. Requests refuse unknown fields, so that a
+//! misspelled or unsupported option never goes unnoticed. Times are milliseconds since the Unix
+//! epoch, and durations are strings such as `"30s"`.
+
+mod change;
+mod cluster;
+mod event;
+mod node;
+mod policy;
+mod preview;
+mod token;
+
+pub use change::*;
+pub use cluster::*;
+pub use event::*;
+pub use node::*;
+pub use policy::*;
+pub use preview::*;
+use serde::{Deserialize, Serialize};
+pub use token::*;
+use utoipa::{IntoParams, ToSchema};
+
+/// The body of every response with a status of 400 or above.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize, ToSchema)]
+#[error("{message}")]
+pub struct Problem {
+    pub code: ProblemCode,
+    pub message: String,
+    /// The next step for the operator.
+    pub help: Option<String>,
+}
+
+/// After any code but `outcome_unknown`, the request has changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemCode {
+    Invalid,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    Conflict,
+    TooLarge,
+    /// This controller cannot reach a majority. Another one may.
+    Unavailable,
+    /// The write may have been saved. Repeat it with the same `Idempotency-Key`.
+    OutcomeUnknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The `after` parameter of the next page, or null on the last one.
+    pub next: Option<String>,
+    /// How many items match the filters, on all pages.
+    pub total_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// The `next` value of the previous page.
+    pub after: Option<String>,
+    /// The page size: 100 by default, and at most 200,000.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadQuery {
+    /// Answer from this controller's state without asking a majority.
+    #[serde(default)]
+    pub stale: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WriteQuery {
+    /// Change nothing, and return a `preview`. A read-only token is enough.
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+/// The response to a write.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Outcome {
+    /// The change that the request created or affected.
+    pub change: Option<Change>,
+    /// Set by a dry run.
+    pub preview: Option<Preview>,
+    #[serde(default)]
+    pub warnings: Vec<String>,
+}

@@ -1,0 +1,108 @@
+//! Nodes and inventories.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::RuleChangeOptions;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum NodeState {
+    Live,
+    Offline,
+    CutOff,
+    /// Imported from an inventory and not enrolled yet.
+    Reserved,
+    Revoked,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub id: u32,
+    pub state: NodeState,
+    /// The address in use first.
+    #[schema(value_type = Vec<String>)]
+    pub addresses: Vec<Ipv4Addr>,
+    /// Base64 WireGuard keys, the one in use first.
+    pub public_keys: Vec<String>,
+    pub tags: Vec<String>,
+    pub user: Option<String>,
+    /// The newest generation that the node has acknowledged.
+    pub generation: u64,
+    /// How many generations affect the node and are unacknowledged.
+    pub lag: u64,
+    /// Why the node cannot apply generations, if it has said so.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeDetail {
+    #[serde(flatten)]
+    pub node: Node,
+    pub cut_off_reason: Option<String>,
+    /// Counts the node's resyncs from a snapshot.
+    pub incarnation: u32,
+    pub offline_since_unix_ms: Option<u64>,
+    /// Null if the node holds no lease.
+    pub lease_expires_unix_ms: Option<u64>,
+    /// When the node is cut off unless it renews its lease.
+    pub cut_off_unix_ms: Option<u64>,
+    pub keys_created_unix_ms: Option<u64>,
+    /// The open changes that wait for this node.
+    pub awaited_by: Vec<u64>,
+    #[schema(value_type = Vec<String>)]
+    pub endpoints: Vec<SocketAddr>,
+    #[schema(value_type = Option<String>)]
+    pub relay: Option<SocketAddr>,
+    pub peer_count: u64,
+    /// Peer names, cut to the request's `limit`.
+    pub peers: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct NodeFilter {
+    pub tag: Option<String>,
+    pub state: Option<NodeState>,
+    /// Only nodes whose `lag` is at least this.
+    pub min_lag: Option<u64>,
+    /// Only nodes with this text in their name, a tag, their user or an address.
+    pub search: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InventoryRow {
+    pub name: String,
+    /// Null allocates an address. A retag ignores it.
+    #[schema(value_type = Option<String>)]
+    pub address: Option<Ipv4Addr>,
+    #[serde(default)]
+    pub tags: Vec<String>,
+    pub user: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Inventory {
+    pub nodes: Vec<InventoryRow>,
+}
+
+/// Edits a node's tags as a rule change: `set`, then `add`, then `remove`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TagRequest {
+    pub set: Option<Vec<String>>,
+    pub add: Vec<String>,
+    pub remove: Vec<String>,
+    /// The new owner. An empty string clears it, and null keeps it.
+    pub user: Option<String>,
+    pub options: RuleChangeOptions,
+}

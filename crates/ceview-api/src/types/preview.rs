@@ -1,0 +1,45 @@
+//! What a dry run reports.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{AddressMap, ChangeKind, OpenFlow, Stragglers};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Preview {
+    /// The kind of change that the request would create, if any.
+    pub kind: Option<ChangeKind>,
+    pub description: String,
+    /// How many nodes the change would affect, offline ones included.
+    pub audience_count: u64,
+    /// The open rule change behind which this one would queue.
+    pub queued_behind: Option<u64>,
+    pub flows: Option<FlowDiff>,
+    /// A unified diff from the newest saved policy. For a renumber, the rewritten literals.
+    pub text_diff: Option<String>,
+    pub address_map: Option<AddressMap>,
+    /// The nodes that are not live and would keep the change from completing.
+    pub stragglers: Stragglers,
+    /// Removed traffic that could go on between those nodes.
+    pub open_flows: Vec<OpenFlow>,
+    pub open_flow_count: u64,
+}
+
+/// The lists hold the entries with the most node pairs; the counts cover all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FlowDiff {
+    pub opened: Vec<FlowChange>,
+    pub closed: Vec<FlowChange>,
+    pub opened_count: u64,
+    pub closed_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FlowChange {
+    pub source: String,
+    pub destination: String,
+    pub services: Vec<String>,
+    pub source_count: u64,
+    pub destination_count: u64,
+    pub pair_count: u64,
+}

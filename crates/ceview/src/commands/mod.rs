@@ -1,0 +1,3 @@
+//! One module for each subcommand, with its `Arguments` and a synchronous `run`.
+
+pub mod completions;
