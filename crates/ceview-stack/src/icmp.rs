@@ -1,0 +1,137 @@
+//! ICMP echo, and the error for a closed UDP port.
+
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use smoltcp::wire::{Icmpv4DstUnreachable, Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::ip::{Header, MAX_PAYLOAD_LENGTH, Outbox};
+use crate::{Flow, SocketError, Stack};
+
+const HEADER_LENGTH: usize = 8;
+/// An error quotes the IP header and this many bytes of the offending packet (RFC 792).
+const QUOTED_PAYLOAD_LENGTH: usize = 8;
+
+struct PendingEcho {
+    destination: Ipv4Addr,
+    reply_sender: oneshot::Sender<Result<Instant, SocketError>>,
+}
+
+/// Echo requests that await a reply. All use one identifier, and so one conntrack entry per peer.
+#[derive(Default)]
+pub(crate) struct EchoTable {
+    identifier: Option<u16>,
+    sequence_number: u16,
+    pending: HashMap<u16, PendingEcho>,
+}
+
+impl EchoTable {
+    pub fn handle_packet(&mut self, packet: &Ipv4Packet<&[u8]>, outbox: &mut Outbox) {
+        let Some(message) = parse_message(packet) else { return };
+        match message.msg_type() {
+            Icmpv4Message::EchoRequest => {
+                let header = Header::parse(packet).reverse(IpProtocol::Icmp);
+                outbox.push_packet(build_message(header, packet.payload().len(), |reply| {
+                    reply.set_msg_type(Icmpv4Message::EchoReply);
+                    reply.set_echo_ident(message.echo_ident());
+                    reply.set_echo_seq_no(message.echo_seq_no());
+                    reply.data_mut().copy_from_slice(message.data());
+                }));
+            }
+            Icmpv4Message::EchoReply if Some(message.echo_ident()) == self.identifier => {
+                if let Some(echo) = self.pending.remove(&message.echo_seq_no()) {
+                    let _ = echo.reply_sender.send(Ok(Instant::now()));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_refusal(&mut self, destination: Ipv4Addr, error: &SocketError) {
+        for (_, echo) in self.pending.extract_if(|_, echo| echo.destination == destination) {
+            let _ = echo.reply_sender.send(Err(error.clone()));
+        }
+    }
+}
+
+impl Stack {
+    /// Sends one echo request and returns the round-trip time. The caller applies a timeout.
+    pub async fn ping(&self, destination: Ipv4Addr, payload_length: usize) -> io::Result<Duration> {
+        let max_length = MAX_PAYLOAD_LENGTH - HEADER_LENGTH;
+        if payload_length > max_length {
+            let message = format!("payload_length={payload_length} exceeds {max_length}");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        let sent_at = Instant::now();
+        {
+            let state = &mut *self.lock();
+            let source = state.get_address()?;
+            let echoes = &mut state.echoes;
+            echoes.pending.retain(|_, echo| !echo.reply_sender.is_closed());
+            echoes.sequence_number = echoes.sequence_number.wrapping_add(1);
+            echoes
+                .pending
+                .insert(echoes.sequence_number, PendingEcho { destination, reply_sender });
+            let header = Header { source, destination, protocol: IpProtocol::Icmp };
+            let packet = build_message(header, HEADER_LENGTH + payload_length, |request| {
+                request.set_msg_type(Icmpv4Message::EchoRequest);
+                request.set_echo_ident(*echoes.identifier.get_or_insert_with(rand::random));
+                request.set_echo_seq_no(echoes.sequence_number);
+            });
+            state.outbox.push_packet(packet);
+        }
+        let received_at = reply_receiver.await.map_err(|_| SocketError::new_stopped())??;
+        Ok(received_at - sent_at)
+    }
+}
+
+fn parse_message<'a>(packet: &Ipv4Packet<&'a [u8]>) -> Option<Icmpv4Packet<&'a [u8]>> {
+    Icmpv4Packet::new_checked(packet.payload()).ok().filter(Icmpv4Packet::verify_checksum)
+}
+
+fn build_message(
+    header: Header,
+    length: usize,
+    write_message: impl FnOnce(&mut Icmpv4Packet<&mut Vec<u8>>),
+) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    let mut message = Icmpv4Packet::new_unchecked(&mut bytes);
+    write_message(&mut message);
+    message.fill_checksum();
+    header.build_packet(length, |payload| payload.copy_from_slice(&bytes))
+}
+
+/// Builds the answer to `datagram`, a UDP packet with a complete header, for a closed port.
+pub(crate) fn build_port_unreachable(datagram: &Ipv4Packet<&[u8]>) -> Vec<u8> {
+    let quote = &datagram.as_ref()[..usize::from(datagram.header_len()) + QUOTED_PAYLOAD_LENGTH];
+    let header = Header::parse(datagram).reverse(IpProtocol::Icmp);
+    build_message(header, HEADER_LENGTH + quote.len(), |message| {
+        message.set_msg_type(Icmpv4Message::DstUnreachable);
+        message.set_msg_code(Icmpv4DstUnreachable::PortUnreachable.into());
+        message.data_mut().copy_from_slice(quote);
+    })
+}
+
+/// Returns the UDP flow that `packet` reports as sent to a closed port.
+pub(crate) fn parse_port_unreachable(packet: &Ipv4Packet<&[u8]>) -> Option<Flow> {
+    let message = parse_message(packet).filter(|message| {
+        message.msg_type() == Icmpv4Message::DstUnreachable
+            && message.msg_code() == u8::from(Icmpv4DstUnreachable::PortUnreachable)
+    })?;
+    let quote = message.data();
+    let quoted_header = Ipv4Packet::new_unchecked(quote.get(..smoltcp::wire::IPV4_HEADER_LEN)?);
+    let ports: &[u8; 4] = quote.get(usize::from(quoted_header.header_len())..)?.first_chunk()?;
+    let source_port = u16::from_be_bytes([ports[0], ports[1]]);
+    let destination_port = u16::from_be_bytes([ports[2], ports[3]]);
+    // The outer addresses are the authenticated ones, so a peer can speak only for itself.
+    (quoted_header.next_header() == IpProtocol::Udp).then(|| Flow {
+        protocol: IpProtocol::Udp.into(),
+        source: SocketAddrV4::new(packet.dst_addr(), source_port),
+        destination: SocketAddrV4::new(packet.src_addr(), destination_port),
+    })
+}

@@ -1,0 +1,73 @@
+//! Parsing and building of the TCP segments that this crate handles outside smoltcp's socket.
+
+use std::net::SocketAddrV4;
+
+use smoltcp::phy::ChecksumCapabilities;
+use smoltcp::wire::{IpProtocol, Ipv4Packet, TcpControl, TcpPacket, TcpRepr, TcpSeqNumber};
+
+use crate::ip::Header;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Tuple {
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+}
+
+impl Tuple {
+    pub fn reverse(self) -> Self {
+        Self { local: self.remote, remote: self.local }
+    }
+
+    /// Builds a packet that carries `segment` from the local to the remote end.
+    pub fn build_packet(self, segment: &TcpRepr) -> Vec<u8> {
+        let (source, destination) = (*self.local.ip(), *self.remote.ip());
+        let segment =
+            TcpRepr { src_port: self.local.port(), dst_port: self.remote.port(), ..*segment };
+        let header = Header { source, destination, protocol: IpProtocol::Tcp };
+        header.build_packet(segment.buffer_len(), |bytes| {
+            let checksums = ChecksumCapabilities::default();
+            let mut packet = TcpPacket::new_unchecked(bytes);
+            segment.emit(&mut packet, &source.into(), &destination.into(), &checksums);
+        })
+    }
+}
+
+pub(super) fn parse_segment<'a>(
+    packet: &Ipv4Packet<&'a [u8]>,
+    checksums: &ChecksumCapabilities,
+) -> Option<TcpRepr<'a>> {
+    let segment = TcpPacket::new_checked(packet.payload()).ok()?;
+    TcpRepr::parse(&segment, &packet.src_addr().into(), &packet.dst_addr().into(), checksums).ok()
+}
+
+/// Returns a segment without payload or options. [`Tuple::build_packet`] sets its ports.
+pub(super) fn build_empty_segment(
+    control: TcpControl,
+    seq_number: TcpSeqNumber,
+    ack_number: Option<TcpSeqNumber>,
+) -> TcpRepr<'static> {
+    TcpRepr {
+        src_port: 0,
+        dst_port: 0,
+        control,
+        seq_number,
+        ack_number,
+        window_len: 0,
+        window_scale: None,
+        max_seg_size: None,
+        sack_permitted: false,
+        sack_ranges: [None; 3],
+        timestamp: None,
+        payload: &[],
+    }
+}
+
+/// Returns the answer to a segment that belongs to no connection (RFC 9293, section 3.10.7.1).
+pub(super) fn build_reset(segment: &TcpRepr) -> Option<TcpRepr<'static>> {
+    let (seq_number, ack_number) = match segment.ack_number {
+        _ if segment.control == TcpControl::Rst => return None,
+        Some(ack_number) => (ack_number, None),
+        None => (TcpSeqNumber(0), Some(segment.seq_number + segment.segment_len())),
+    };
+    Some(build_empty_segment(TcpControl::Rst, seq_number, ack_number))
+}

@@ -1,0 +1,169 @@
+//! The TCP types that applications hold.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddrV4;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop;
+
+use super::connection::{Connection, Owner};
+use super::segment::Tuple;
+use super::table::ConnectionId;
+use crate::driver::is_unicast;
+use crate::{SocketError, Stack};
+
+impl Stack {
+    /// Opens a connection to `remote` from the address in use.
+    pub async fn connect(&self, remote: SocketAddrV4) -> io::Result<TcpStream> {
+        if !is_unicast(*remote.ip()) {
+            let message = format!("cannot connect to {remote}: it is not a unicast address");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        let stream = {
+            let state = &mut *self.lock();
+            let id = state.tcp.connect(state.get_address()?, remote, state.outbox.mtu)?;
+            state.outbox.wake_driver();
+            TcpStream { stack: self.clone(), id, tuple: state.tcp.get_connection(id).tuple }
+        };
+        poll_fn(|context| self.lock().tcp.get_connection(stream.id).poll_established(context))
+            .await?;
+        Ok(stream)
+    }
+
+    /// Listens on `port` on every address of the node. Port 0 selects a free one.
+    pub fn listen(&self, port: u16) -> io::Result<TcpListener> {
+        let mut state = self.lock();
+        state.ensure_running()?;
+        Ok(TcpListener { port: state.tcp.listen(port)?, stack: self.clone() })
+    }
+}
+
+/// Accepts connections. Dropping it resets those that are not yet accepted.
+pub struct TcpListener {
+    stack: Stack,
+    port: u16,
+}
+
+impl TcpListener {
+    pub fn local_port(&self) -> u16 {
+        self.port
+    }
+
+    /// Returns the next established connection. Fails only when the node stops. Cancel safe.
+    pub async fn accept(&self) -> io::Result<TcpStream> {
+        coop::cooperative(poll_fn(|context| {
+            let mut state = self.stack.lock();
+            state.ensure_running()?;
+            let id = ready!(state.tcp.poll_accept(self.port, context));
+            let tuple = state.tcp.get_connection(id).tuple;
+            Poll::Ready(Ok(TcpStream { stack: self.stack.clone(), id, tuple }))
+        }))
+        .await
+    }
+}
+
+impl Drop for TcpListener {
+    fn drop(&mut self) {
+        let mut state = self.stack.lock();
+        state.tcp.close_listener(self.port);
+        state.outbox.wake_driver();
+    }
+}
+
+/// A TCP connection. Its addresses never change, even when a renumber retires them.
+///
+/// `shutdown` closes the sending direction only. Dropping the stream sends the buffered data and
+/// then closes it, or resets it if received data is unread.
+pub struct TcpStream {
+    stack: Stack,
+    id: ConnectionId,
+    tuple: Tuple,
+}
+
+impl TcpStream {
+    pub fn local_addr(&self) -> SocketAddrV4 {
+        self.tuple.local
+    }
+
+    pub fn peer_addr(&self) -> SocketAddrV4 {
+        self.tuple.remote
+    }
+
+    /// Discards unsent data and resets the connection.
+    pub fn abort(&self) {
+        let error = SocketError::new(ErrorKind::ConnectionAborted, "the connection was aborted");
+        self.update_connection(|connection| connection.abort(error));
+    }
+
+    fn update_connection<T>(&self, update: impl FnOnce(&mut Connection) -> T) -> T {
+        let mut state = self.stack.lock();
+        let result = update(state.tcp.get_connection(self.id));
+        state.tcp.schedule(self.id);
+        state.outbox.wake_driver();
+        result
+    }
+
+    /// Runs `poll`, and wakes the driver if it made progress.
+    fn poll_connection<T>(
+        &self,
+        context: &mut Context<'_>,
+        poll: impl FnOnce(&mut Connection, &mut Context<'_>) -> Poll<T>,
+    ) -> Poll<T> {
+        let budget = ready!(coop::poll_proceed(context));
+        let mut state = self.stack.lock();
+        let result = ready!(poll(state.tcp.get_connection(self.id), context));
+        budget.made_progress();
+        state.tcp.schedule(self.id);
+        state.outbox.wake_driver();
+        Poll::Ready(result)
+    }
+}
+
+impl AsyncRead for TcpStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.poll_connection(context, |connection, context| connection.poll_read(context, buffer))
+    }
+}
+
+impl AsyncWrite for TcpStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_connection(context, |connection, context| connection.poll_write(context, bytes))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.update_connection(|connection| {
+            connection.close();
+            connection.check_error()
+        }))
+    }
+}
+
+impl Drop for TcpStream {
+    fn drop(&mut self) {
+        self.update_connection(|connection| {
+            connection.owner = Owner::None;
+            connection.close();
+        });
+    }
+}
+
+impl std::fmt::Debug for TcpStream {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "TcpStream({} -> {})", self.tuple.local, self.tuple.remote)
+    }
+}
