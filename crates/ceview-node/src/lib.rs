@@ -1,5 +1,23 @@
 //! The protocol logic of one node, without I/O.
+//!
+//! [`ControlClient`] is the node's side of the control protocol: its view, key ring and lease.
 
+mod client;
+mod key_ring;
+mod lease;
+mod outbox;
+mod persistence;
 mod refusal;
 
+pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};
+pub use key_ring::{KeyPair, SecretKeys};
+pub use lease::{ClockReading, StoredLease};
+pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};
 pub use refusal::{FlowRefusal, Refusal, StopReason};
+
+/// Milliseconds on a monotonic clock that includes suspend, such as `CLOCK_BOOTTIME`.
+pub type Millis = u64;
+
+fn to_millis(duration: std::time::Duration) -> Millis {
+    duration.as_millis().try_into().unwrap_or(Millis::MAX)
+}

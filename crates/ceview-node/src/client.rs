@@ -1,0 +1,346 @@
+//! The node's side of the control protocol.
+
+mod inbound;
+mod outbound;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::{ClusterInfo, NodeStatus, PeerTarget};
+use ceview_model::{Endpoints, Generation, Head, NodeId, NodeView, UpdateError};
+use smol_str::SmolStr;
+
+pub use self::inbound::{ClientError, ClientEvent};
+use crate::key_ring::KeyRing;
+use crate::lease::LeaseState;
+use crate::outbox::{Confirmations, PeeringRequests};
+use crate::persistence::Persistence;
+use crate::{Checkpoint, ClockReading, Header, KeyPair, Millis, StopReason, StoredNode, Write};
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct ClientConfig {
+    pub name: SmolStr,
+    /// The secret of the enrollment token. Unused once the node has a view.
+    pub token_secret: Option<[u8; 32]>,
+    pub heartbeat_timeout: Duration,
+    /// Sends the ack of an empty range with the next heartbeat, which saves two packets. No gate
+    /// waits for such an ack, but the node's reported generation lags by one heartbeat, so this
+    /// is only for metered links (`journal/control-connection.md`).
+    pub defers_empty_acks: bool,
+    /// Random, and different for each run. Lease request IDs and jitter derive from it.
+    pub seed: u64,
+}
+
+impl std::fmt::Debug for ClientConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("ClientConfig").field("name", &self.name).finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Disconnected,
+    AwaitingWelcome,
+    /// `Resync` is due once the keys for `key_request` are on disk.
+    PreparingResync {
+        key_request: Option<Generation>,
+    },
+    AwaitingResyncWelcome,
+    AwaitingSnapshot,
+    Established(Sent),
+}
+
+/// What the current connection has carried. A report is due when the node's state differs from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Sent {
+    ack: Option<Head>,
+    status: Option<NodeStatus>,
+    has_endpoints: bool,
+    key_offer: Option<Generation>,
+    released_epoch: Option<u64>,
+    is_release_committed: bool,
+    is_heartbeat_due: bool,
+}
+
+/// The view, key ring and lease of one node, and the protocol that maintains them.
+///
+/// After any input, the caller:
+///
+/// 1. answers [`Self::get_key_request`] with [`Self::add_keys`];
+/// 2. performs [`Self::poll_write`] and reports it with [`Self::handle_write_result`];
+/// 3. sends [`Self::poll_message`] until it returns `None`;
+/// 4. repeats these steps at [`Self::poll_timeout`].
+///
+/// Each step may be delayed for any time. The packet path uses [`Self::view`], and asks
+/// [`Self::check_forwarding`] for each packet or batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ControlClient {
+    config: ClientConfig,
+    state: Option<Checkpoint>,
+    cluster: Arc<ClusterInfo>,
+    key_ring: KeyRing,
+    lease: LeaseState,
+    persistence: Persistence,
+    phase: Phase,
+    confirmations: Confirmations,
+    peering_requests: PeeringRequests,
+    unsent_idle_peers: BTreeSet<NodeId>,
+    endpoints: Option<Arc<Endpoints>>,
+    /// The newest generation that was not empty for this node.
+    last_edit: Generation,
+    /// Why the last update or snapshot was refused, until one is applied.
+    apply_error: Option<SmolStr>,
+    listen_port: u16,
+    max_unix_ms: u64,
+    has_listeners: bool,
+    is_shutting_down: bool,
+}
+
+impl ControlClient {
+    /// Starts from what is on disk. Fails if the stored log does not continue the checkpoint.
+    pub fn restore(
+        config: ClientConfig,
+        mut stored: StoredNode,
+        now: ClockReading,
+    ) -> Result<Self, UpdateError> {
+        let mut persistence = Persistence::new(&stored.log, config.seed);
+        stored.replay_log()?;
+        persistence.persisted_head = stored.checkpoint.as_ref().map(|state| state.view.head);
+        if stored.header.lease.is_some() {
+            // Counts the time until now against the lease, in case of another reboot.
+            persistence.mark_header_dirty();
+        }
+        Ok(Self {
+            state: stored.checkpoint,
+            cluster: stored.header.cluster,
+            key_ring: KeyRing::restore(stored.header.keys),
+            lease: LeaseState::restore(stored.header.lease, config.seed, now),
+            persistence,
+            phase: Phase::Disconnected,
+            confirmations: Confirmations::default(),
+            peering_requests: PeeringRequests::default(),
+            unsent_idle_peers: BTreeSet::new(),
+            endpoints: None,
+            last_edit: Generation(0),
+            apply_error: None,
+            listen_port: stored.header.listen_port,
+            max_unix_ms: stored.header.max_unix_ms,
+            has_listeners: true,
+            is_shutting_down: false,
+            config,
+        })
+    }
+
+    /// Returns the view that the packet path enforces.
+    pub fn view(&self) -> Option<&NodeView> {
+        self.state.as_ref().map(|state| &state.view)
+    }
+
+    pub fn cluster(&self) -> &Arc<ClusterInfo> {
+        &self.cluster
+    }
+
+    pub fn persisted_head(&self) -> Option<Head> {
+        self.persistence.persisted_head
+    }
+
+    /// Returns the key pairs that are on disk, and therefore usable.
+    pub fn keys(&self) -> &[KeyPair] {
+        self.key_ring.get_persisted()
+    }
+
+    /// Returns why the node cannot persist or apply generations.
+    pub fn get_error(&self) -> Option<&SmolStr> {
+        self.persistence.error.as_ref().or(self.apply_error.as_ref())
+    }
+
+    pub fn get_lease_expiry(&self, now: Millis) -> Option<Millis> {
+        self.lease.get_lease(now).ok().map(|lease| lease.expires_at)
+    }
+
+    /// Returns whether the node may pass a packet at `now`.
+    pub fn check_forwarding(&self, now: Millis) -> Result<(), StopReason> {
+        if self.is_shutting_down {
+            return Err(StopReason::ShutDown);
+        }
+        self.lease.get_lease(now)?;
+        let local = &self.view().ok_or(StopReason::NoLease)?.local;
+        if local.is_cut_off {
+            Err(StopReason::CutOff)
+        } else if !local.keys.iter().any(|key| self.key_ring.has_key(key)) {
+            Err(StopReason::KeysLost)
+        } else if !self.has_listeners {
+            Err(StopReason::ListenersNotBound)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether the connection must be closed and opened again, because the view names a key
+    /// that this node lost, or says that it is cut off. Only a `Hello` starts the repair.
+    pub fn needs_reconnect(&self) -> bool {
+        matches!(self.phase, Phase::Established(_))
+            && self.view().is_some_and(|view| view.local.is_cut_off || self.lacks_keys(view))
+    }
+
+    fn lacks_keys(&self, view: &NodeView) -> bool {
+        view.local.keys.iter().any(|key| !self.key_ring.has_key(key))
+    }
+
+    /// Returns the request for which the caller has to generate a [`KeyPair`].
+    pub fn get_key_request(&self) -> Option<Generation> {
+        let request = match (&self.phase, self.view()) {
+            (Phase::PreparingResync { key_request }, _) => *key_request,
+            (_, Some(view)) => view.key_request,
+            (_, None) => self.key_ring.get_all().is_empty().then_some(KeyPair::ENROLLMENT),
+        };
+        request.filter(|&request| !self.key_ring.has_request(request))
+    }
+
+    /// Stores `pair` if its request is still open.
+    pub fn add_keys(&mut self, pair: KeyPair) {
+        if self.get_key_request() == Some(pair.request) {
+            self.key_ring.add_pair(pair, self.state.as_ref().map(|state| &state.view));
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    pub fn is_write_due(&self, now: Millis) -> bool {
+        self.persistence.is_write_due(now)
+    }
+
+    /// Returns the next write, unless one is in flight.
+    pub fn poll_write(&mut self, now: ClockReading) -> Option<Write> {
+        if !self.is_write_due(now.boot_ms) {
+            return None;
+        }
+        Some(self.persistence.start_write(self.state.as_ref(), || Header {
+            keys: self.key_ring.get_all().to_vec(),
+            cluster: self.cluster.clone(),
+            lease: self.lease.to_stored(now),
+            listen_port: self.listen_port,
+            max_unix_ms: self.max_unix_ms.max(now.unix_ms),
+        }))
+    }
+
+    /// Reports the outcome of the write in flight. After a failure the node keeps enforcing and
+    /// forwarding, reports the error in its status, and retries.
+    pub fn handle_write_result(&mut self, result: Result<(), SmolStr>, now: Millis) {
+        if let Some(write) = self.persistence.finish_write(result, now)
+            && let Some(newest_key) = write.newest_key
+        {
+            self.key_ring.mark_persisted(newest_key);
+        }
+    }
+
+    /// Returns the next time after `now` at which an output or the forwarding state changes.
+    pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
+        [self.lease.poll_timeout(now), self.persistence.poll_timeout(now)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Replaces the description of the controllers. One that would strand the node is ignored.
+    pub fn set_cluster(&mut self, cluster: Arc<ClusterInfo>) {
+        let is_usable = !cluster.controllers.is_empty() && !cluster.trust_anchors.is_empty();
+        if is_usable && self.cluster != cluster {
+            self.cluster = cluster;
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    pub fn set_listen_port(&mut self, listen_port: u16) {
+        if std::mem::replace(&mut self.listen_port, listen_port) != listen_port {
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    /// Sets whether the node's applications are ready for traffic. They are by default.
+    pub fn set_has_listeners(&mut self, has_listeners: bool) {
+        self.has_listeners = has_listeners;
+    }
+
+    /// Sets the endpoints that peers should use for this node.
+    pub fn set_endpoints(&mut self, endpoints: Endpoints) {
+        if self.endpoints.as_deref() != Some(&endpoints) {
+            self.endpoints = Some(Arc::new(endpoints));
+            if let Phase::Established(sent) = &mut self.phase {
+                sent.has_endpoints = false;
+            }
+        }
+    }
+
+    /// States that no session is left on the old key of `owner`, whose keys are switched (R12).
+    pub fn confirm_keys(&mut self, owner: NodeId) {
+        if let Some(state) = &self.state {
+            self.confirmations.confirm_owner(owner, &state.view);
+        }
+    }
+
+    /// Asks for a peering, on each connection, until it is granted, refused or cancelled.
+    pub fn request_peering(&mut self, target: PeerTarget) {
+        self.peering_requests.add_target(target);
+    }
+
+    pub fn cancel_peering(&mut self, target: &PeerTarget) {
+        self.peering_requests.remove_target(target);
+    }
+
+    /// Reports `peer` idle on the current connection. Without one the report is dropped, because
+    /// it could be obsolete by the next.
+    pub fn report_idle(&mut self, peer: NodeId) {
+        if matches!(self.phase, Phase::Established(_)) {
+            self.unsent_idle_peers.insert(peer);
+        }
+    }
+
+    /// Makes a `Heartbeat` due, if a controller has welcomed the node.
+    pub fn request_heartbeat(&mut self) {
+        if let Phase::Established(sent) = &mut self.phase {
+            sent.is_heartbeat_due = true;
+        }
+    }
+
+    pub fn handle_disconnect(&mut self) {
+        self.phase = Phase::Disconnected;
+        self.lease.handle_disconnect();
+        self.unsent_idle_peers.clear();
+    }
+
+    /// Stops forwarding for good, and then releases the lease.
+    pub fn shut_down(&mut self) {
+        self.is_shutting_down = true;
+    }
+
+    /// Returns whether nothing is left to do after [`Self::shut_down`].
+    pub fn is_shutdown_complete(&self) -> bool {
+        let is_released =
+            matches!(&self.phase, Phase::Established(sent) if sent.is_release_committed);
+        self.is_shutting_down
+            && !self.lease.is_requesting()
+            && (is_released || self.get_releasable_epoch().is_none())
+    }
+
+    fn get_releasable_epoch(&self) -> Option<u64> {
+        // A node that can still resume from the lease on its disk must stay leased.
+        let lease = self.lease.get_newest().filter(|_| !self.lease.is_storable())?;
+        (!lease.allows_offline_start).then_some(lease.epoch)
+    }
+
+    /// Runs `edit`, and rewrites the header if the lease on disk may have become obsolete.
+    fn edit_lease(&mut self, edit: impl FnOnce(&mut LeaseState) -> bool) {
+        let was_storable = self.lease.is_storable();
+        if edit(&mut self.lease) && (was_storable || self.lease.is_storable()) {
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    fn discard_lease(&mut self, reason: StopReason) {
+        self.edit_lease(|lease| {
+            lease.discard_lease(reason);
+            true
+        });
+    }
+}

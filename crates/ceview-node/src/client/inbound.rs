@@ -1,0 +1,218 @@
+//! Messages from the controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::{
+    ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
+};
+use ceview_model::{Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange};
+use smol_str::ToSmolStr;
+
+use super::{ControlClient, Phase, Sent};
+use crate::{Checkpoint, LogRecord, StopReason};
+
+/// What a message did, where that matters outside the client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClientEvent {
+    Welcomed { incarnation: u32, peering_idle_timeout: Duration },
+    ResyncRequired(ResyncReason),
+    Applied { update: Update, change: ViewChange },
+    SnapshotApplied(ViewChange),
+    EndpointsChanged(Vec<NodeId>),
+    LeaseGranted(LeaseGrant),
+    PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
+    Redirected { address: String },
+}
+
+/// Why the connection has to be closed. The view is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Rejected(Rejection),
+    #[error("cannot apply an update: {0}")]
+    InvalidUpdate(UpdateError),
+    #[error("refused a snapshot at {snapshot:?}, because the node is at {head:?}")]
+    StaleSnapshot { snapshot: Head, head: Head },
+    #[error("the controller takes node_id={local} for node_id={announced}")]
+    DifferentNode { announced: NodeId, local: NodeId },
+    #[error("the controller sent a message out of order")]
+    UnexpectedMessage,
+}
+
+impl ControlClient {
+    /// Handles a message of the current connection. After an error the client is disconnected.
+    pub fn handle_message(
+        &mut self,
+        message: ControllerMessage,
+    ) -> Result<Option<ClientEvent>, ClientError> {
+        self.dispatch_message(message).inspect_err(|error| {
+            if matches!(error, ClientError::InvalidUpdate(_) | ClientError::StaleSnapshot { .. }) {
+                self.apply_error = Some(error.to_smolstr());
+            }
+            self.handle_disconnect();
+        })
+    }
+
+    fn dispatch_message(
+        &mut self,
+        message: ControllerMessage,
+    ) -> Result<Option<ClientEvent>, ClientError> {
+        use ControllerMessage as Message;
+        let event = match (&mut self.phase, message) {
+            (Phase::Disconnected, _) => return Err(ClientError::UnexpectedMessage),
+            (_, Message::Reject(rejection)) => {
+                if rejection == Rejection::Revoked {
+                    self.discard_lease(StopReason::Revoked);
+                }
+                return Err(ClientError::Rejected(rejection));
+            }
+            (
+                Phase::AwaitingWelcome | Phase::AwaitingResyncWelcome,
+                Message::Welcome { node_id, incarnation, peering_idle_timeout },
+            ) => {
+                self.handle_welcome(node_id)?;
+                ClientEvent::Welcomed { incarnation, peering_idle_timeout }
+            }
+            (Phase::AwaitingWelcome, Message::ResyncRequired { reason, key_request }) => {
+                match reason {
+                    ResyncReason::CutOff => self.discard_lease(StopReason::CutOff),
+                    // A node that resumed offline now knows that its rules are obsolete.
+                    ResyncReason::OldDisk => self.discard_lease(StopReason::NoLease),
+                    ResyncReason::NewEpoch => {}
+                }
+                self.phase = Phase::PreparingResync { key_request };
+                ClientEvent::ResyncRequired(reason)
+            }
+            (Phase::AwaitingSnapshot | Phase::Established(_), Message::Snapshot(snapshot)) => {
+                ClientEvent::SnapshotApplied(self.apply_snapshot(*snapshot)?)
+            }
+            (Phase::Established(_), Message::Update(update)) => self.apply_update(update)?,
+            (Phase::Established(_), Message::Endpoints { version, peers }) => {
+                ClientEvent::EndpointsChanged(self.apply_endpoints(version, peers))
+            }
+            (Phase::Established(_), Message::Lease(grant)) => {
+                if !self.lease.handle_grant(grant) {
+                    return Ok(None);
+                }
+                self.activate_grant();
+                ClientEvent::LeaseGranted(grant)
+            }
+            (Phase::Established(sent), Message::LeaseReleased) => {
+                sent.is_release_committed = sent.released_epoch.is_some();
+                return Ok(None);
+            }
+            (Phase::Established(_), Message::PeeringRefused { target, reason }) => {
+                self.cancel_peering(&target);
+                ClientEvent::PeeringRefused { target, reason }
+            }
+            (_, Message::Redirect { address }) => ClientEvent::Redirected { address },
+            (_, Message::Cluster(cluster)) => {
+                self.set_cluster(cluster);
+                return Ok(None);
+            }
+            (_, Message::Heartbeat) => return Ok(None),
+            _ => return Err(ClientError::UnexpectedMessage),
+        };
+        Ok(Some(event))
+    }
+
+    fn handle_welcome(&mut self, node_id: NodeId) -> Result<(), ClientError> {
+        self.validate_node_id(node_id)?;
+        if self.phase == Phase::AwaitingResyncWelcome || self.state.is_none() {
+            self.phase = Phase::AwaitingSnapshot;
+        } else {
+            self.establish_connection();
+        }
+        Ok(())
+    }
+
+    fn validate_node_id(&self, announced: NodeId) -> Result<(), ClientError> {
+        match self.view().map(|view| view.local.id) {
+            Some(local) if local != announced => {
+                Err(ClientError::DifferentNode { announced, local })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn establish_connection(&mut self) {
+        self.phase = Phase::Established(Sent::default());
+        self.confirmations.mark_all_unsent();
+        self.peering_requests.mark_all_unsent();
+    }
+
+    fn apply_update(&mut self, update: Update) -> Result<ClientEvent, ClientError> {
+        let view = &mut self.state.as_mut().ok_or(ClientError::UnexpectedMessage)?.view;
+        let change = view.apply_update(&update).map_err(ClientError::InvalidUpdate)?;
+        if update.to != update.from {
+            self.persistence.append_record(LogRecord::Update(update.clone()), view);
+        }
+        if let Some(&(generation, _)) = update.deltas.last() {
+            self.last_edit = generation;
+        }
+        self.handle_view_change(&change);
+        Ok(ClientEvent::Applied { update, change })
+    }
+
+    fn apply_snapshot(&mut self, snapshot: NodeView) -> Result<ViewChange, ClientError> {
+        self.validate_node_id(snapshot.local.id)?;
+        let generation = snapshot.head.generation;
+        let change = if let Some(state) = &mut self.state {
+            let head = state.view.head;
+            if (snapshot.head.epoch, generation) < (head.epoch, head.generation) {
+                return Err(ClientError::StaleSnapshot { snapshot: snapshot.head, head });
+            }
+            state.endpoints_version = 0;
+            state.view.apply_snapshot(snapshot)
+        } else {
+            let node_ids = snapshot.peers.keys().chain([&snapshot.local.id]);
+            let previous_records = node_ids.map(|&node_id| (node_id, None)).collect();
+            self.state = Some(Checkpoint { view: snapshot, endpoints_version: 0 });
+            ViewChange { has_rule_changes: true, previous_records }
+        };
+        self.persistence.request_checkpoint();
+        self.last_edit = generation;
+        // The controllers may have no record of the lease that the node held until now.
+        self.lease.restart_renewal();
+        self.handle_view_change(&change);
+        self.confirmations.rebase_on(generation);
+        self.establish_connection();
+        Ok(change)
+    }
+
+    fn handle_view_change(&mut self, change: &ViewChange) {
+        let Some(Checkpoint { view, .. }) = &self.state else { return };
+        self.apply_error = None;
+        if self.key_ring.prune_pairs(view) {
+            self.persistence.mark_header_dirty();
+        }
+        self.confirmations.handle_view_change(view, change);
+        self.peering_requests.handle_view_change(view, change);
+        if view.local.is_cut_off {
+            self.discard_lease(StopReason::CutOff);
+        }
+        self.activate_grant();
+    }
+
+    fn activate_grant(&mut self) {
+        if let Some(applied) = self.view().map(|view| view.head.generation) {
+            self.edit_lease(|lease| lease.activate_grant(applied));
+        }
+    }
+
+    fn apply_endpoints(
+        &mut self,
+        version: u64,
+        mut peers: Vec<(NodeId, Arc<Endpoints>)>,
+    ) -> Vec<NodeId> {
+        let Some(state) = &mut self.state else { return Vec::new() };
+        peers.retain(|(node_id, endpoints)| state.view.set_endpoints(*node_id, endpoints.clone()));
+        state.endpoints_version = version;
+        let changed: Vec<_> = peers.iter().map(|&(node_id, _)| node_id).collect();
+        if !changed.is_empty() {
+            self.persistence.append_record(LogRecord::Endpoints { version, peers }, &state.view);
+        }
+        changed
+    }
+}

@@ -1,0 +1,183 @@
+//! Messages to the controller. Each is derived from the node's state when it is sent, so nothing
+//! queues up behind a slow connection.
+
+use ceview_model::control::{
+    EnrollmentRequest, Hello, IdentityProof, KeyOffer, NodeMessage, NodeStatus,
+};
+use ceview_model::{Endpoints, Generation, IdentityKey};
+
+use super::{ControlClient, Phase, Sent};
+use crate::key_ring::KeyRing;
+use crate::outbox::MAX_IDS_PER_MESSAGE;
+use crate::{KeyPair, Millis};
+
+impl ControlClient {
+    /// Returns the pair whose identity key authenticates the next connection, or `None` while the
+    /// node has no keys on disk.
+    pub fn get_tls_keys(&self) -> Option<&KeyPair> {
+        let active_key = self.view().map(|view| view.local.keys.active());
+        let active_pair = self.keys().iter().find(|pair| Some(pair.wireguard_key) == active_key);
+        active_pair.or(self.keys().first())
+    }
+
+    /// Starts a connection that was authenticated with `tls_key`, and returns its first message.
+    /// Messages of an earlier connection must no longer be passed in.
+    ///
+    /// `prove` signs the channel binding of the connection with the identity key of a pair.
+    pub fn handle_connect(
+        &mut self,
+        tls_key: IdentityKey,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> NodeMessage {
+        self.handle_disconnect();
+        self.phase = Phase::AwaitingWelcome;
+        let tls_pair = self.keys().iter().find(|pair| pair.identity_key == tls_key);
+        let token_secret = self.config.token_secret.filter(|_| self.state.is_none());
+        let other_pairs = self.keys().iter().filter(|pair| pair.identity_key != tls_key);
+        NodeMessage::Hello(Box::new(Hello {
+            head: self.view().map(|view| view.head),
+            proofs: other_pairs.rev().take(Hello::MAX_PROOF_COUNT).map(prove).collect(),
+            enrollment: token_secret.zip(tls_pair).map(|(token_secret, pair)| EnrollmentRequest {
+                token_secret,
+                name: self.config.name.clone(),
+                wireguard_key: pair.wireguard_key,
+            }),
+            heartbeat_timeout: self.config.heartbeat_timeout,
+            endpoints_version: self.state.as_ref().map_or(0, |state| state.endpoints_version),
+            cluster_version: self.cluster.version,
+        }))
+    }
+
+    /// Returns whether a controller has welcomed the node and given it a view.
+    pub fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Established(_))
+    }
+
+    /// Returns the next message for the current connection.
+    pub fn poll_message(
+        &mut self,
+        now: Millis,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> Option<NodeMessage> {
+        if self.needs_reconnect() {
+            // An ack would claim that the node listens on a key that it does not have.
+            return None;
+        }
+        match &mut self.phase {
+            &mut Phase::PreparingResync { key_request } => {
+                let offer = match key_request {
+                    Some(request) => Some(build_offer(&self.key_ring, request, prove)?),
+                    None => None,
+                };
+                self.phase = Phase::AwaitingResyncWelcome;
+                Some(NodeMessage::Resync(offer))
+            }
+            Phase::Established(sent) => {
+                let mut sent = std::mem::take(sent);
+                let message = self.poll_report(&mut sent, now, prove);
+                self.phase = Phase::Established(sent);
+                message
+            }
+            _ => None,
+        }
+    }
+
+    fn poll_report(
+        &mut self,
+        sent: &mut Sent,
+        now: Millis,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> Option<NodeMessage> {
+        self.poll_ack(sent)
+            .or_else(|| self.poll_endpoints(sent))
+            .or_else(|| self.poll_status(sent, now))
+            .or_else(|| self.poll_lease(sent, now))
+            .or_else(|| self.poll_key_offer(sent, prove))
+            .or_else(|| self.poll_confirmations())
+            .or_else(|| self.peering_requests.take_target().map(NodeMessage::RequestPeering))
+            .or_else(|| self.poll_idle_peers())
+            .or_else(|| {
+                std::mem::take(&mut sent.is_heartbeat_due).then_some(NodeMessage::Heartbeat)
+            })
+    }
+
+    fn poll_ack(&self, sent: &mut Sent) -> Option<NodeMessage> {
+        let head = self.persisted_head().filter(|&head| sent.ack != Some(head))?;
+        let is_deferred = self.config.defers_empty_acks
+            && sent
+                .ack
+                .is_some_and(|ack| ack.epoch == head.epoch && ack.generation >= self.last_edit)
+            && !sent.is_heartbeat_due
+            && !self.lease.is_requesting();
+        if is_deferred {
+            return None;
+        }
+        sent.ack = Some(head);
+        Some(NodeMessage::Ack { epoch: head.epoch, generation: head.generation })
+    }
+
+    fn poll_endpoints(&self, sent: &mut Sent) -> Option<NodeMessage> {
+        let endpoints = self.endpoints.as_deref().filter(|_| !sent.has_endpoints)?;
+        sent.has_endpoints = true;
+        Some(NodeMessage::SetEndpoints(Box::new(Endpoints::clone(endpoints))))
+    }
+
+    fn poll_status(&self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {
+        let is_forwarding = self.check_forwarding(now).is_ok();
+        let status = NodeStatus { is_forwarding, error: self.get_error().cloned() };
+        if sent.status.as_ref() == Some(&status) {
+            return None;
+        }
+        sent.status = Some(status.clone());
+        Some(NodeMessage::Status(status))
+    }
+
+    fn poll_lease(&mut self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {
+        if !self.is_shutting_down {
+            let request_id = self.lease.poll_request(now)?;
+            return Some(NodeMessage::RequestLease { request_id });
+        }
+        // The release names the newest epoch, and waits until no earlier lease is left on disk.
+        if self.lease.is_requesting() || !self.persistence.is_header_persisted() {
+            return None;
+        }
+        let epoch = self.get_releasable_epoch().filter(|_| sent.released_epoch.is_none())?;
+        sent.released_epoch = Some(epoch);
+        Some(NodeMessage::ReleaseLease { epoch })
+    }
+
+    fn poll_key_offer(
+        &self,
+        sent: &mut Sent,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> Option<NodeMessage> {
+        let request =
+            self.view()?.key_request.filter(|&request| sent.key_offer != Some(request))?;
+        let offer = build_offer(&self.key_ring, request, prove)?;
+        sent.key_offer = Some(request);
+        Some(NodeMessage::OfferKeys(offer))
+    }
+
+    /// Confirms at the persisted generation, so that a restart cannot bring an old key back.
+    fn poll_confirmations(&mut self) -> Option<NodeMessage> {
+        let epoch = self.view()?.head.epoch;
+        let generation = self.persisted_head().filter(|head| head.epoch == epoch)?.generation;
+        let owners = self.confirmations.take_owners(generation);
+        (!owners.is_empty()).then_some(NodeMessage::ConfirmKeys { epoch, generation, owners })
+    }
+
+    fn poll_idle_peers(&mut self) -> Option<NodeMessage> {
+        let unsent = std::iter::from_fn(|| self.unsent_idle_peers.pop_first());
+        let peers: Vec<_> = unsent.take(MAX_IDS_PER_MESSAGE).collect();
+        (!peers.is_empty()).then_some(NodeMessage::ReportIdle(peers))
+    }
+}
+
+fn build_offer(
+    key_ring: &KeyRing,
+    request: Generation,
+    mut prove: impl FnMut(&KeyPair) -> IdentityProof,
+) -> Option<Box<KeyOffer>> {
+    let pair = key_ring.find_persisted(request)?;
+    Some(Box::new(KeyOffer { request, wireguard_key: pair.wireguard_key, identity: prove(pair) }))
+}

@@ -1,0 +1,121 @@
+//! The private keys that a node holds.
+
+use std::fmt;
+
+use ceview_model::control::Hello;
+use ceview_model::{Generation, IdentityKey, NodeView, WireguardKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
+
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SecretKeys {
+    pub wireguard: [u8; 32],
+    /// The Ed25519 seed.
+    pub identity: [u8; 32],
+}
+
+impl Drop for SecretKeys {
+    fn drop(&mut self) {
+        self.wireguard.zeroize();
+        self.identity.zeroize();
+    }
+}
+
+impl fmt::Debug for SecretKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKeys(..)")
+    }
+}
+
+/// A WireGuard key and an identity key, which are generated and erased together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyPair {
+    /// The key request that this pair answers, or [`KeyPair::ENROLLMENT`].
+    pub request: Generation,
+    pub wireguard_key: WireguardKey,
+    pub identity_key: IdentityKey,
+    pub secrets: SecretKeys,
+}
+
+impl KeyPair {
+    /// The `request` of a node's first pair.
+    pub const ENROLLMENT: Generation = Generation(0);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct KeyRing {
+    /// Oldest first.
+    pairs: Vec<KeyPair>,
+    /// The length of the prefix of `pairs` that is on disk.
+    persisted_count: usize,
+}
+
+impl KeyRing {
+    /// The most keys that one `Hello` can prove.
+    const MAX_PAIR_COUNT: usize = Hello::MAX_PROOF_COUNT + 1;
+
+    pub fn restore(pairs: Vec<KeyPair>) -> Self {
+        Self { persisted_count: pairs.len(), pairs }
+    }
+
+    pub fn get_all(&self) -> &[KeyPair] {
+        &self.pairs
+    }
+
+    /// Returns the pairs that may be offered and used, because a crash cannot lose them.
+    pub fn get_persisted(&self) -> &[KeyPair] {
+        &self.pairs[..self.persisted_count]
+    }
+
+    pub fn find_persisted(&self, request: Generation) -> Option<&KeyPair> {
+        self.get_persisted().iter().find(|pair| pair.request == request)
+    }
+
+    pub fn has_request(&self, request: Generation) -> bool {
+        self.pairs.iter().any(|pair| pair.request == request)
+    }
+
+    pub fn has_key(&self, key: WireguardKey) -> bool {
+        self.get_persisted().iter().any(|pair| pair.wireguard_key == key)
+    }
+
+    /// Adds `pair`. A full ring, which takes several interrupted resyncs, drops the oldest pair
+    /// that `view` does not name.
+    pub fn add_pair(&mut self, pair: KeyPair, view: Option<&NodeView>) {
+        if self.pairs.len() >= Self::MAX_PAIR_COUNT {
+            let is_named = |pair: &KeyPair| {
+                view.is_some_and(|view| view.local.keys.contains(pair.wireguard_key))
+            };
+            let oldest = self.pairs.iter().find(|pair| !is_named(pair));
+            let evicted_key = oldest.map(|pair| pair.wireguard_key);
+            self.retain_pairs(|pair| Some(pair.wireguard_key) != evicted_key);
+        }
+        self.pairs.push(pair);
+    }
+
+    /// Records that a write that included `newest_key` has succeeded.
+    pub fn mark_persisted(&mut self, newest_key: WireguardKey) {
+        if let Some(index) = self.pairs.iter().position(|pair| pair.wireguard_key == newest_key) {
+            self.persisted_count = self.persisted_count.max(index + 1);
+        }
+    }
+
+    /// Erases the pairs that `view` has no use for, and returns whether there were any.
+    ///
+    /// A pair for a request beyond the view stays: it was offered in a resync that may have been
+    /// committed, and the view comes from a replica that is behind.
+    pub fn prune_pairs(&mut self, view: &NodeView) -> bool {
+        self.retain_pairs(|pair| {
+            view.local.keys.contains(pair.wireguard_key)
+                || view.key_request == Some(pair.request)
+                || pair.request > view.head.generation
+        })
+    }
+
+    fn retain_pairs(&mut self, is_retained: impl Fn(&KeyPair) -> bool) -> bool {
+        let previous_count = self.pairs.len();
+        self.persisted_count = self.get_persisted().iter().filter(|pair| is_retained(pair)).count();
+        self.pairs.retain(is_retained);
+        self.pairs.len() != previous_count
+    }
+}

@@ -1,0 +1,175 @@
+//! A node's permission to forward (R17, R19).
+
+use ceview_model::Generation;
+use ceview_model::control::LeaseGrant;
+use serde::{Deserialize, Serialize};
+
+use crate::{Millis, StopReason, to_millis};
+
+/// Both clocks of a machine at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Changes with each boot. `boot_ms` is comparable only between equal IDs.
+    pub boot_id: u128,
+    pub boot_ms: Millis,
+    pub unix_ms: u64,
+}
+
+/// A lease that allows `offline_start`. No other lease is written to disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredLease {
+    epoch: u64,
+    saved_at: ClockReading,
+    remaining_ms: u64,
+}
+
+impl StoredLease {
+    /// Returns the time left at `now`, or `None` if there is none or it cannot be known.
+    fn get_remaining_ms(&self, now: ClockReading) -> Option<u64> {
+        let elapsed_ms = if now.boot_id == self.saved_at.boot_id {
+            now.boot_ms.checked_sub(self.saved_at.boot_ms)?
+        } else {
+            // Only the wall clock spans a reboot, and it proves nothing if it went backwards.
+            // The uptime is a lower bound whatever the wall clock says.
+            now.unix_ms.checked_sub(self.saved_at.unix_ms)?.max(now.boot_ms)
+        };
+        self.remaining_ms.checked_sub(elapsed_ms).filter(|&remaining_ms| remaining_ms > 0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Lease {
+    pub epoch: u64,
+    pub expires_at: Millis,
+    renews_at: Millis,
+    pub allows_offline_start: bool,
+}
+
+/// The steps of obtaining the next lease. They restart with each connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Renewal {
+    Idle,
+    Requested { request_id: u64, asked_at: Millis },
+    Granted { lease: Lease, generation: Generation },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct LeaseState {
+    current: Result<Lease, StopReason>,
+    renewal: Renewal,
+    next_request_id: u64,
+}
+
+impl LeaseState {
+    pub fn restore(stored: Option<StoredLease>, seed: u64, now: ClockReading) -> Self {
+        let current = stored.ok_or(StopReason::NoLease).and_then(|stored| {
+            let remaining_ms = stored.get_remaining_ms(now).ok_or(StopReason::LeaseExpired)?;
+            Ok(Lease {
+                epoch: stored.epoch,
+                expires_at: now.boot_ms.saturating_add(remaining_ms),
+                renews_at: now.boot_ms,
+                allows_offline_start: true,
+            })
+        });
+        Self { current, renewal: Renewal::Idle, next_request_id: seed }
+    }
+
+    /// Compares against `now` itself, so that a paused process cannot forward late.
+    pub fn get_lease(&self, now: Millis) -> Result<Lease, StopReason> {
+        let lease = self.current?;
+        if now < lease.expires_at { Ok(lease) } else { Err(StopReason::LeaseExpired) }
+    }
+
+    /// Returns the newest granted lease, whether or not it is in use yet.
+    pub fn get_newest(&self) -> Option<Lease> {
+        match self.renewal {
+            Renewal::Granted { lease, .. } => Some(lease),
+            _ => self.current.ok(),
+        }
+    }
+
+    pub fn is_storable(&self) -> bool {
+        self.current.is_ok_and(|lease| lease.allows_offline_start)
+    }
+
+    pub fn to_stored(&self, now: ClockReading) -> Option<StoredLease> {
+        let lease = self.get_lease(now.boot_ms).ok().filter(|lease| lease.allows_offline_start)?;
+        let remaining_ms = lease.expires_at - now.boot_ms;
+        Some(StoredLease { epoch: lease.epoch, saved_at: now, remaining_ms })
+    }
+
+    pub fn is_requesting(&self) -> bool {
+        matches!(self.renewal, Renewal::Requested { .. })
+    }
+
+    /// Starts a request if one is due, and returns its ID.
+    pub fn poll_request(&mut self, now: Millis) -> Option<u64> {
+        if self.renewal != Renewal::Idle || self.current.is_ok_and(|lease| now < lease.renews_at) {
+            return None;
+        }
+        let request_id = self.next_request_id;
+        self.next_request_id = request_id.wrapping_add(1);
+        self.renewal = Renewal::Requested { request_id, asked_at: now };
+        Some(request_id)
+    }
+
+    /// Returns whether `grant` answers the open request.
+    pub fn handle_grant(&mut self, grant: LeaseGrant) -> bool {
+        let Renewal::Requested { request_id, asked_at } = self.renewal else { return false };
+        if grant.request_id != request_id {
+            return false;
+        }
+        let duration_ms = to_millis(grant.duration);
+        let lease = Lease {
+            epoch: grant.epoch,
+            expires_at: asked_at.saturating_add(duration_ms),
+            renews_at: asked_at.saturating_add(get_renewal_interval_ms(duration_ms, request_id)),
+            allows_offline_start: grant.allows_offline_start,
+        };
+        self.renewal = Renewal::Granted { lease, generation: grant.generation };
+        true
+    }
+
+    /// Starts using a granted lease once its generation is applied. Returns whether it did.
+    pub fn activate_grant(&mut self, applied: Generation) -> bool {
+        let Renewal::Granted { lease, generation } = self.renewal else { return false };
+        if generation > applied {
+            return false;
+        }
+        self.current = Ok(lease);
+        self.renewal = Renewal::Idle;
+        true
+    }
+
+    /// Abandons the open request, and makes the next one due.
+    pub fn restart_renewal(&mut self) {
+        self.renewal = Renewal::Idle;
+        if let Ok(lease) = &mut self.current {
+            lease.renews_at = 0;
+        }
+    }
+
+    pub fn handle_disconnect(&mut self) {
+        if self.renewal != Renewal::Idle {
+            self.restart_renewal();
+        }
+    }
+
+    pub fn discard_lease(&mut self, reason: StopReason) {
+        self.current = Err(reason);
+        self.renewal = Renewal::Idle;
+    }
+
+    /// Returns the next renewal or expiry after `now`.
+    pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
+        let lease = self.current.ok()?;
+        [lease.renews_at, lease.expires_at].into_iter().find(|&deadline| deadline > now)
+    }
+}
+
+/// A day's lease is renewed about hourly, so that a node that goes offline keeps nearly all of it.
+/// A short lease is renewed at up to a third of its duration. The random `request_id` adds jitter.
+fn get_renewal_interval_ms(duration_ms: u64, request_id: u64) -> u64 {
+    let interval_ms = (duration_ms / 24).max(60_000).min(duration_ms / 3);
+    interval_ms - request_id % (interval_ms / 4 + 1)
+}

@@ -1,0 +1,105 @@
+//! Reports that outlive a connection, and are therefore repeated after each `Welcome`.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use ceview_model::control::PeerTarget;
+use ceview_model::{Generation, Keys, NodeId, NodeView, ViewChange};
+
+/// The most node IDs in one message, which keeps a hub's reports below the frame size limit.
+pub(crate) const MAX_IDS_PER_MESSAGE: usize = 2048;
+
+/// The key switches that this node has confirmed and whose old key is not retired yet (R12).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Confirmations {
+    /// The generation at which each owner's switch was confirmed.
+    confirmed: BTreeMap<NodeId, Generation>,
+    /// Sorted by generation. An entry that differs from `confirmed` is obsolete.
+    unsent: VecDeque<(Generation, NodeId)>,
+}
+
+impl Confirmations {
+    pub fn confirm_owner(&mut self, owner: NodeId, view: &NodeView) {
+        let keys = view.get_record(owner).map(|record| record.keys);
+        if matches!(keys, Some(Keys::Switched { .. })) && !self.confirmed.contains_key(&owner) {
+            self.confirmed.insert(owner, view.head.generation);
+            self.unsent.push_back((view.head.generation, owner));
+        }
+    }
+
+    /// Forgets the confirmations of owners whose keys changed.
+    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) {
+        for (&node_id, previous) in &change.previous_records {
+            let keys = view.get_record(node_id).map(|record| record.keys);
+            if keys != previous.as_ref().map(|record| record.keys) {
+                self.confirmed.remove(&node_id);
+            }
+        }
+        if self.confirmed.is_empty() {
+            self.unsent = VecDeque::new();
+        }
+    }
+
+    /// Restates every confirmation at `generation`, the head of a snapshot.
+    pub fn rebase_on(&mut self, generation: Generation) {
+        self.confirmed.values_mut().for_each(|confirmed_at| *confirmed_at = generation);
+    }
+
+    pub fn mark_all_unsent(&mut self) {
+        self.unsent = self.confirmed.iter().map(|(&owner, &at)| (at, owner)).collect();
+        self.unsent.make_contiguous().sort_unstable();
+    }
+
+    /// Dequeues owners that were confirmed at or before `persisted`.
+    pub fn take_owners(&mut self, persisted: Generation) -> Vec<NodeId> {
+        let mut owners = Vec::new();
+        while owners.len() < MAX_IDS_PER_MESSAGE
+            && let Some((at, owner)) = self.unsent.pop_front_if(|&mut (at, _)| at <= persisted)
+        {
+            if self.confirmed.get(&owner) == Some(&at) {
+                owners.push(owner);
+            }
+        }
+        owners
+    }
+}
+
+/// The peerings that this node waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct PeeringRequests {
+    open: BTreeSet<PeerTarget>,
+    unsent: BTreeSet<PeerTarget>,
+}
+
+impl PeeringRequests {
+    pub fn add_target(&mut self, target: PeerTarget) {
+        if self.open.insert(target.clone()) {
+            self.unsent.insert(target);
+        }
+    }
+
+    pub fn remove_target(&mut self, target: &PeerTarget) {
+        self.open.remove(target);
+        self.unsent.remove(target);
+    }
+
+    /// Closes the requests that `change` has granted.
+    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange) {
+        if self.open.is_empty() {
+            return;
+        }
+        for record in change.previous_records.keys().filter_map(|&id| view.get_record(id)) {
+            self.remove_target(&PeerTarget::Name(record.identity.name.clone()));
+            for address in record.addresses.iter() {
+                self.remove_target(&PeerTarget::Address(address));
+            }
+        }
+    }
+
+    pub fn mark_all_unsent(&mut self) {
+        self.unsent = self.open.clone();
+    }
+
+    pub fn take_target(&mut self) -> Option<PeerTarget> {
+        self.unsent.pop_first()
+    }
+}

@@ -1,0 +1,228 @@
+//! What a node stores, and which part of it is already on disk.
+//!
+//! The view is stored as a checkpoint and a log, so that a write is as large as the update and not
+//! as large as the view.
+
+use std::sync::Arc;
+
+use ceview_model::control::ClusterInfo;
+use ceview_model::{
+    Endpoints, Head, NodeId, NodeView, Operation, Update, UpdateError, WireguardKey,
+};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{KeyPair, Millis, StoredLease};
+
+const RETRY_INTERVAL_MS: u64 = 500;
+
+/// The log weight at which even the smallest view is checkpointed.
+const MIN_LOG_WEIGHT: usize = 128;
+
+/// The small, rarely changing part of a node's state, which is rewritten as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Header {
+    pub keys: Vec<KeyPair>,
+    pub cluster: Arc<ClusterInfo>,
+    pub lease: Option<StoredLease>,
+    /// The UDP port of the last run, or 0.
+    pub listen_port: u16,
+    /// The newest wall-clock time of any run. WireGuard peers ignore a handshake whose timestamp
+    /// is older than one that they have seen.
+    pub max_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub view: NodeView,
+    /// The version of the last `Endpoints` message that `view` includes.
+    pub endpoints_version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LogRecord {
+    Update(Update),
+    Endpoints { version: u64, peers: Vec<(NodeId, Arc<Endpoints>)> },
+}
+
+impl LogRecord {
+    /// Returns the size in units of about one rule or peer.
+    fn get_weight(&self) -> usize {
+        let get_operation_weight = |operation: &Operation| match operation {
+            Operation::EditRules(delta) => delta.added.len() + delta.removed.len(),
+            _ => 1,
+        };
+        1 + match self {
+            Self::Update(update) => {
+                let operations = update.deltas.iter().flat_map(|(_, delta)| delta.iter());
+                operations.map(get_operation_weight).sum()
+            }
+            Self::Endpoints { peers, .. } => peers.len(),
+        }
+    }
+}
+
+/// One atomic, durable write.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Write {
+    pub header: Option<Box<Header>>,
+    /// Replaces the stored checkpoint and empties the stored log.
+    pub checkpoint: Option<Box<Checkpoint>>,
+    /// Appended to the stored log.
+    pub log: Vec<LogRecord>,
+}
+
+/// The content of a node's disk. The default is an empty disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StoredNode {
+    pub header: Header,
+    pub checkpoint: Option<Checkpoint>,
+    pub log: Vec<LogRecord>,
+}
+
+impl StoredNode {
+    /// Performs `write` on an in-memory disk.
+    pub fn apply_write(&mut self, write: Write) {
+        if let Some(header) = write.header {
+            self.header = *header;
+        }
+        if let Some(checkpoint) = write.checkpoint {
+            self.checkpoint = Some(*checkpoint);
+            self.log.clear();
+        }
+        self.log.extend(write.log);
+    }
+
+    /// Folds the log into the checkpoint.
+    pub fn replay_log(&mut self) -> Result<(), UpdateError> {
+        let Some(checkpoint) = &mut self.checkpoint else { return Ok(()) };
+        for record in std::mem::take(&mut self.log) {
+            match record {
+                LogRecord::Update(update) => drop(checkpoint.view.apply_update(&update)?),
+                LogRecord::Endpoints { version, peers } => {
+                    checkpoint.endpoints_version = version;
+                    for (node_id, endpoints) in peers {
+                        checkpoint.view.set_endpoints(node_id, endpoints);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What becomes durable when the write in flight succeeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct InFlight {
+    head: Option<Head>,
+    has_header: bool,
+    pub newest_key: Option<WireguardKey>,
+}
+
+/// Tracks the difference between memory and disk, with at most one write in flight.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Persistence {
+    pub persisted_head: Option<Head>,
+    /// Why the last write failed, until one succeeds.
+    pub error: Option<SmolStr>,
+    is_header_dirty: bool,
+    /// The next write is a checkpoint, which makes `pending_log` unnecessary.
+    needs_checkpoint: bool,
+    pending_log: Vec<LogRecord>,
+    /// The weight of the records since the last checkpoint.
+    log_weight: usize,
+    /// Differs between nodes, so that one rule change does not checkpoint all of them.
+    checkpoint_jitter: u8,
+    in_flight: Option<InFlight>,
+    retries_at: Millis,
+}
+
+impl Persistence {
+    pub fn new(stored_log: &[LogRecord], seed: u64) -> Self {
+        Self {
+            persisted_head: None,
+            error: None,
+            is_header_dirty: false,
+            needs_checkpoint: false,
+            pending_log: Vec::new(),
+            log_weight: stored_log.iter().map(LogRecord::get_weight).sum(),
+            checkpoint_jitter: (seed >> 56) as u8,
+            in_flight: None,
+            retries_at: 0,
+        }
+    }
+
+    pub fn mark_header_dirty(&mut self) {
+        self.is_header_dirty = true;
+    }
+
+    pub fn is_header_persisted(&self) -> bool {
+        !self.is_header_dirty && self.in_flight.is_none_or(|write| !write.has_header)
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        self.needs_checkpoint = true;
+        self.pending_log = Vec::new();
+        self.log_weight = 0;
+    }
+
+    /// Queues `record`, which `view` already includes. The queue is bounded by the size of `view`.
+    pub fn append_record(&mut self, record: LogRecord, view: &NodeView) {
+        if self.needs_checkpoint {
+            return;
+        }
+        self.log_weight += record.get_weight();
+        let base_weight = MIN_LOG_WEIGHT + view.peers.len() + view.rules.as_slice().len();
+        if self.log_weight > base_weight + base_weight * usize::from(self.checkpoint_jitter) / 128 {
+            self.request_checkpoint();
+        } else {
+            self.pending_log.push(record);
+        }
+    }
+
+    pub fn is_write_due(&self, now: Millis) -> bool {
+        (self.is_header_dirty || self.needs_checkpoint || !self.pending_log.is_empty())
+            && self.in_flight.is_none()
+            && now >= self.retries_at
+    }
+
+    pub fn start_write(
+        &mut self,
+        checkpoint: Option<&Checkpoint>,
+        build_header: impl FnOnce() -> Header,
+    ) -> Write {
+        let header = std::mem::take(&mut self.is_header_dirty).then(|| Box::new(build_header()));
+        let newest_pair = header.as_ref().and_then(|header| header.keys.last());
+        self.in_flight = Some(InFlight {
+            head: checkpoint.map(|checkpoint| checkpoint.view.head),
+            has_header: header.is_some(),
+            newest_key: newest_pair.map(|pair| pair.wireguard_key),
+        });
+        let needs_checkpoint = std::mem::take(&mut self.needs_checkpoint);
+        Write {
+            header,
+            checkpoint: checkpoint.filter(|_| needs_checkpoint).cloned().map(Box::new),
+            log: std::mem::take(&mut self.pending_log),
+        }
+    }
+
+    /// Returns the write if it succeeded. A failed write may or may not be on disk, so the retry
+    /// rewrites everything.
+    pub fn finish_write(&mut self, result: Result<(), SmolStr>, now: Millis) -> Option<InFlight> {
+        let write = self.in_flight.take()?;
+        self.error = result.err();
+        if self.error.is_some() {
+            self.mark_header_dirty();
+            self.request_checkpoint();
+            self.retries_at = now + RETRY_INTERVAL_MS;
+            return None;
+        }
+        self.retries_at = 0;
+        self.persisted_head = write.head;
+        Some(write)
+    }
+
+    pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
+        (self.retries_at > now).then_some(self.retries_at)
+    }
+}
