@@ -1,0 +1,164 @@
+//! Finds the flows between two sets of nodes that a rule set does not allow, without visiting
+//! pairs of nodes (`journal/flow-diff.md`).
+
+use ceview_model::{Service, subtract_services};
+use foldhash::HashMap;
+use roaring::RoaringBitmap;
+use smallvec::SmallVec;
+
+use crate::node_sets::{Block, NodeSets, SetId};
+
+/// The blocks of one rule set, indexed by either end.
+pub struct BlockIndex<'a> {
+    sets: &'a NodeSets,
+    /// Each list is sorted by the other end, which is the first element of the pair.
+    by_source: HashMap<SetId, Vec<(SetId, Block)>>,
+    by_destination: HashMap<SetId, Vec<(SetId, Block)>>,
+}
+
+impl<'a> BlockIndex<'a> {
+    pub fn new(sets: &'a NodeSets, blocks: impl Iterator<Item = Block>) -> Self {
+        let mut index =
+            Self { sets, by_source: HashMap::default(), by_destination: HashMap::default() };
+        let mut blocks: Vec<_> = blocks.collect();
+        blocks.sort_unstable();
+        blocks.dedup();
+        for block in blocks {
+            index.by_source.entry(block.source).or_default().push((block.destination, block));
+            index.by_destination.entry(block.destination).or_default().push((block.source, block));
+        }
+        index
+    }
+
+    /// Lists the blocks that allow one of `services` from a node of `source` to a node of
+    /// `destination`.
+    pub fn find_overlapping(
+        &self,
+        source: SetId,
+        destination: SetId,
+        services: &[Service],
+    ) -> Vec<Block> {
+        let (sources, destinations) =
+            (self.sets.get_neighbors(source), self.sets.get_neighbors(destination));
+        let (index, near_ends, far_ends) = if sources.len() <= destinations.len() {
+            (&self.by_source, sources, destinations)
+        } else {
+            (&self.by_destination, destinations, sources)
+        };
+        let mut blocks = Vec::new();
+        let mut collect = |&(_, block): &(SetId, Block)| {
+            if overlaps(services, block.service) {
+                blocks.push(block);
+            }
+        };
+        for entries in near_ends.iter().filter_map(|end| index.get(end)) {
+            if entries.len() <= far_ends.len() {
+                let is_far_end = |(end, _): &&(SetId, Block)| far_ends.binary_search(end).is_ok();
+                entries.iter().filter(is_far_end).for_each(&mut collect);
+                continue;
+            }
+            for far_end in far_ends {
+                let tail = &entries[entries.partition_point(|(end, _)| end < far_end)..];
+                tail.iter().take_while(|(end, _)| end == far_end).for_each(&mut collect);
+            }
+        }
+        blocks
+    }
+}
+
+/// Returns whether `service` overlaps `services`, which are sorted and disjoint.
+fn overlaps(services: &[Service], service: Service) -> bool {
+    let start = (service.protocol, service.first_port);
+    let index = services.partition_point(|other| (other.protocol, other.last_port) < start);
+    services.get(index).is_some_and(|other| {
+        other.protocol == service.protocol && other.first_port <= service.last_port
+    })
+}
+
+/// Source nodes to which the same blocks apply.
+#[derive(Default)]
+pub struct SourceGroup {
+    /// The representatives of the classes in the group.
+    pub representatives: Vec<u32>,
+    pub node_count: u64,
+    sets: SmallVec<[SetId; 4]>,
+}
+
+/// What some blocks allow between two sets of nodes.
+pub struct Coverage<'a> {
+    destinations: &'a RoaringBitmap,
+    /// By source set: the destinations that each service is allowed to.
+    allowed: HashMap<SetId, Vec<(Service, RoaringBitmap)>>,
+    /// A partition of the source nodes.
+    pub groups: Vec<SourceGroup>,
+}
+
+impl<'a> Coverage<'a> {
+    pub fn new(
+        sets: &'a NodeSets,
+        source: SetId,
+        destination: SetId,
+        mut blocks: Vec<Block>,
+    ) -> Self {
+        let destinations = sets.get(destination);
+        let mut allowed: HashMap<_, Vec<_>> = HashMap::default();
+        blocks.sort_unstable_by_key(|block| (block.source, block.service));
+        for run in blocks.chunk_by(|a, b| (a.source, a.service) == (b.source, b.service)) {
+            let mut union = RoaringBitmap::new();
+            run.iter().for_each(|block| union |= sets.get(block.destination) & destinations);
+            allowed.entry(run[0].source).or_default().push((run[0].service, union));
+        }
+        let mut groups: HashMap<SmallVec<[SetId; 4]>, SourceGroup> = HashMap::default();
+        for node in sets.list_representatives(source) {
+            let signature = sets.get_signature(node).iter().copied();
+            let group = groups.entry(signature.filter(|id| allowed.contains_key(id)).collect());
+            let group = group.or_default();
+            group.representatives.push(node);
+            group.node_count += sets.get_class_size(node);
+        }
+        let mut groups: Vec<_> =
+            groups.into_iter().map(|(sets, group)| SourceGroup { sets, ..group }).collect();
+        // Groups with few blocks come first, because they end a search for a denied flow soonest.
+        groups.sort_unstable_by_key(|group| (group.sets.len(), group.representatives[0]));
+        Self { destinations, allowed, groups }
+    }
+
+    /// Returns the destinations on which `group` may not use `port`.
+    pub fn find_denied(&self, group: &SourceGroup, protocol: u8, port: u16) -> RoaringBitmap {
+        let mut denied = self.destinations.clone();
+        for (service, destinations) in group.sets.iter().flat_map(|id| &self.allowed[id]) {
+            if service.contains(protocol, port) {
+                denied -= destinations;
+            }
+        }
+        denied
+    }
+
+    /// Cuts `services` into ranges in each of which every port has the same verdicts. The ranges
+    /// that no block mentions come first.
+    pub fn split_services(&self, services: &[Service]) -> Vec<Service> {
+        let mentioned: Vec<_> =
+            self.allowed.values().flatten().map(|(service, _)| *service).collect();
+        let mut cuts: Vec<(u8, u32)> = mentioned
+            .iter()
+            .flat_map(|service| {
+                [u32::from(service.first_port), u32::from(service.last_port) + 1]
+                    .map(|port| (service.protocol, port))
+            })
+            .collect();
+        cuts.sort_unstable();
+        cuts.dedup();
+        let mut ranges = subtract_services(services.to_vec(), mentioned);
+        for mut rest in subtract_services(services.to_vec(), ranges.clone()) {
+            let (start, end) = (rest.first_port.into(), rest.last_port.into());
+            let inner = cuts.partition_point(|&cut| cut <= (rest.protocol, start))
+                ..cuts.partition_point(|&cut| cut <= (rest.protocol, end));
+            for &(_, port) in &cuts[inner] {
+                ranges.push(Service { last_port: port as u16 - 1, ..rest });
+                rest.first_port = port as u16;
+            }
+            ranges.push(rest);
+        }
+        ranges
+    }
+}

@@ -1,0 +1,192 @@
+//! The flows that a change of rules or tags opens and closes.
+
+use std::collections::BTreeMap;
+
+use ceview_model::{Rule, RuleSet, Selector, Service, Subject, subtract_services};
+use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::coverage::{BlockIndex, Coverage, SourceGroup};
+use crate::node_sets::{Block, NodeSets, NodeSetsBuilder, SetId};
+
+/// Both lists are sorted by descending `pair_count`. A pair of nodes that several rules relate is
+/// counted in the entry of each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowDiff {
+    pub opened: Vec<FlowChange>,
+    pub closed: Vec<FlowChange>,
+}
+
+/// The flows whose verdict changes, among those that the rules from `source` to `destination`
+/// allow on one side of a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowChange {
+    pub source: Selector,
+    pub destination: Selector,
+    /// The services whose verdict changes for at least one pair. Sorted and disjoint.
+    pub services: Vec<Service>,
+    pub source_count: u64,
+    pub destination_count: u64,
+    /// The ordered pairs of distinct nodes for which at least one service changes.
+    pub pair_count: u64,
+}
+
+/// Compares what `old` and `new` allow. The same index denotes the same node in both subject lists.
+pub fn diff_flows(old: (&RuleSet, &[Subject<'_>]), new: (&RuleSet, &[Subject<'_>])) -> FlowDiff {
+    let mut builder = NodeSetsBuilder::default();
+    let [old_blocks, new_blocks] = [
+        builder.evaluate(&Vec::from_iter(old.0.as_slice()), old.1),
+        builder.evaluate(&Vec::from_iter(new.0.as_slice()), new.1),
+    ];
+    let added = list_candidates(&mut builder, &new_blocks, &old_blocks);
+    let removed = list_candidates(&mut builder, &old_blocks, &new_blocks);
+    let sets = builder.build(old.1.len().max(new.1.len()));
+    FlowDiff {
+        opened: list_changes(&sets, added, &old_blocks),
+        closed: list_changes(&sets, removed, &new_blocks),
+    }
+}
+
+/// Flows that the other side of the change may not allow.
+struct Candidate<'r> {
+    rule: &'r Rule,
+    source: SetId,
+    destination: SetId,
+    /// Sorted and disjoint.
+    services: Vec<Service>,
+}
+
+/// Groups the `blocks` that `other_blocks` lacks by their ends.
+fn list_candidates<'r>(
+    builder: &mut NodeSetsBuilder,
+    blocks: &[(&'r Rule, Block)],
+    other_blocks: &[(&Rule, Block)],
+) -> Vec<Candidate<'r>> {
+    let unchanged: HashSet<Block> = other_blocks.iter().map(|&(_, block)| block).collect();
+    let counterparts: HashMap<&Rule, Block> = other_blocks.iter().copied().collect();
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for &(rule, block) in blocks.iter().filter(|(_, block)| !unchanged.contains(block)) {
+        let key = (&rule.source, &rule.destination, block.source, block.destination);
+        groups.entry(key).or_default().push(rule);
+    }
+    let mut differences = HashMap::default();
+    let mut subtract = |set: SetId, subtrahend: SetId| {
+        *differences.entry((set, subtrahend)).or_insert_with(|| {
+            builder.intern(&Vec::from_iter(builder.get(set) - builder.get(subtrahend)))
+        })
+    };
+    let to_candidate =
+        |((_, _, mut source, mut destination), rules): ((_, _, _, _), Vec<&'r Rule>)| {
+            // If a retag changed one end of rules that both sides have, only the retagged nodes matter.
+            if rules.iter().all(|rule| counterparts.contains_key(rule)) {
+                let counterpart = counterparts[rules[0]];
+                if counterpart.destination == destination {
+                    source = subtract(source, counterpart.source);
+                } else if counterpart.source == source {
+                    destination = subtract(destination, counterpart.destination);
+                }
+            }
+            let services = merge_services(rules.iter().map(|rule| rule.service).collect());
+            Candidate { rule: rules[0], source, destination, services }
+        };
+    groups.into_iter().map(to_candidate).collect()
+}
+
+fn list_changes(
+    sets: &NodeSets,
+    candidates: Vec<Candidate<'_>>,
+    other_blocks: &[(&Rule, Block)],
+) -> Vec<FlowChange> {
+    let index = BlockIndex::new(sets, other_blocks.iter().map(|&(_, block)| block));
+    let mut changes: Vec<FlowChange> = Vec::new();
+    for change in candidates.iter().filter_map(|candidate| measure_change(sets, &index, candidate))
+    {
+        match changes.last_mut() {
+            // A rule with `SameUser` has one candidate for each user, and these are disjoint.
+            Some(last)
+                if (&last.source, &last.destination) == (&change.source, &change.destination) =>
+            {
+                last.services = merge_services([&last.services[..], &change.services].concat());
+                last.source_count += change.source_count;
+                last.destination_count += change.destination_count;
+                last.pair_count += change.pair_count;
+            }
+            _ => changes.push(change),
+        }
+    }
+    changes.sort_by_key(|change| std::cmp::Reverse(change.pair_count));
+    changes
+}
+
+/// Returns the flows of `candidate` that the blocks in `index` deny, if there are any.
+fn measure_change(
+    sets: &NodeSets,
+    index: &BlockIndex<'_>,
+    candidate: &Candidate<'_>,
+) -> Option<FlowChange> {
+    let &Candidate { rule, source, destination, .. } = candidate;
+    let (sources, destinations) = (sets.get(source), sets.get(destination));
+    let mut blocks = index.find_overlapping(source, destination, &candidate.services);
+    let is_total = |block: &mut Block| {
+        sources.is_subset(sets.get(block.source))
+            && destinations.is_subset(sets.get(block.destination))
+    };
+    let still_allowed = blocks.extract_if(.., is_total).map(|block| block.service).collect();
+    let services = subtract_services(candidate.services.clone(), still_allowed);
+    if services.is_empty() || sources.is_empty() || destinations.is_empty() {
+        return None;
+    }
+    let coverage = Coverage::new(sets, source, destination, blocks);
+    let mut ranges = coverage.split_services(&services);
+    let find_denied = |group: &SourceGroup, range: &Service| {
+        let mut denied = coverage.find_denied(group, range.protocol, range.first_port);
+        if group.node_count == 1 {
+            denied.remove(group.representatives[0]);
+        }
+        denied
+    };
+    ranges
+        .retain(|range| coverage.groups.iter().any(|group| !find_denied(group, range).is_empty()));
+
+    let (mut source_count, mut pair_count) = (0, 0);
+    let mut changed_destinations = RoaringBitmap::new();
+    for group in &coverage.groups {
+        let is_excluded = group.node_count == 1 && destinations.contains(group.representatives[0]);
+        let mut denied = RoaringBitmap::new();
+        for range in &ranges {
+            denied |= find_denied(group, range);
+            if denied.len() + u64::from(is_excluded) == destinations.len() {
+                break;
+            }
+        }
+        let own_classes = group.representatives.iter().filter(|&&node| denied.contains(node));
+        let self_pair_count: u64 = own_classes.map(|&node| sets.get_class_size(node)).sum();
+        let group_pair_count = group.node_count * denied.len() - self_pair_count;
+        pair_count += group_pair_count;
+        source_count += group.node_count.min(group_pair_count);
+        changed_destinations |= denied;
+    }
+    (pair_count > 0).then(|| FlowChange {
+        source: rule.source.clone(),
+        destination: rule.destination.clone(),
+        services: merge_services(ranges),
+        source_count,
+        destination_count: changed_destinations.len(),
+        pair_count,
+    })
+}
+
+/// Sorts `services`, and joins those that overlap or are adjacent.
+fn merge_services(mut services: Vec<Service>) -> Vec<Service> {
+    services.sort_unstable();
+    services.dedup_by(|next, merged| {
+        let is_joined = next.protocol == merged.protocol
+            && next.first_port <= merged.last_port.saturating_add(1);
+        if is_joined {
+            merged.last_port = merged.last_port.max(next.last_port);
+        }
+        is_joined
+    });
+    services
+}

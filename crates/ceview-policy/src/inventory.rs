@@ -1,0 +1,145 @@
+//! Inventories and address maps in CSV.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::hash::Hash;
+use std::net::Ipv4Addr;
+
+use ceview_model::{Identity, Subject};
+use foldhash::HashMap;
+use smol_str::{SmolStr, format_smolstr};
+
+use crate::error::quote;
+use crate::names::{normalize_name, validate_name, validate_tag, validate_user};
+use crate::table::{Column, CsvError, read_table, write_table};
+
+const NAME: Column =
+    Column { headings: &["name", "node", "node name", "hostname"], is_required: true };
+
+const INVENTORY_COLUMNS: [Column; 4] = [
+    NAME,
+    Column { headings: &["address", "ip", "ip address", "ipv4"], is_required: false },
+    Column { headings: &["tags", "tag"], is_required: true },
+    Column { headings: &["user"], is_required: false },
+];
+
+const ADDRESS_MAP_COLUMNS: [Column; 2] =
+    [NAME, Column { headings: &["new_address", "new ip", "new"], is_required: true }];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inventory {
+    /// In file order. Names and addresses are unique.
+    pub rows: Vec<InventoryRow>,
+    /// If false, the file says nothing about users, and existing nodes keep theirs.
+    pub has_user_column: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InventoryRow {
+    pub identity: Identity,
+    pub address: Option<Ipv4Addr>,
+}
+
+impl Inventory {
+    /// Lists the rows as rules see them. A row without an address gets 0.0.0.0.
+    pub fn list_subjects(&self) -> Vec<Subject<'_>> {
+        let subjects = self.rows.iter().map(|row| Subject {
+            identity: &row.identity,
+            address: row.address.unwrap_or(Ipv4Addr::UNSPECIFIED),
+        });
+        subjects.collect()
+    }
+}
+
+/// Reads the columns `name`, `address` (optional), `tags` and `user` (optional).
+pub fn read_inventory(text: &str) -> Result<Inventory, CsvError> {
+    let mut rows = Vec::new();
+    let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
+    let [.., has_user_column] =
+        read_table(text, &INVENTORY_COLUMNS, |line, [name, address, tags, user]| {
+            let name = parse_name(name, validate_name)?;
+            insert_unique(&mut name_lines, name.clone(), line)?;
+            let address = (!address.is_empty()).then(|| parse_address(address)).transpose()?;
+            address.map(|address| insert_unique(&mut address_lines, address, line)).transpose()?;
+            let user = (!user.is_empty()).then(|| parse_name(user, validate_user)).transpose()?;
+            rows.push(InventoryRow {
+                identity: Identity { name, tags: parse_tags(tags)?, user },
+                address,
+            });
+            Ok(())
+        })?;
+    Ok(Inventory { rows, has_user_column })
+}
+
+pub fn write_inventory<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> String {
+    let rows = subjects.into_iter().map(|Subject { identity, address }| {
+        let user = identity.user.as_deref().unwrap_or_default();
+        [identity.name.to_string(), address.to_string(), identity.tags.join(" "), user.to_owned()]
+    });
+    write_table(["name", "address", "tags", "user"], rows)
+}
+
+/// Reads the columns `name` and `new_address`, and ignores the others.
+pub fn read_address_map(text: &str) -> Result<BTreeMap<SmolStr, Ipv4Addr>, CsvError> {
+    let mut addresses = BTreeMap::new();
+    let (mut name_lines, mut address_lines) = (HashMap::default(), HashMap::default());
+    read_table(text, &ADDRESS_MAP_COLUMNS, |line, [name, address]| {
+        let (name, address) = (parse_name(name, validate_name)?, parse_address(address)?);
+        insert_unique(&mut name_lines, name.clone(), line)?;
+        insert_unique(&mut address_lines, address, line)?;
+        addresses.insert(name, address);
+        Ok(())
+    })?;
+    Ok(addresses)
+}
+
+/// Formats `(name, old_address, new_address)` rows, which [`read_address_map`] accepts.
+pub fn write_address_map<'a>(
+    moves: impl IntoIterator<Item = (&'a str, Ipv4Addr, Ipv4Addr)>,
+) -> String {
+    let rows = moves
+        .into_iter()
+        .map(|(name, old, new)| [name.to_owned(), old.to_string(), new.to_string()]);
+    write_table(["name", "old_address", "new_address"], rows)
+}
+
+fn parse_name(cell: &str, validate: fn(&str) -> Result<(), String>) -> Result<SmolStr, String> {
+    let name = normalize_name(cell);
+    validate(&name)?;
+    Ok(name.into())
+}
+
+fn parse_address(cell: &str) -> Result<Ipv4Addr, String> {
+    cell.strip_suffix("/32").unwrap_or(cell).parse().map_err(|_| {
+        format!("invalid address {}: expected an IPv4 address such as 10.10.0.7", quote(cell))
+    })
+}
+
+/// Parses a list of tags, whose `tag:` prefixes are optional.
+fn parse_tags(cell: &str) -> Result<Vec<SmolStr>, String> {
+    let cell = normalize_name(cell);
+    let words = cell.split(|character: char| character.is_whitespace() || ",;".contains(character));
+    let parse_tag = |word: &str| {
+        let tag = format_smolstr!("tag:{}", word.strip_prefix("tag:").unwrap_or(word));
+        validate_tag(&tag).map(|()| tag)
+    };
+    let mut tags =
+        words.filter(|word| !word.is_empty()).map(parse_tag).collect::<Result<Vec<_>, _>>()?;
+    tags.sort_unstable();
+    tags.dedup();
+    Ok(tags)
+}
+
+/// Records that `value` is on `line`, unless an earlier line has it.
+fn insert_unique<T: Clone + Display + Eq + Hash>(
+    lines: &mut HashMap<T, usize>,
+    value: T,
+    line: usize,
+) -> Result<(), String> {
+    match lines.insert(value.clone(), line) {
+        Some(first_line) => {
+            Err(format!("{value} is also on line {first_line}: remove one of them"))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,177 @@
+//! CSV files with a header row, as spreadsheets save them.
+
+use std::borrow::Cow;
+
+use csv::{Reader, ReaderBuilder, StringRecord};
+
+use crate::error::quote;
+use crate::{MAX_CSV_BYTES, find_similar};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header must be among this many non-empty rows at the start of a file.
+const MAX_PREAMBLE_ROW_COUNT: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}")]
+pub struct CsvError {
+    pub line: usize,
+    pub message: String,
+}
+
+pub(crate) struct Column {
+    /// The documented heading first, then its synonyms.
+    pub headings: &'static [&'static str],
+    pub is_required: bool,
+}
+
+/// Calls `read_row` with the line number and the trimmed cells of each non-empty row below the
+/// header. Returns which of `columns` the file has; the cells of the others are empty.
+pub(crate) fn read_table<const N: usize>(
+    text: &str,
+    columns: &[Column; N],
+    mut read_row: impl FnMut(usize, [&str; N]) -> Result<(), String>,
+) -> Result<[bool; N], CsvError> {
+    if text.len() > MAX_CSV_BYTES {
+        let message =
+            format!("the file has {} bytes, over the limit of {MAX_CSV_BYTES}", text.len());
+        return Err(CsvError { line: 1, message });
+    }
+    let (mut rows, header) = find_header(text, columns);
+    let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
+    let mut record = StringRecord::new();
+    while rows.read(&mut record) {
+        if record.iter().eq(&header) {
+            continue;
+        }
+        if let Some(cell) = record.iter().skip(header.len()).find(|cell| !cell.trim().is_empty()) {
+            return Err(rows.build_error(format!(
+                "cell {} is beyond the header's {} columns: quote cells that contain the separator",
+                quote(cell),
+                header.len()
+            )));
+        }
+        let cells =
+            indexes.map(|index| index.and_then(|index| record.get(index)).unwrap_or("").trim());
+        read_row(rows.line, cells).map_err(|message| rows.build_error(message))?;
+    }
+    Ok(indexes.map(|index| index.is_some()))
+}
+
+/// The non-empty rows of a file.
+struct Rows<'a> {
+    text: &'a str,
+    reader: Reader<&'a [u8]>,
+    /// The line and the offset at which the last row starts.
+    line: usize,
+    offset: usize,
+}
+
+impl<'a> Rows<'a> {
+    fn new(text: &'a str, delimiter: u8) -> Self {
+        let mut builder = ReaderBuilder::new();
+        builder.delimiter(delimiter).has_headers(false).flexible(true);
+        Self { text, reader: builder.from_reader(text.as_bytes()), line: 1, offset: 0 }
+    }
+
+    fn read(&mut self, record: &mut StringRecord) -> bool {
+        loop {
+            let previous_end = self.reader.position().byte() as usize;
+            if !self.reader.read_record(record).expect("a flexible reader accepts any UTF-8") {
+                return false;
+            }
+            if record.iter().any(|cell| !cell.trim().is_empty()) {
+                // The reader's own line number is that of the end of the previous row.
+                let tail = self.text[previous_end..].trim_start_matches(['\r', '\n']);
+                let start = self.text.len() - tail.len();
+                self.line += self.text[self.offset..start].matches('\n').count();
+                self.offset = start;
+                return true;
+            }
+        }
+    }
+
+    fn build_error(&self, message: String) -> CsvError {
+        CsvError { line: self.line, message }
+    }
+}
+
+/// Returns the row that names the most `columns` under any delimiter, and the rows after it.
+fn find_header<'a>(text: &'a str, columns: &[Column]) -> (Rows<'a>, StringRecord) {
+    let mut record = StringRecord::new();
+    let (mut best_score, mut best_delimiter, mut best_row_count) = (0, DELIMITERS[0], 1);
+    for delimiter in DELIMITERS {
+        let mut rows = Rows::new(text, delimiter);
+        for row_count in 1..=MAX_PREAMBLE_ROW_COUNT {
+            if !rows.read(&mut record) {
+                break;
+            }
+            let is_named = |column: &&Column| record.iter().any(|cell| is_heading(cell, column));
+            let score = columns.iter().filter(is_named).count();
+            if score > best_score {
+                (best_score, best_delimiter, best_row_count) = (score, delimiter, row_count);
+            }
+        }
+    }
+    let mut rows = Rows::new(text, best_delimiter);
+    (0..best_row_count).for_each(|_| _ = rows.read(&mut record));
+    (rows, record)
+}
+
+/// Compares only letters and digits, without regard to case.
+fn is_heading(cell: &str, column: &Column) -> bool {
+    let fold =
+        |text| str::chars(text).filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase());
+    column.headings.iter().any(|heading| fold(heading).eq(fold(cell)))
+}
+
+fn locate_columns<const N: usize>(
+    header: &StringRecord,
+    columns: &[Column; N],
+) -> Result<[Option<usize>; N], String> {
+    let mut indexes = [None; N];
+    for (column, index) in columns.iter().zip(&mut indexes) {
+        let heading = column.headings[0];
+        let mut matches = (0..header.len()).filter(|&index| is_heading(&header[index], column));
+        *index = matches.next();
+        if let Some((first, second)) = index.zip(matches.next()) {
+            let (first, second) = (quote(&header[first]), quote(&header[second]));
+            return Err(format!("columns {first} and {second} both mean {heading:?}: rename one"));
+        }
+        if index.is_some() {
+            continue;
+        }
+        let is_typo = |cell: &&str| find_similar(&cell.trim().to_lowercase(), [heading]).is_some();
+        if let Some(cell) = header.iter().find(is_typo) {
+            return Err(format!("unknown column {}: did you mean {heading:?}?", quote(cell)));
+        }
+        if column.is_required {
+            let expected = columns.each_ref().map(|column| column.headings[0]).join(",");
+            return Err(format!("missing column {heading:?}: expected the header row {expected}"));
+        }
+    }
+    Ok(indexes)
+}
+
+/// Formats a CSV file. A cell that a spreadsheet would evaluate gets a leading apostrophe.
+pub fn write_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    for row in std::iter::once(header.map(String::from)).chain(rows) {
+        let cells = row.each_ref().map(|cell| escape_formula(cell));
+        writer
+            .write_record(cells.iter().map(|cell| cell.as_bytes()))
+            .expect("a Vec accepts writes");
+    }
+    let bytes = writer.into_inner().expect("a Vec accepts writes");
+    String::from_utf8(bytes).expect("the cells are UTF-8")
+}
+
+fn escape_formula(cell: &str) -> Cow<'_, str> {
+    if cell.starts_with(['\t', '\r']) || cell.trim_start().starts_with(['=', '+', '-', '@']) {
+        Cow::Owned(format!("'{cell}"))
+    } else {
+        Cow::Borrowed(cell)
+    }
+}

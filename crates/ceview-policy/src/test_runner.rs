@@ -1,0 +1,141 @@
+//! Runs the `tests` of a policy against the nodes of a mesh.
+
+use std::net::Ipv4Addr;
+
+use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use crate::coverage::{BlockIndex, Coverage};
+use crate::error::{Diagnostic, Result};
+use crate::node_sets::{NodeSets, NodeSetsBuilder, SetId, select_members};
+
+/// Expects one verdict for every node of `source` and every node of `destination`.
+#[derive(Clone, Debug)]
+pub struct Assertion {
+    pub offset: usize,
+    pub source: Selector,
+    pub destination: Selector,
+    /// One of these must be allowed, or all of them denied.
+    pub protocols: SmallVec<[u8; 2]>,
+    pub port: u16,
+    pub is_allowed: bool,
+}
+
+impl Assertion {
+    fn list_services(&self) -> SmallVec<[Service; 2]> {
+        let to_service =
+            |&protocol| Service { protocol, first_port: self.port, last_port: self.port };
+        self.protocols.iter().map(to_service).collect()
+    }
+}
+
+/// Reports the first assertion that fails, and the number of others.
+pub fn run_assertions(
+    assertions: &[Assertion],
+    rules: &RuleSet,
+    subjects: &[Subject<'_>],
+) -> Result<()> {
+    if assertions.is_empty() {
+        return Ok(());
+    }
+    let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
+    let mut members = select_members(selectors, subjects);
+    let mut placeholders = Vec::new();
+    for (selector, nodes) in members.iter_mut().filter(|(_, nodes)| nodes.is_empty()) {
+        nodes.push((subjects.len() + placeholders.len()) as u32);
+        placeholders.push(build_placeholder(selector));
+    }
+    let mut subjects = subjects.to_vec();
+    subjects.extend(
+        placeholders.iter().map(|(identity, address)| Subject { identity, address: *address }),
+    );
+
+    let mut builder = NodeSetsBuilder::default();
+    let ids: HashMap<_, _> =
+        members.iter().map(|(selector, nodes)| (*selector, builder.intern(nodes))).collect();
+    let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects);
+    let sets = builder.build(subjects.len());
+    let index = BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block));
+    let mut failures = assertions.iter().filter_map(|assertion| {
+        let ends = (ids[&assertion.source], ids[&assertion.destination]);
+        Some((assertion, find_counterexample(&sets, &index, assertion, ends)?))
+    });
+    let Some((assertion, (source, destination))) = failures.next() else { return Ok(()) };
+    let pair = [source, destination].map(|node| subjects[node as usize]);
+    Err(describe_failure(assertion, pair, rules, failures.count()))
+}
+
+/// Returns a node that has only the attribute that `selector` names. It is tested when no real
+/// node matches, so that no test passes for lack of nodes.
+fn build_placeholder(selector: &Selector) -> (Identity, Ipv4Addr) {
+    let (mut identity, mut address) = (Identity::default(), Ipv4Addr::UNSPECIFIED);
+    match selector {
+        Selector::Tag(tag) => identity.tags.push(tag.clone()),
+        Selector::User(user) => identity.user = Some(user.clone()),
+        Selector::Network(network) => address = network.addr(),
+        _ => {}
+    }
+    (identity, address)
+}
+
+/// Returns a source and a destination node with the verdict that `assertion` does not expect.
+fn find_counterexample(
+    sets: &NodeSets,
+    index: &BlockIndex<'_>,
+    assertion: &Assertion,
+    (source, destination): (SetId, SetId),
+) -> Option<(u32, u32)> {
+    let blocks = index.find_overlapping(source, destination, &assertion.list_services());
+    if !assertion.is_allowed {
+        let find_common = |first, second| (sets.get(first) & sets.get(second)).min();
+        let pairs = blocks.iter().filter_map(|block| {
+            find_common(source, block.source).zip(find_common(destination, block.destination))
+        });
+        return pairs.min();
+    }
+    let coverage = Coverage::new(sets, source, destination, blocks);
+    coverage.groups.iter().find_map(|group| {
+        let by_protocol = assertion.protocols.iter();
+        let denied =
+            by_protocol.map(|&protocol| coverage.find_denied(group, protocol, assertion.port));
+        Some((group.representatives[0], denied.reduce(|first, second| first & second)?.min()?))
+    })
+}
+
+fn describe_failure(
+    assertion: &Assertion,
+    [source, destination]: [Subject<'_>; 2],
+    rules: &RuleSet,
+    other_failure_count: usize,
+) -> Diagnostic {
+    let describe_node = |subject: Subject<'_>, selector: &Selector| match &subject.identity.name {
+        name if name.is_empty() || matches!(selector, Selector::Node(_)) => selector.to_string(),
+        name => format!("{selector} (node {name})"),
+    };
+    let services: Vec<_> = assertion.list_services().iter().map(Service::to_string).collect();
+    let mut message = format!(
+        "test failed: expected {} from {} to {} on {}",
+        if assertion.is_allowed { "accept" } else { "deny" },
+        describe_node(source, &assertion.source),
+        describe_node(destination, &assertion.destination),
+        services.join(" or "),
+    );
+    let mut cause = ", but no rule allows it".to_owned();
+    rules.any_rule(source, destination, |rule| {
+        let is_match = assertion
+            .protocols
+            .iter()
+            .any(|&protocol| rule.service.contains(protocol, assertion.port));
+        if is_match {
+            cause =
+                format!(", but {} -> {} {} allows it", rule.source, rule.destination, rule.service);
+        }
+        is_match
+    });
+    message += &cause;
+    if other_failure_count > 0 {
+        message += &format!(" ({other_failure_count} more failed)");
+    }
+    Diagnostic::new(assertion.offset, message).with_help("correct the rules, or update the test")
+}
