@@ -51,6 +51,19 @@ impl Command {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);
 
+impl ReplicaId {
+    /// Combines a digest of the `address` that serves nodes with a random `run_id`.
+    pub fn new(address: &str, run_id: u32) -> Self {
+        let digest = blake3::hash(address.as_bytes());
+        let prefix = digest.as_bytes().first_chunk().expect("a digest has 32 bytes");
+        Self(u64::from(u32::from_be_bytes(*prefix)) << 32 | u64::from(run_id))
+    }
+
+    pub fn has_address(self, address: &str) -> bool {
+        self == Self::new(address, self.0 as u32)
+    }
+}
+
 /// A statement by or about one node. Applying a report twice, or late, is safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -80,11 +93,12 @@ pub enum Report {
     RequestPeering(PeerTarget),
     Idle(Vec<NodeId>),
     SetEndpoints(Box<Endpoints>),
-    /// Ends `incarnation`. `has_lost_new_keys` restarts the node's part in an open rotation.
+    /// Ends `incarnation`. `held_keys` are the identity keys that the node proved, and `offer`
+    /// answers the key request of a node that missed a rotation.
     Resync {
         incarnation: u32,
-        has_lost_new_keys: bool,
-        keys: Option<Box<(Generation, PublicKeys)>>,
+        held_keys: Vec<IdentityKey>,
+        offer: Option<Box<(Generation, PublicKeys)>>,
     },
 }
 

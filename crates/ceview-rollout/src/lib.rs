@@ -1,5 +1,47 @@
 //! The replicated state machine that turns changes into gated generations.
+//!
+//! [`Mesh::apply`] takes one Raft [`Entry`], edits the state, and then evaluates the gates of every
+//! open change. A gate that opens emits a generation, which reaches connected nodes through an
+//! [`Observer`] and their [`Session`]s. Nothing here reads a clock or does I/O, so every replica
+//! takes the same steps at the same log index (R1).
 
+mod actions;
+mod address_plan;
+mod address_pool;
+mod admission;
+mod change;
+mod classes;
+mod clock;
 mod command;
+mod cut_off;
+mod enrollment;
+mod events;
+mod gates;
+mod generations;
+mod leases;
+mod mesh;
+mod node;
+mod observer;
+mod peering;
+mod policy_store;
+mod prepeering;
+mod progress;
+mod renumber;
+mod reports;
+mod revocation;
+mod rotation;
+mod rule_change;
+mod session;
 
+pub use address_plan::AddressPlan;
+pub use admission::{Admission, Applicant};
+pub use change::{Change, ChangeKind, ChangeState};
+pub use clock::ClusterTime;
 pub use command::*;
+pub use events::{Event, EventKind};
+pub use gates::Gate;
+pub use mesh::{DecodeError, Mesh};
+pub use node::{CutOffReason, Lease, Node, NodeState};
+pub use observer::{Notice, Observer};
+pub use progress::{Debt, DebtKind, Hold, OpenFlow, Progress, StepProgress};
+pub use session::{Session, SessionEnd, SessionOutput};

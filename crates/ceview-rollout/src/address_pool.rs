@@ -1,0 +1,152 @@
+//! Who owns which overlay address, and which address a new node gets.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, NodeId};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+use crate::{AddressPlan, ClusterTime, Refusal};
+
+const MAX_RETIRED_PLAN_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AddressPool {
+    /// The range of the addresses that rules match: the new one during a renumber.
+    pub range: Option<Ipv4Net>,
+    owners: Arc<BTreeMap<Ipv4Addr, NodeId>>,
+    /// Freed addresses, which are reused only when the range has no other, the oldest first.
+    quarantine: Arc<BTreeMap<Ipv4Addr, ClusterTime>>,
+    /// Where the search for a free address continues in each range.
+    cursors: BTreeMap<Ipv4Net, Ipv4Addr>,
+    /// Finished renumbers, oldest first.
+    pub retired_plans: VecDeque<(ChangeId, Arc<AddressPlan>)>,
+}
+
+/// Returns the first and last address that a node may have in `range`.
+pub(crate) fn get_host_bounds(range: Ipv4Net) -> (u32, u32) {
+    (range.network().to_bits() + 1, range.broadcast().to_bits() - 1)
+}
+
+pub(crate) fn validate_range(range: Ipv4Net) -> Result<(), Refusal> {
+    if range != range.trunc() {
+        let refusal = Refusal::invalid(format!("range {range} has host bits set"));
+        return Err(refusal.with_help(format!("use {}", range.trunc())));
+    }
+    if !(8..=30).contains(&range.prefix_len()) {
+        return Err(Refusal::invalid(format!("range {range} must be between a /8 and a /30")));
+    }
+    if matches!(range.network().octets(), [0 | 127 | 224.., ..]) {
+        let message = format!("range {range} is reserved for loopback, multicast or broadcast");
+        return Err(Refusal::invalid(message).with_help("use a private range or 100.64.0.0/10"));
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_host(range: Ipv4Net, address: Ipv4Addr, name: &str) -> Result<(), Refusal> {
+    let (first, last) = get_host_bounds(range);
+    if (first..=last).contains(&address.to_bits()) {
+        return Ok(());
+    }
+    Err(Refusal::invalid(format!("address {address} of {name} is not a host address in {range}")))
+}
+
+impl AddressPool {
+    pub fn initialize(&mut self, range: Ipv4Net) -> Result<(), Refusal> {
+        if let Some(current) = self.range {
+            return Err(Refusal::conflict(format!("the mesh already has range {current}")));
+        }
+        validate_range(range)?;
+        self.range = Some(range);
+        Ok(())
+    }
+
+    pub fn get_range(&self) -> Result<Ipv4Net, Refusal> {
+        self.range.ok_or_else(|| Refusal::conflict("the mesh has no address range yet"))
+    }
+
+    pub fn get_owner(&self, address: Ipv4Addr) -> Option<NodeId> {
+        self.owners.get(&address).copied()
+    }
+
+    pub fn assign(&mut self, address: Ipv4Addr, node_id: NodeId) {
+        Arc::make_mut(&mut self.owners).insert(address, node_id);
+        if self.quarantine.contains_key(&address) {
+            Arc::make_mut(&mut self.quarantine).remove(&address);
+        }
+    }
+
+    pub fn release(&mut self, address: Ipv4Addr, now: ClusterTime) {
+        Arc::make_mut(&mut self.owners).remove(&address);
+        Arc::make_mut(&mut self.quarantine).insert(address, now);
+    }
+
+    /// Finds an unowned address in `range` outside `excluded`, without assigning it.
+    pub fn find_free(
+        &mut self,
+        range: Ipv4Net,
+        excluded: &BTreeSet<Ipv4Addr>,
+    ) -> Result<Ipv4Addr, Refusal> {
+        let (first, last) = get_host_bounds(range);
+        let cursor = self.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
+        let unused =
+            (cursor..=last).chain(first..cursor).map(Ipv4Addr::from_bits).find(|address| {
+                !self.owners.contains_key(address)
+                    && !self.quarantine.contains_key(address)
+                    && !excluded.contains(address)
+            });
+        let reused = || {
+            let freed = self.quarantine.range(range.network()..range.broadcast());
+            let allowed = freed.filter(|(address, _)| !excluded.contains(address));
+            allowed.min_by_key(|&(_, freed_at)| freed_at).map(|(&address, _)| address)
+        };
+        let address = unused.or_else(reused).ok_or_else(|| {
+            Refusal::conflict(format!("range {range} has no free address"))
+                .with_help("remove nodes, or move to a larger range with `ceview renumber`")
+        })?;
+        self.cursors.insert(range, address);
+        Ok(address)
+    }
+
+    /// Records that the old addresses of `plan` are retired, once they have been released.
+    pub fn retire(&mut self, id: ChangeId, plan: Arc<AddressPlan>) {
+        self.cursors.retain(|range, _| *range == plan.new_range);
+        Arc::make_mut(&mut self.quarantine).retain(|address, _| plan.new_range.contains(address));
+        self.retired_plans.push_back((id, plan));
+        if self.retired_plans.len() > MAX_RETIRED_PLAN_COUNT {
+            self.retired_plans.pop_front();
+        }
+    }
+
+    /// Returns what `address` became, if a finished renumber retired it.
+    pub fn find_successor(&self, address: Ipv4Addr) -> Option<Ipv4Addr> {
+        let successor = self.translate_retired(address.into()).ok()?.addr();
+        (successor != address).then_some(successor)
+    }
+
+    /// Translates a literal that names retired addresses, and returns any other unchanged.
+    pub fn translate_retired(&self, mut network: Ipv4Net) -> Result<Ipv4Net, String> {
+        let newest_range = self.retired_plans.back().map(|(_, plan)| plan.new_range);
+        // Each pass follows one renumber, so a literal from several renumbers ago takes several.
+        for _ in 0..self.retired_plans.len() {
+            let mut ranges = self.range.into_iter().chain(newest_range);
+            let is_in_range = ranges.any(|range| overlaps(range, network));
+            let is_unowned = network.prefix_len() == 32 && self.get_owner(network.addr()).is_none();
+            let retired_it = |plan: &&AddressPlan| match plan.is_within_range() {
+                true => is_unowned && plan.get_new(network.addr()).is_some(),
+                false => !is_in_range && overlaps(plan.old_range, network),
+            };
+            match self.retired_plans.iter().rev().map(|(_, plan)| &**plan).find(retired_it) {
+                Some(plan) => network = plan.translate(network)?,
+                None => break,
+            }
+        }
+        Ok(network)
+    }
+}
+
+pub(crate) fn overlaps(first: Ipv4Net, second: Ipv4Net) -> bool {
+    first.contains(&second) || second.contains(&first)
+}

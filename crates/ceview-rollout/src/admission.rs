@@ -1,0 +1,142 @@
+//! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
+
+use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
+use ceview_model::{Head, IdentityKey, NodeId};
+
+use crate::{
+    Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Session, SessionOutput, TokenHash,
+};
+
+/// A connection whose node has said hello and has no session yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Applicant {
+    hello: Hello,
+    /// The TLS client key first.
+    proven_keys: Vec<IdentityKey>,
+}
+
+#[derive(Debug)]
+pub enum Admission {
+    /// Register for the node's notices before the next entry is applied, then send the output.
+    Accept(Session, SessionOutput),
+    /// Commit the enrollment, then ask again.
+    Enroll(Enrollment),
+    /// Send `message`, commit what [`Applicant::handle_resync`] makes of the answer, then ask again.
+    Resync { node_id: NodeId, incarnation: u32, message: ControllerMessage },
+    /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
+    Reject(Rejection),
+}
+
+impl Applicant {
+    /// The caller has verified `tls_key` and the signature of every proof in `hello`.
+    pub fn new(hello: Hello, tls_key: IdentityKey) -> Self {
+        let proofs = hello.proofs.iter().take(Hello::MAX_PROOF_COUNT).map(|proof| proof.key);
+        Self { proven_keys: std::iter::once(tls_key).chain(proofs).collect(), hello }
+    }
+
+    pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
+        let Some(&node_id) =
+            self.proven_keys.iter().find_map(|key| mesh.nodes.by_identity_key.get(key))
+        else {
+            return self.admit_stranger(mesh);
+        };
+        let node = &mesh.nodes[node_id];
+        if !node.is_member() {
+            return Admission::Reject(Rejection::Revoked);
+        }
+        // A head from an earlier epoch says nothing about this history.
+        let head = self.hello.head.filter(|head| head.epoch >= mesh.head().epoch);
+        if let Some(head) = head.filter(|&head| !is_compatible(mesh, head)) {
+            return Admission::Reject(Rejection::DifferentHistory(head.generation));
+        }
+        let replay_from =
+            head.filter(|head| head.generation >= node.acked.max(node.snapshot_generation));
+        let awaits_snapshot = node.acked < node.snapshot_generation;
+        let has_all_keys = node.iter_identity_keys().all(|key| self.proven_keys.contains(&key));
+        if node.is_active() && has_all_keys && (replay_from.is_some() || awaits_snapshot) {
+            return self.accept(mesh, node, replay_from, replica);
+        }
+        let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
+            (false, ..) => (ResyncReason::CutOff, node.key_request),
+            (true, Some(_), None) => (ResyncReason::NewEpoch, None),
+            (true, ..) => (ResyncReason::OldDisk, None),
+        };
+        let message = ControllerMessage::ResyncRequired { reason, key_request };
+        Admission::Resync { node_id, incarnation: node.incarnation, message }
+    }
+
+    /// Turns the node's `Resync` message into a report. The caller has verified the offer's proof.
+    pub fn handle_resync(&mut self, incarnation: u32, offer: Option<&KeyOffer>) -> Report {
+        self.proven_keys.extend(offer.map(|offer| offer.identity.key));
+        let offer = offer.map(|offer| Box::new((offer.request, PublicKeys::from(offer))));
+        Report::Resync { incarnation, held_keys: self.proven_keys.clone(), offer }
+    }
+
+    fn admit_stranger(&self, mesh: &Mesh) -> Admission {
+        let Some(request) = &self.hello.enrollment else {
+            return Admission::Reject(Rejection::UnknownKey);
+        };
+        // Checking here keeps clients without a valid token from writing to the log.
+        let token_hash = TokenHash::from_secret(&request.token_secret);
+        if let Err(refusal) = mesh.authenticate(token_hash, mesh.clock.unix_ms()) {
+            return Admission::Reject(refusal.into());
+        }
+        let keys = PublicKeys { wireguard: request.wireguard_key, identity: self.proven_keys[0] };
+        Admission::Enroll(Enrollment { token_hash, name: request.name.clone(), keys })
+    }
+
+    fn accept(
+        &self,
+        mesh: &Mesh,
+        node: &Node,
+        replay_from: Option<Head>,
+        replica: ReplicaId,
+    ) -> Admission {
+        let mut output = SessionOutput::default();
+        output.reports.push(Report::Online);
+        output.messages.push(ControllerMessage::Welcome {
+            node_id: node.id(),
+            incarnation: node.incarnation,
+            peering_idle_timeout: mesh.settings.peering_idle_timeout,
+        });
+        let mut owed = mesh.head().generation;
+        let version = mesh.endpoints_version;
+        let mut peers = Vec::new();
+        if let Some(from) = replay_from {
+            let update = mesh.replay(node.id(), from);
+            owed = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
+            output.messages.push(ControllerMessage::Update(update));
+            let endpoints = node.iter_peers().map(|peer| (peer, &mesh.nodes[peer].endpoints));
+            let changed = endpoints.filter(|(_, it)| it.version > self.hello.endpoints_version);
+            peers.extend(changed.map(|(peer, endpoints)| (peer, endpoints.clone())));
+        } else {
+            output.messages.push(ControllerMessage::Snapshot(Box::new(mesh.project(node.id()))));
+        }
+        output.messages.push(ControllerMessage::Endpoints { version, peers });
+        if self.hello.cluster_version < mesh.cluster.version {
+            output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
+        }
+        let session = Session::new(node, replica, self.proven_keys.clone(), mesh.head(), owed);
+        Admission::Accept(session, output)
+    }
+}
+
+/// Returns whether this replica has reached `head`, and by the same history where it can tell.
+fn is_compatible(mesh: &Mesh, head: Head) -> bool {
+    head.epoch == mesh.head().epoch
+        && head.generation <= mesh.head().generation
+        && mesh.log.get_hash(head.generation).is_none_or(|hash| hash == head.hash)
+}
+
+impl From<&KeyOffer> for PublicKeys {
+    fn from(offer: &KeyOffer) -> Self {
+        Self { wireguard: offer.wireguard_key, identity: offer.identity.key }
+    }
+}
+
+impl From<crate::Refusal> for Rejection {
+    fn from(refusal: crate::Refusal) -> Self {
+        let help = refusal.help.map(|help| format!("; {help}")).unwrap_or_default();
+        Self::Enrollment(refusal.message + &help)
+    }
+}

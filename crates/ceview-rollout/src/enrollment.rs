@@ -1,0 +1,292 @@
+//! Tokens, reservations, and the enrollment of new nodes.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use ceview_model::{Addresses, Identity, Keys, NodeId, NodeRecord, Selector, WireguardKey};
+use smol_str::SmolStr;
+
+use crate::address_pool::validate_host;
+use crate::generations::Draft;
+use crate::node::Standing;
+use crate::{
+    Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, Token, TokenHash, TokenScope,
+};
+
+const MAX_TAG_COUNT: usize = 64;
+
+/// Validates `identity` and returns its canonical form.
+pub(crate) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusal> {
+    let mut identity =
+        Identity { name: identity.name.to_ascii_lowercase().into(), ..identity.clone() };
+    identity.tags.sort();
+    identity.tags.dedup();
+    ceview_policy::validate_name(&identity.name).map_err(Refusal::invalid)?;
+    validate_attributes(&identity.tags, identity.user.as_ref())?;
+    Ok(identity)
+}
+
+fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
+    if tags.len() > MAX_TAG_COUNT {
+        return Err(Refusal::invalid(format!(
+            "{} tags exceed the limit of {MAX_TAG_COUNT}",
+            tags.len()
+        )));
+    }
+    tags.iter().try_for_each(|tag| ceview_policy::validate_tag(tag)).map_err(Refusal::invalid)?;
+    user.map_or(Ok(()), |user| ceview_policy::validate_user(user)).map_err(Refusal::invalid)
+}
+
+impl Mesh {
+    pub fn iter_tokens(&self) -> impl Iterator<Item = (TokenHash, &Token)> {
+        self.tokens.iter().map(|(&hash, token)| (hash, token))
+    }
+
+    /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
+    pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
+        let problem = match self.tokens.get(&hash) {
+            None => "is unknown",
+            Some(Token { is_revoked: true, .. }) => "was revoked",
+            Some(Token { expires_unix_ms: Some(expiry), .. }) if unix_ms >= *expiry => {
+                "has expired"
+            }
+            Some(Token { scope: TokenScope::Enroll { remaining_uses: Some(0), .. }, .. }) => {
+                "is used up"
+            }
+            Some(token) => return Ok(token),
+        };
+        Err(Refusal::invalid(format!("token {} {problem}", hash.to_id()))
+            .with_help("create another with `ceview token create`"))
+    }
+
+    pub(crate) fn create_token(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
+        match &token.scope {
+            TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
+            TokenScope::Replace { name } => drop(self.find_node(name)?),
+            TokenScope::Operator { .. } => {}
+        }
+        if self.tokens.contains_key(&hash) {
+            return Err(Refusal::conflict(format!("token {} already exists", hash.to_id())));
+        }
+        self.tokens.insert(hash, token.clone());
+        Ok(())
+    }
+
+    pub(crate) fn revoke_token(&mut self, id: &str) -> Result<(), Refusal> {
+        let hash = self.tokens.keys().copied().find(|hash| hash.to_id() == id);
+        let hash = hash.ok_or_else(|| Refusal::not_found(format!("there is no token {id:?}")))?;
+        let is_admin = |hash| {
+            let scope = self.authenticate(hash, self.clock.unix_ms()).map(|token| &token.scope);
+            matches!(scope, Ok(TokenScope::Operator { is_read_only: false, .. }))
+        };
+        if is_admin(hash) && !self.tokens.keys().any(|&other| other != hash && is_admin(other)) {
+            return Err(Refusal::conflict(format!("token {id} is the last valid admin token"))
+                .with_help("create another admin token first"));
+        }
+        self.tokens[&hash].is_revoked = true;
+        Ok(())
+    }
+
+    /// Reserves the rows that name no existing node, and returns their count. Importing the same
+    /// file again changes nothing.
+    pub(crate) fn import_inventory(
+        &mut self,
+        reservations: &[Reservation],
+    ) -> Result<usize, Refusal> {
+        let mut staged = self.clone();
+        let mut excluded = self.list_literal_addresses();
+        excluded.extend(reservations.iter().filter_map(|reservation| reservation.address));
+        let mut added_count = 0;
+        for Reservation { identity, address } in reservations {
+            let identity = normalize_identity(identity)?;
+            let Ok(node) = staged.find_node(&identity.name) else {
+                staged.reserve(identity, *address, &excluded)?;
+                added_count += 1;
+                continue;
+            };
+            let (name, addresses) = (&identity.name, node.record.addresses);
+            if let Some(address) = address.filter(|&address| !addresses.contains(address)) {
+                let message = format!("{name} has address {}, not {address}", addresses.active());
+                return Err(
+                    Refusal::conflict(message).with_help("move it with `ceview renumber --map`")
+                );
+            }
+            if *node.record.identity != identity {
+                return Err(Refusal::conflict(format!(
+                    "{name} exists with other tags or another user"
+                ))
+                .with_help("retag it with `ceview policy apply --inventory`"));
+            }
+        }
+        *self = staged;
+        Ok(added_count)
+    }
+
+    /// Lists the single addresses that saved policies name. A new node must not inherit the
+    /// access that was written for an earlier owner, so allocation skips them.
+    fn list_literal_addresses(&self) -> BTreeSet<Ipv4Addr> {
+        let queued = self.policies.queue.iter().filter_map(|queued| queued.policy.as_ref());
+        let rules =
+            queued.chain([&self.policies.current]).flat_map(|policy| policy.rules.as_slice());
+        let get_address = |selector: &Selector| match selector {
+            Selector::Network(network) if network.prefix_len() == 32 => Some(network.addr()),
+            _ => None,
+        };
+        rules.flat_map(|rule| [&rule.source, &rule.destination]).filter_map(get_address).collect()
+    }
+
+    /// Adds a reserved node with `requested` or a free address. During a renumber of the whole
+    /// mesh, it gets an address in each range.
+    fn reserve(
+        &mut self,
+        identity: Identity,
+        requested: Option<Ipv4Addr>,
+        excluded: &BTreeSet<Ipv4Addr>,
+    ) -> Result<NodeId, Refusal> {
+        let range = self.addresses.get_range()?;
+        let address = match requested {
+            Some(address) => {
+                validate_host(range, address, &identity.name)?;
+                if let Some(owner) = self.addresses.get_owner(address) {
+                    let (name, owner) = (&identity.name, self.nodes[owner].name());
+                    return Err(Refusal::conflict(format!(
+                        "address {address} of {name} belongs to {owner}"
+                    )));
+                }
+                address
+            }
+            None => self.addresses.find_free(range, excluded)?,
+        };
+        let mut addresses = Addresses::Single(address);
+        if let Some(renumber) = self.renumber.as_mut().filter(|renumber| renumber.is_moving_all()) {
+            let plan = Arc::make_mut(&mut renumber.plan);
+            let old = match plan
+                .find_counterpart(address)
+                .filter(|&old| self.addresses.get_owner(old).is_none())
+            {
+                Some(old) => old,
+                None => self.addresses.find_free(plan.old_range, excluded)?,
+            };
+            plan.insert(old, address);
+            addresses = Addresses::Accepting { old, new: address };
+        }
+        Ok(self.insert_reserved(Arc::new(identity), addresses))
+    }
+
+    fn insert_reserved(&mut self, identity: Arc<Identity>, mut addresses: Addresses) -> NodeId {
+        let id = self.nodes.get_next_id();
+        addresses.iter().for_each(|address| self.addresses.assign(address, id));
+        if let Some(renumber) = &mut self.renumber {
+            addresses = renumber.join(id, addresses);
+        }
+        let keys = Keys::Single(WireguardKey([0; 32]));
+        self.nodes.insert(Node::new_reserved(NodeRecord {
+            id,
+            identity,
+            addresses,
+            keys,
+            is_cut_off: false,
+        }));
+        id
+    }
+
+    pub(crate) fn enroll(
+        &mut self,
+        enrollments: &[Enrollment],
+        observer: &mut dyn Observer,
+    ) -> Vec<Result<NodeId, Refusal>> {
+        let excluded = self.list_literal_addresses();
+        let mut draft = Draft::default();
+        let mut enroll = |enrollment: &Enrollment| {
+            if let Some(&node_id) = self.nodes.by_identity_key.get(&enrollment.keys.identity) {
+                return Ok(node_id);
+            }
+            let node_id = self.claim_name(enrollment, &excluded, observer)?;
+            self.activate(node_id, enrollment, observer);
+            draft.record(&self.nodes[node_id].record);
+            Ok(node_id)
+        };
+        let results = enrollments.iter().map(&mut enroll).collect();
+        if !draft.is_empty() {
+            self.emit(draft, observer);
+            self.prepeering.request(self.now());
+        }
+        results
+    }
+
+    /// Returns the reserved node that the enrollment's token entitles it to, and spends the token.
+    fn claim_name(
+        &mut self,
+        enrollment: &Enrollment,
+        excluded: &BTreeSet<Ipv4Addr>,
+        observer: &mut dyn Observer,
+    ) -> Result<NodeId, Refusal> {
+        let (hash, name) = (enrollment.token_hash, &enrollment.name);
+        let mut token = self.authenticate(hash, self.clock.unix_ms())?.clone();
+        let node_id = match &mut token.scope {
+            TokenScope::Enroll { tags, user, remaining_uses } => {
+                *remaining_uses = remaining_uses.map(|count| count - 1);
+                let identity =
+                    Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
+                let identity = normalize_identity(&identity)?;
+                match self.find_node(name) {
+                    Ok(node) => validate_claim(node, &identity)?,
+                    Err(_) => self.reserve(identity, None, excluded)?,
+                }
+            }
+            TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
+                token.is_revoked = true;
+                let NodeRecord { id, identity, addresses, .. } =
+                    self.find_node(name)?.record.clone();
+                let actor = format!("token {}", hash.to_id()).into();
+                self.expel(id, Standing::Removed, &actor, format!("replace {name}"), observer);
+                let successor = self.insert_reserved(identity, addresses);
+                self.policies.redirect_retags(id, successor);
+                successor
+            }
+            TokenScope::Replace { name: replaced } => {
+                return Err(Refusal::invalid(format!(
+                    "the token enrolls {replaced}, not {name:?}"
+                )));
+            }
+            TokenScope::Operator { .. } => {
+                return Err(Refusal::invalid("an operator token cannot enroll nodes"));
+            }
+        };
+        self.tokens.insert(hash, token);
+        Ok(node_id)
+    }
+
+    fn activate(&mut self, node_id: NodeId, enrollment: &Enrollment, observer: &mut dyn Observer) {
+        self.nodes.set_keys(node_id, enrollment.keys, None);
+        let node = &mut self.nodes[node_id];
+        node.standing = Standing::Active;
+        node.record.keys = Keys::Single(enrollment.keys.wireguard);
+        node.keys_created_at = self.clock.now();
+        if let Some(renumber) = &mut self.renumber {
+            node.record.addresses = renumber.join(node_id, node.record.addresses);
+        }
+        self.start_incarnation(node_id, observer);
+        let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
+        self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);
+    }
+}
+
+/// Checks that a token which grants `granted` may enroll as the existing `node`.
+fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
+    let (name, reserved) = (node.name(), &node.record.identity);
+    if node.standing != Standing::Reserved {
+        return Err(Refusal::conflict(format!("a node named {name} is already enrolled"))
+            .with_help(format!(
+                "to replace it, use a token from `ceview token create --replace {name}`"
+            )));
+    }
+    let has_tags = granted.tags.iter().all(|tag| reserved.tags.contains(tag));
+    if !has_tags || granted.user.is_some() && granted.user.as_ref() != reserved.effective_user() {
+        return Err(Refusal::conflict(format!(
+            "{name} is reserved with other tags or another user than the token's"
+        )));
+    }
+    Ok(node.id())
+}

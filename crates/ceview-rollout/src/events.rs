@@ -1,0 +1,96 @@
+//! The audit log of operator actions, and the log of what the mesh did by itself.
+
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, NodeId};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{ChangeState, Mesh};
+
+/// The two logs have separate limits, so that a mass enrollment cannot evict audit entries.
+const MAX_AUDIT_COUNT: usize = 100_000;
+const MAX_EVENT_COUNT: usize = 20_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EventKind {
+    /// An accepted action.
+    Audit {
+        actor: SmolStr,
+    },
+    ChangeState(ChangeState),
+    /// A deadline would cut off most of the fleet, and waits for an operator.
+    CutOffHeld,
+    NodeEnrolled,
+    NodeCutOff,
+    NodeResynced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// Increases by one with each event, from 1.
+    pub sequence: u64,
+    pub unix_ms: u64,
+    pub kind: EventKind,
+    pub change: Option<ChangeId>,
+    pub node: Option<SmolStr>,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EventLog {
+    last_sequence: u64,
+    audit: imbl::Vector<Arc<Event>>,
+    all: imbl::Vector<Arc<Event>>,
+}
+
+impl Mesh {
+    /// Iterates over the retained audit entries, oldest first.
+    pub fn iter_audit(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.events.audit.iter().map(Arc::as_ref)
+    }
+
+    /// Iterates over the retained events after `sequence`, audit entries included, oldest first.
+    pub fn iter_events_after(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Event> {
+        let events = &self.events.all;
+        let newer_count = self.events.last_sequence.saturating_sub(sequence) as usize;
+        (events.len().saturating_sub(newer_count)..events.len()).map(|index| &*events[index])
+    }
+
+    pub fn last_event_sequence(&self) -> u64 {
+        self.events.last_sequence
+    }
+
+    pub(crate) fn log_node_event(&mut self, kind: EventKind, node_id: NodeId, predicate: &str) {
+        let name = self.nodes[node_id].name().clone();
+        let message = format!("{name} {predicate}");
+        self.log_event(kind, None, Some(name), message);
+    }
+
+    pub(crate) fn log_event(
+        &mut self,
+        kind: EventKind,
+        change: Option<ChangeId>,
+        node: Option<SmolStr>,
+        message: String,
+    ) {
+        let log = &mut self.events;
+        log.last_sequence += 1;
+        let (sequence, unix_ms) = (log.last_sequence, self.clock.unix_ms());
+        let event = Arc::new(Event { sequence, unix_ms, kind, change, node, message });
+        if let EventKind::Audit { .. } = event.kind {
+            push_bounded(&mut log.audit, event.clone(), MAX_AUDIT_COUNT);
+        }
+        push_bounded(&mut log.all, event, MAX_EVENT_COUNT);
+    }
+}
+
+/// Appends `item`, and returns the oldest item if that had to make room.
+pub(crate) fn push_bounded<T: Clone>(
+    items: &mut imbl::Vector<T>,
+    item: T,
+    max_count: usize,
+) -> Option<T> {
+    items.push_back(item);
+    if items.len() > max_count { items.pop_front() } else { None }
+}

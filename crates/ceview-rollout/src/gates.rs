@@ -1,0 +1,67 @@
+//! Names each safety gate, so that the model checker can show that none is redundant.
+
+/// A condition that the state machine waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Gate {
+    /// A rule change stays open while a removed flow can pass (R8).
+    RemovedFlows,
+    /// The next rule change waits for that (R9).
+    PreviousRuleChange,
+    /// A dropped peering counts until both ends have acknowledged the drop (R2).
+    DroppedPeering,
+    /// A node switches its address after it has acknowledged the accept step (R14).
+    AddressAccepted,
+    /// Old addresses are retired after every node is switched (R15).
+    AddressesSwitched,
+    /// Old addresses are retired after every switch wave is acknowledged (R15).
+    AddressWavesAcked,
+    /// An old key is retired after its owner has confirmed (R12).
+    OwnerConfirmed,
+    /// An old key is retired after every peer has confirmed (R12).
+    PeersConfirmed,
+    /// A cut-off leaves a granted lease in force (R17).
+    LeaseOutlivesCutOff,
+    /// A lease is usable only from the generation of its grant (R19).
+    LeaseGeneration,
+}
+
+impl Gate {
+    pub const ALL: [Self; 10] = [
+        Self::RemovedFlows,
+        Self::PreviousRuleChange,
+        Self::DroppedPeering,
+        Self::AddressAccepted,
+        Self::AddressesSwitched,
+        Self::AddressWavesAcked,
+        Self::OwnerConfirmed,
+        Self::PeersConfirmed,
+        Self::LeaseOutlivesCutOff,
+        Self::LeaseGeneration,
+    ];
+
+    /// Returns `condition`, unless a test has removed this gate.
+    pub(crate) fn is_open(self, condition: bool) -> bool {
+        condition || self.is_removed()
+    }
+
+    #[cfg(not(feature = "gate-mutation"))]
+    pub(crate) fn is_removed(self) -> bool {
+        false
+    }
+
+    #[cfg(feature = "gate-mutation")]
+    pub(crate) fn is_removed(self) -> bool {
+        REMOVED_GATE.get() == Some(self)
+    }
+
+    /// Removes `gate` from every state machine that runs on the calling thread.
+    #[cfg(feature = "gate-mutation")]
+    pub fn set_removed(gate: Option<Self>) {
+        REMOVED_GATE.set(gate);
+    }
+}
+
+#[cfg(feature = "gate-mutation")]
+thread_local! {
+    static REMOVED_GATE: std::cell::Cell<Option<Gate>> = const { std::cell::Cell::new(None) };
+}

@@ -1,0 +1,54 @@
+//! How the state machine tells connected nodes' sessions what happened.
+
+use std::sync::Arc;
+
+use ceview_model::control::{LeaseGrant, PeerTarget, PeeringRefusal};
+use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId};
+
+use crate::ReplicaId;
+
+/// Something that the session of one node has to know, in log order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Notice {
+    /// Generation `head` affects the node.
+    Delta {
+        head: Head,
+        delta: Delta,
+    },
+    Endpoints {
+        peer: NodeId,
+        endpoints: Arc<Endpoints>,
+    },
+    /// `head` is the generation that the grant requires.
+    Lease {
+        head: Head,
+        grant: Box<LeaseGrant>,
+    },
+    LeaseReleased,
+    PeeringRefused {
+        target: PeerTarget,
+        reason: PeeringRefusal,
+    },
+    /// The replica that the state machine believes to serve the node.
+    Presence(Option<ReplicaId>),
+    /// A session that has not proven this key may no longer speak for the node.
+    IdentityRequired(IdentityKey),
+    /// The node was cut off, revoked or resynced, and has to be admitted again.
+    Readmit,
+}
+
+/// Receives notices while an entry is being applied, so that fan-out starts before the remaining
+/// gates are evaluated.
+pub trait Observer {
+    fn notify(&mut self, node_id: NodeId, notice: Notice);
+}
+
+impl Observer for () {
+    fn notify(&mut self, _: NodeId, _: Notice) {}
+}
+
+impl Observer for Vec<(NodeId, Notice)> {
+    fn notify(&mut self, node_id: NodeId, notice: Notice) {
+        self.push((node_id, notice));
+    }
+}

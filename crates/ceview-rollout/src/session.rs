@@ -1,0 +1,209 @@
+//! The controller's end of one admitted control connection.
+//!
+//! A session turns notices into messages and messages into reports. It never reads the mesh, so
+//! fan-out does not contend with the entry that is being applied.
+
+use ceview_model::control::{ControllerMessage, Hello, NodeMessage};
+use ceview_model::{Delta, Generation, Head, IdentityKey, NodeId, Update};
+
+use crate::{Node, Notice, PublicKeys, ReplicaId, Report};
+
+const MAX_ERROR_LENGTH: usize = 512;
+const MAX_NAME_LENGTH: usize = 255;
+
+/// What the caller has to send to the node and to commit, each in order.
+#[derive(Debug, Default)]
+pub struct SessionOutput {
+    pub messages: Vec<ControllerMessage>,
+    pub reports: Vec<Report>,
+}
+
+/// Why the caller has to close the connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SessionEnd {
+    /// The node learns the reason when it reconnects.
+    #[error("the node has to be admitted again")]
+    Readmit,
+    #[error("{0}")]
+    ProtocolViolation(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Session {
+    node_id: NodeId,
+    replica: ReplicaId,
+    proven_keys: Vec<IdentityKey>,
+    /// The head that the node is at once it has applied everything sent so far.
+    sent: Head,
+    /// The newest generation that was sent with content.
+    owed: Generation,
+    acked: Generation,
+    /// A lease request, and the generation that the node has to acknowledge first (R17).
+    lease_request: Option<(u64, Generation)>,
+    /// Whether the replicated state has the node on this replica, or is about to.
+    is_reported_online: bool,
+}
+
+impl Session {
+    pub(crate) fn new(
+        node: &Node,
+        replica: ReplicaId,
+        proven_keys: Vec<IdentityKey>,
+        sent: Head,
+        owed: Generation,
+    ) -> Self {
+        let (node_id, acked) = (node.id(), node.acked);
+        Self {
+            node_id,
+            replica,
+            proven_keys,
+            sent,
+            owed,
+            acked,
+            lease_request: None,
+            is_reported_online: true,
+        }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    /// Handles the next notice for this node. Consecutive generations merge into one update.
+    pub fn handle_notice(
+        &mut self,
+        notice: Notice,
+        output: &mut SessionOutput,
+    ) -> Result<(), SessionEnd> {
+        match notice {
+            Notice::Delta { head, delta } => {
+                self.owed = head.generation;
+                self.send_update(head, Some(delta), output);
+            }
+            Notice::Lease { head, grant } => {
+                self.send_update(head, None, output);
+                output.messages.push(ControllerMessage::Lease(*grant));
+            }
+            Notice::Endpoints { peer, endpoints } => match output.messages.last_mut() {
+                Some(ControllerMessage::Endpoints { version, peers }) => {
+                    *version = endpoints.version;
+                    peers.push((peer, endpoints));
+                }
+                _ => output.messages.push(ControllerMessage::Endpoints {
+                    version: endpoints.version,
+                    peers: vec![(peer, endpoints)],
+                }),
+            },
+            Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
+            Notice::PeeringRefused { target, reason } => {
+                output.messages.push(ControllerMessage::PeeringRefused { target, reason });
+            }
+            Notice::Presence(replica) => self.is_reported_online = replica == Some(self.replica),
+            Notice::IdentityRequired(key) if self.proven_keys.contains(&key) => {}
+            Notice::IdentityRequired(_) | Notice::Readmit => return Err(SessionEnd::Readmit),
+        }
+        Ok(())
+    }
+
+    /// Handles a message whose identity proofs the caller has verified. The caller must have
+    /// passed in this node's notices for every generation up to `head`.
+    pub fn handle_message(
+        &mut self,
+        message: NodeMessage,
+        head: Head,
+        output: &mut SessionOutput,
+    ) -> Result<(), SessionEnd> {
+        if !std::mem::replace(&mut self.is_reported_online, true) {
+            output.reports.push(Report::Online);
+        }
+        let report = match message {
+            NodeMessage::Heartbeat => {
+                if !self.send_update(head, None, output) {
+                    output.messages.push(ControllerMessage::Heartbeat);
+                }
+                None
+            }
+            NodeMessage::Ack { epoch, generation } => {
+                let is_new = self.is_current(epoch, generation)? && generation > self.acked;
+                is_new.then(|| {
+                    self.acked = generation;
+                    Report::Ack { epoch, generation }
+                })
+            }
+            NodeMessage::ConfirmKeys { epoch, generation, owners } => self
+                .is_current(epoch, generation)?
+                .then_some(Report::ConfirmKeys { generation, owners }),
+            NodeMessage::RequestLease { request_id } => {
+                self.lease_request = Some((request_id, self.owed));
+                None
+            }
+            NodeMessage::OfferKeys(offer) => {
+                self.add_proven_key(offer.identity.key);
+                Some(Report::OfferKeys {
+                    request: offer.request,
+                    keys: Box::new(PublicKeys::from(&*offer)),
+                })
+            }
+            NodeMessage::Status(mut status) => {
+                status.error =
+                    status.error.map(|error| error.chars().take(MAX_ERROR_LENGTH).collect());
+                Some(Report::Status(status))
+            }
+            NodeMessage::RequestPeering(ceview_model::control::PeerTarget::Name(name))
+                if name.len() > MAX_NAME_LENGTH =>
+            {
+                return Err(SessionEnd::ProtocolViolation(format!(
+                    "a name has {} bytes",
+                    name.len()
+                )));
+            }
+            NodeMessage::RequestPeering(target) => Some(Report::RequestPeering(target)),
+            NodeMessage::ReleaseLease { epoch } => Some(Report::ReleaseLease { epoch }),
+            NodeMessage::ReportIdle(peers) => Some(Report::Idle(peers)),
+            NodeMessage::SetEndpoints(endpoints) => Some(Report::SetEndpoints(endpoints)),
+            NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
+                return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));
+            }
+        };
+        output.reports.extend(report);
+        if let Some((request_id, _)) = self.lease_request.take_if(|(_, owed)| *owed <= self.acked) {
+            output.reports.push(Report::RequestLease { request_id });
+        }
+        Ok(())
+    }
+
+    /// Returns whether a report is about this epoch. A node cannot be ahead of what it was sent.
+    fn is_current(&self, epoch: u64, generation: Generation) -> Result<bool, SessionEnd> {
+        if epoch == self.sent.epoch && generation > self.sent.generation {
+            let sent = self.sent.generation;
+            let message = format!("generation={generation} is ahead of sent_generation={sent}");
+            return Err(SessionEnd::ProtocolViolation(message));
+        }
+        Ok(epoch == self.sent.epoch)
+    }
+
+    fn add_proven_key(&mut self, key: IdentityKey) {
+        self.proven_keys.retain(|proven| *proven != key);
+        if self.proven_keys.len() > Hello::MAX_PROOF_COUNT {
+            self.proven_keys.remove(0);
+        }
+        self.proven_keys.push(key);
+    }
+
+    /// Advances the node to `to`, and returns whether it was behind.
+    fn send_update(&mut self, to: Head, delta: Option<Delta>, output: &mut SessionOutput) -> bool {
+        if to.epoch != self.sent.epoch || to.generation <= self.sent.generation {
+            return false;
+        }
+        let from = std::mem::replace(&mut self.sent, to);
+        let delta = delta.map(|delta| (to.generation, delta));
+        if let Some(ControllerMessage::Update(update)) = output.messages.last_mut() {
+            update.to = to;
+            update.deltas.extend(delta);
+        } else {
+            let deltas = delta.into_iter().collect();
+            output.messages.push(ControllerMessage::Update(Update { from, to, deltas }));
+        }
+        true
+    }
+}
