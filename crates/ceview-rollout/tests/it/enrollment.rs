@@ -1,0 +1,72 @@
+use std::collections::BTreeSet;
+
+use ceview_model::Identity;
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+
+fn reserve(name: &str, tag: &str, address: &str) -> Reservation {
+    let identity = Identity { name: name.into(), tags: vec![tag.into()], user: None };
+    Reservation { identity, address: Some(address.parse().unwrap()) }
+}
+
+#[test]
+fn a_token_stops_working_when_used_up_or_revoked() {
+    let mut fleet = Fleet::new(&[]);
+    let scope = |remaining_uses| TokenScope::Enroll { tags: vec!["tag:a".into()], user: None, remaining_uses };
+    let single = fleet.create_token(scope(Some(1)));
+    fleet.enroll_with("not a name", single).unwrap_err();
+    fleet.enroll_with("first", single).unwrap();
+    assert!(fleet.enroll_with("second", single).unwrap_err().message.contains("used up"));
+    let reusable = fleet.create_token(scope(None));
+    assert!(fleet.enroll_with("first", reusable).unwrap_err().message.contains("already enrolled"));
+    fleet.operate(Action::RevokeToken(reusable.to_id())).unwrap();
+    assert!(fleet.enroll_with("second", reusable).unwrap_err().message.contains("revoked"));
+}
+
+#[test]
+fn a_reservation_keeps_its_address_and_needs_a_matching_token() {
+    let mut fleet = Fleet::new(&[]);
+    let rows = vec![reserve("server-1", "tag:server", "10.10.3.4"), reserve("scanner-1", "tag:server", "10.10.0.1")];
+    for _ in 0..2 {
+        fleet.operate(Action::ImportInventory(rows.clone())).unwrap();
+    }
+    fleet.enroll("server-1").unwrap();
+    assert_eq!(fleet.get_record("server-1").addresses.active().to_string(), "10.10.3.4");
+    assert!(fleet.enroll("scanner-1").unwrap_err().message.contains("reserved with other tags"));
+
+    let clashing = vec![reserve("a", "tag:a", "10.10.8.8"), reserve("b", "tag:a", "10.10.3.4")];
+    fleet.operate(Action::ImportInventory(clashing)).unwrap_err();
+    assert_eq!(fleet.mesh.iter_nodes().count(), 2);
+}
+
+#[test]
+fn a_replacement_takes_over_the_address_and_revokes_its_predecessor() {
+    let mut fleet = Fleet::new_site();
+    let predecessor = fleet.get_record("scanner-1").clone();
+    let token = fleet.create_token(TokenScope::Replace { name: "scanner-1".into() });
+    fleet.enroll_with("scanner-2", token).unwrap_err();
+    fleet.enroll_with("scanner-1", token).unwrap();
+    assert_eq!(fleet.get_record("scanner-1").addresses, predecessor.addresses);
+    assert!(!fleet.get_view("server-1").peers.contains_key(&predecessor.id));
+    fleet.enroll_with("scanner-1", token).unwrap_err();
+}
+
+#[test]
+fn ephemeral_nodes_cycle_through_a_small_range_and_skip_addresses_that_rules_name() {
+    let mut fleet = Fleet::with_range("10.10.0.0/24", &["server-1", "admin-1"]);
+    fleet.apply_grants(&[("10.10.0.2", "tag:server", "*")]);
+    fleet.submit(Action::Remove("admin-1".into()));
+    let mut addresses = Vec::new();
+    for index in 0..1000 {
+        let name = format!("job-{index}");
+        let node_id = fleet.enroll(&name).unwrap();
+        addresses.push(fleet.get_record(&name).addresses.active());
+        assert!(fleet.get_view(&name).rules.as_slice().is_empty());
+        fleet.submit(Action::Remove(name.into()));
+        fleet.views.remove(&node_id);
+        fleet.run_for(std::time::Duration::from_millis(100));
+    }
+    // Quarantine: an address returns only after all 251 others have been used.
+    assert!(addresses.windows(252).all(|window| BTreeSet::from_iter(window).len() == 252));
+}

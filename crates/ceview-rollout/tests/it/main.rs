@@ -1,0 +1,10 @@
+//! Drives the state machine with scripted nodes, one behavior in each test.
+
+mod admission;
+mod enrollment;
+mod fleet;
+mod peering;
+mod renumber;
+mod rotation;
+mod rule_change;
+mod stored_format;

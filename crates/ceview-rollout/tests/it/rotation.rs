@@ -1,0 +1,101 @@
+use std::time::Duration;
+
+use ceview_model::{ChangeId, Keys};
+use ceview_rollout::*;
+
+use crate::fleet::{Fleet, make_keys};
+
+fn rotate(fleet: &mut Fleet, selection: NodeSelection, deadline: Option<Duration>) -> ChangeId {
+    let id = fleet.submit(Action::RotateKeys { selection, deadline });
+    fleet.run_for(Duration::from_secs(3));
+    id
+}
+
+#[test]
+fn retire_waits_for_an_offline_peer_and_only_for_keys_that_it_uses() {
+    let mut fleet = Fleet::new_site();
+    let old_key = fleet.get_record("scanner-2").keys.active();
+    fleet.take_offline("scanner-1");
+    let id = rotate(&mut fleet, NodeSelection::All, None);
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+    assert_eq!(fleet.list_awaited(id), ["scanner-1"]);
+    assert!(matches!(fleet.get_record("server-1").keys, Keys::Switched { .. }));
+    assert!(!fleet.get_record("scanner-2").keys.contains(old_key));
+
+    let again = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
+    assert!(fleet.operate(again).unwrap_err().message.contains(&format!("change {id}")));
+    fleet.bring_online("scanner-1");
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn a_peering_created_after_the_switch_carries_only_the_new_key() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let id = rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
+    fleet.enroll("scanner-3").unwrap();
+    fleet.request_peering("scanner-3", "server-1");
+    let peer = &fleet.get_view("scanner-3").peers[&fleet.get_id("server-1")];
+    assert_eq!(peer.record.keys, Keys::Single(fleet.get_record("server-1").keys.active()));
+    assert_eq!(fleet.list_awaited(id), ["scanner-1"]);
+}
+
+#[test]
+fn a_deadline_cuts_off_the_straggler_which_resyncs_only_with_fresh_keys() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let id = rotate(&mut fleet, NodeSelection::All, Some(Duration::from_secs(5)));
+    fleet.run_for(Duration::from_secs(6));
+    assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Offline, "the grace period is 10 s");
+    fleet.run_for(Duration::from_secs(4));
+    assert_eq!(fleet.get_node_state("scanner-1"), NodeState::CutOff(CutOffReason::Deadline(id)));
+    assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+
+    let held_keys = vec![ceview_model::IdentityKey(fleet.get_record("scanner-1").keys.active().0)];
+    let request = fleet.mesh.project(fleet.get_id("scanner-1")).key_request.unwrap();
+    fleet.report("scanner-1", Report::Resync { incarnation: 1, held_keys: held_keys.clone(), offer: None });
+    assert!(fleet.get_record("scanner-1").is_cut_off);
+    let offer = Some(Box::new((request, make_keys(u128::MAX))));
+    fleet.report("scanner-1", Report::Resync { incarnation: 1, held_keys, offer });
+    fleet.load_snapshot("scanner-1");
+    assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Live);
+    assert_eq!(fleet.get_record("scanner-1").keys, Keys::Single(make_keys(u128::MAX).wireguard));
+}
+
+#[test]
+fn a_deadline_that_would_cut_off_most_of_the_fleet_waits_for_approval() {
+    let names: Vec<_> = (0..102).map(|index| format!("gateway-{index}")).collect();
+    let mut fleet = Fleet::new(&names.iter().map(String::as_str).collect::<Vec<_>>());
+    names[1..].iter().for_each(|name| fleet.take_offline(name));
+    let id = rotate(&mut fleet, NodeSelection::All, Some(Duration::ZERO));
+    fleet.run_for(Duration::from_secs(10));
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::CutOffApproval));
+    assert_eq!(fleet.get_node_state("gateway-1"), NodeState::Offline);
+    fleet.operate(Action::ApproveCutOff(id)).unwrap();
+    fleet.run_for(Duration::from_secs(2));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn an_abort_spares_nodes_without_new_keys() {
+    let mut fleet = Fleet::new_site();
+    let old_keys = fleet.get_record("scanner-1").keys;
+    fleet.take_offline("scanner-1");
+    let id = rotate(&mut fleet, NodeSelection::Tag("tag:scanner".into()), None);
+    fleet.operate(Action::Abort(id)).unwrap();
+    fleet.bring_online("scanner-1");
+    assert_eq!(fleet.get_state(id), ChangeState::Aborted);
+    assert_eq!(fleet.get_record("scanner-1").keys, old_keys);
+}
+
+#[test]
+fn keys_rotate_by_themselves_for_ten_lifetimes_and_each_rotation_is_audited() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.key_lifetime = Some(Duration::from_secs(60)));
+    fleet.run_for(Duration::from_secs(615));
+    let rotations = fleet.mesh.iter_changes().filter(|change| change.kind == ChangeKind::KeyRotation);
+    assert_eq!(rotations.map(|change| change.state).collect::<Vec<_>>(), [ChangeState::Complete; 10]);
+    assert_eq!(fleet.mesh.iter_audit().filter(|event| event.message.contains("rotate")).count(), 10);
+}

@@ -1,0 +1,135 @@
+use std::time::Duration;
+
+use ceview_model::{ChangeId, Identity, TCP};
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+
+const ONLY_HTTPS: &[(&str, &str, &str)] = &[("tag:scanner", "tag:server", "tcp:443")];
+
+#[test]
+fn a_live_node_holds_enforced_but_not_the_next_change() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let first = fleet.apply_grants(ONLY_HTTPS);
+    let second = fleet.apply_grants(&[]);
+    assert_eq!([first, second].map(|id| fleet.get_state(id)), [ChangeState::Running; 2]);
+    assert_eq!(fleet.list_awaited(first), ["scanner-1"]);
+    fleet.bring_online("scanner-1");
+    assert_eq!([first, second].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}
+
+#[test]
+fn an_offline_node_holds_nothing_once_its_peer_has_acked() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+/// Returns a fleet with a removal that two offline ends hold open, and a change queued behind it.
+fn block_removal() -> (Fleet, ChangeId, ChangeId) {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.offline_deadline = Duration::from_secs(60));
+    fleet.enroll("server-2").unwrap();
+    fleet.take_offline("server-2");
+    fleet.run_for(Duration::from_secs(1));
+    fleet.take_offline("scanner-1");
+    let removal = fleet.apply_grants(ONLY_HTTPS);
+    let next = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:1-1000")]);
+    assert_eq!(fleet.get_state(removal), ChangeState::Enforced);
+    assert_eq!(fleet.get_state(next), ChangeState::Queued);
+    (fleet, removal, next)
+}
+
+#[test]
+fn two_offline_ends_hold_a_removal_and_are_named() {
+    let (fleet, removal, next) = block_removal();
+    assert_eq!(fleet.list_awaited(removal), ["scanner-1", "server-2"]);
+    let flows = fleet.mesh.get_progress(removal).open_flows;
+    assert_eq!(flows.len(), 1);
+    assert_eq!((flows[0].source, flows[0].destination), (fleet.get_id("scanner-1"), fleet.get_id("server-2")));
+    assert_eq!(flows[0].services.iter().map(ToString::to_string).collect::<Vec<_>>(), ["tcp:22"]);
+    assert_eq!(fleet.mesh.get_progress(next).hold, Some(Hold::EarlierChange(removal)));
+}
+
+#[test]
+fn an_ack_a_confirm_down_a_release_or_a_lease_expiry_ends_the_wait() {
+    let remedies: [fn(&mut Fleet); 4] = [
+        |fleet| fleet.bring_online("server-2"),
+        |fleet| drop(fleet.operate(Action::ConfirmDown("server-2".into())).unwrap()),
+        |fleet| fleet.report("server-2", Report::ReleaseLease { epoch: 1 }),
+        |fleet| fleet.run_for(Duration::from_secs(62)),
+    ];
+    for remedy in remedies {
+        let (mut fleet, removal, next) = block_removal();
+        remedy(&mut fleet);
+        assert_eq!([removal, next].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+    }
+}
+
+#[test]
+fn a_release_of_an_earlier_lease_ends_nothing() {
+    let (mut fleet, removal, _) = block_removal();
+    fleet.report("server-2", Report::ReleaseLease { epoch: 0 });
+    assert_eq!(fleet.get_state(removal), ChangeState::Enforced);
+}
+
+#[test]
+fn overlap_starts_queued_changes_in_order_and_keeps_the_removal_open() {
+    let (mut fleet, removal, next) = block_removal();
+    let request = PolicyRequest { is_overlapping: true, ..fleet.make_policy_request(ONLY_HTTPS) };
+    let overlapping = fleet.submit(Action::ApplyPolicy(request));
+    let ids = [removal, next, overlapping];
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced; 3]);
+    assert!(ids.map(|id| fleet.mesh.get_change(id).unwrap().generation).is_sorted());
+}
+
+#[test]
+fn only_a_queued_rule_change_can_be_aborted() {
+    let (mut fleet, removal, next) = block_removal();
+    assert_eq!(fleet.operate(Action::Abort(removal)).unwrap_err().kind, RefusalKind::Conflict);
+    fleet.operate(Action::Abort(next)).unwrap();
+    assert_eq!(fleet.get_state(next), ChangeState::Aborted);
+    assert_eq!(fleet.mesh.get_saved_policy().0, removal);
+}
+
+#[test]
+fn tags_and_rules_change_in_one_generation() {
+    let mut fleet = Fleet::new_site();
+    let retag = |name: &str, tag: &str| Identity { name: name.into(), tags: vec![tag.into()], user: None };
+    let mut request = fleet.make_policy_request(&[("tag:server", "tag:scanner", "tcp:22")]);
+    request.retags = vec![retag("server-1", "tag:scanner"), retag("scanner-1", "tag:server")];
+    let before = fleet.mesh.head().generation;
+    fleet.submit(Action::ApplyPolicy(request));
+    assert_eq!(fleet.mesh.head().generation.0, before.0 + 1);
+    let view = fleet.get_view("server-1");
+    let allows_from = |name| view.rules.allows(fleet.get_record(name).as_subject(), view.local.as_subject(), TCP, 22);
+    assert_eq!(["scanner-1", "scanner-2"].map(allows_from), [true, false]);
+}
+
+#[test]
+fn a_retried_request_is_saved_once_and_if_match_detects_a_newer_one() {
+    let mut fleet = Fleet::new_site();
+    let if_match = Some(fleet.mesh.get_saved_policy().0);
+    let action = Action::ApplyPolicy(PolicyRequest { if_match, ..fleet.make_policy_request(ONLY_HTTPS) });
+    let first = fleet.operate_with_key(u128::MAX, action.clone()).unwrap();
+    assert_eq!(fleet.operate_with_key(u128::MAX, action.clone()).unwrap(), first);
+    assert_eq!(fleet.operate(action).unwrap_err().kind, RefusalKind::Conflict);
+    assert_eq!(fleet.mesh.iter_changes().count(), 2);
+}
+
+#[test]
+fn a_revocation_waits_only_for_the_peers_and_never_holds_the_queue() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let revocation = fleet.submit(Action::Revoke("server-1".into()));
+    let addition = fleet.apply_grants(&[("tag:scanner", "tag:server", "*")]);
+    fleet.run_for(Duration::from_secs(1));
+    assert_eq!(fleet.get_state(addition), ChangeState::Complete);
+    assert_eq!(fleet.list_awaited(revocation), ["scanner-1"]);
+    fleet.bring_online("scanner-1");
+    fleet.run_for(Duration::from_millis(200));
+    assert_eq!(fleet.get_state(revocation), ChangeState::Complete);
+    assert!(fleet.get_view("scanner-1").peers.is_empty());
+}
