@@ -1,0 +1,54 @@
+# Where the gates differ from the first design
+
+Each point was found while writing the state machine, by asking what a node that is cut from the
+controllers, but still has its tunnels, believes at each step.
+
+## `complete` needs `enforced`
+
+R8 alone makes a change that only adds rules complete at once, since it removes nothing. `policy apply`
+returns on `complete`, so a script that applied a rule and then connected would have raced the
+fan-out. The state now needs both: no removed flow can pass, and every live node has applied it. The
+*next* change still waits only for the first condition, so one slow node delays nobody's start.
+
+## An abort is not a renumber with the labels swapped
+
+The first idea was to reverse `old` and `new` and run accept, switch and retire again. Counterexample:
+X is offline from before the renumber and knows only address `a`. Y has switched to `b`. With swapped
+labels Y is "accepting" and X is "switched", the pair is not both switched, so the tunnel carries the
+"old" addresses, which are now the `b` ones. X has never heard of them. `Addresses::Reverting` keeps
+the labels, and needs no accept step, because everyone has accepted `a` all along. It also need not
+wait for nodes that never switched: they have never sent to a `b` address.
+
+## Moving one node needs its peers to take part
+
+R14 says that new addresses are used when both ends are switched. If only X moves, its peer Y has no
+step, counts as ready, and X would use its new address towards a Y that has not heard of it. Holding
+X's switch until all peers have acked would let one truck delay a hub for a day. Instead the peers go
+through the steps with `old == new`, so X sees from Y's record whether Y has accepted. The retire gate
+counts only those peers. Counting everyone who receives their records would have made moving one
+scanner wait for every offline gateway of the hub that the scanner talks to.
+
+## Acks name their epoch
+
+A node repeats its last ack right after `Welcome`. After a restore, the snapshot that follows may not
+be on disk yet, and generation 500 of the lost history would have counted as generation 500 of the
+new one.
+
+## A resync keeps the backlog
+
+Clearing a node's backlog at a resync, as a cut-off does, would open gates for a node that is still
+forwarding on its old view: in a recovery epoch, for all of them at once. The backlog stays until the
+node acks the snapshot.
+
+## The open-flow search is lazy
+
+At the start of a change nobody has acked, so R8 would scan every peering. The scan waits until the
+live nodes have acked (or 500 ms, or until another change needs the answer), and then reads only the
+peerings between lagging nodes. The price is an ordering rule: it must run before rules, tags or
+target addresses change again.
+
+## The clock is stamped, not ticked
+
+Adding "time since my last tick" in a tick entry can fire a lease early: a leader that pauses for 30 s,
+commits a grant and then a tick charges the 30 s to that lease. Every entry carries the leader's
+monotonic reading, so the clock at a grant is never earlier than the request.
