@@ -53,17 +53,22 @@ impl Bench {
         assert!(!matches!(reply, Reply::Operated(Err(_))), "{reply:?}");
         if !label.is_empty() {
             let (first_at, count) = stopwatch.0.unwrap_or((started_at, 0));
-            println!("{label:<28} {elapsed:>9.2?}  {count} notices, first at {:.2?}", first_at - started_at);
+            println!(
+                "{label:<28} {elapsed:>9.2?}  {count} notices, first at {:.2?}",
+                first_at - started_at
+            );
         }
     }
 
     fn operate(&mut self, label: &str, action: Action) {
-        let request = Request { idempotency_key: self.now_ms.into(), actor: "bench".into(), action };
+        let request =
+            Request { idempotency_key: self.now_ms.into(), actor: "bench".into(), action };
         self.apply(label, Command::Operate(Box::new(request)));
     }
 
     fn report(&mut self, label: &str, make_report: impl Fn(&Mesh, u32) -> Report) {
-        let reports = (0..self.node_count).map(|it| (NodeId(it), make_report(&self.mesh, it))).collect();
+        let reports =
+            (0..self.node_count).map(|it| (NodeId(it), make_report(&self.mesh, it))).collect();
         self.apply(label, Command::Reports { replica: ReplicaId(1), reports });
     }
 
@@ -97,15 +102,25 @@ impl Bench {
     fn apply_policy(&mut self, label: &str, global_port: u16) {
         let mut text = String::from("{\"grants\": [\n");
         let mut grant = |source: &str, destination: &str, port| {
-            writeln!(text, r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["tcp:{port}"]}},"#).unwrap();
+            writeln!(
+                text,
+                r#"{{"src": ["{source}"], "dst": ["{destination}"], "ip": ["tcp:{port}"]}},"#
+            )
+            .unwrap();
         };
         grant("*", "tag:central", global_port);
-        for (site, port) in (0..self.node_count / 200).flat_map(|site| (1..=10).map(move |it| (site, it))) {
+        for (site, port) in
+            (0..self.node_count / 200).flat_map(|site| (1..=10).map(move |it| (site, it)))
+        {
             grant(&format!("tag:scanner-{site}"), &format!("tag:server-{site}"), port);
         }
         text.push_str("]}");
-        let policy = Some(time("compile the policy", || self.mesh.compile_policy(&text, &[])).unwrap());
-        self.operate(label, Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() }));
+        let policy =
+            Some(time("compile the policy", || self.mesh.compile_policy(&text, &[])).unwrap());
+        self.operate(
+            label,
+            Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() }),
+        );
     }
 }
 
@@ -124,20 +139,27 @@ fn main() {
         Report::RequestPeering(PeerTarget::Name(format!("node-{}", index % 5 * 200).into()))
     });
     bench.ack("ack");
-    println!("peerings: {}", bench.mesh.iter_nodes().map(|it| it.iter_peers().count()).sum::<usize>() / 2);
+    println!(
+        "peerings: {}",
+        bench.mesh.iter_nodes().map(|it| it.iter_peers().count()).sum::<usize>() / 2
+    );
     for port in 2..5 {
         bench.apply_policy("rule change for all", port);
         bench.ack("ack");
     }
     let (range, explicit_addresses) = ("100.64.0.0/10".parse().unwrap(), Default::default());
-    let request = RenumberRequest { range, explicit_addresses, is_retire_manual: false, deadline: None };
+    let request =
+        RenumberRequest { range, explicit_addresses, is_retire_manual: false, deadline: None };
     bench.operate("renumber: accept", Action::Renumber(request));
     bench.ack("renumber: ack and switch");
     bench.ack("ack");
     bench.wait("drain");
     bench.wait("renumber: retire");
     bench.ack("ack");
-    bench.operate("rotate: generate", Action::RotateKeys { selection: NodeSelection::All, deadline: None });
+    bench.operate(
+        "rotate: generate",
+        Action::RotateKeys { selection: NodeSelection::All, deadline: None },
+    );
     bench.report("rotate: offer and accept", |mesh, index| Report::OfferKeys {
         request: mesh.head().generation,
         keys: Box::new(make_keys(index, 1)),

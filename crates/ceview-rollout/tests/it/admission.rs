@@ -15,7 +15,8 @@ fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
         endpoints_version: 0,
         cluster_version: 0,
     };
-    Applicant::new(hello, IdentityKey(fleet.get_record(name).keys.active().0)).admit(&fleet.mesh, REPLICA)
+    Applicant::new(hello, IdentityKey(fleet.get_record(name).keys.active().0))
+        .admit(&fleet.mesh, REPLICA)
 }
 
 #[test]
@@ -27,7 +28,9 @@ fn a_returning_node_replays_400_generations_in_one_update() {
     }
     fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
     let mut view = fleet.get_view("scanner-1").clone();
-    let Admission::Accept(_, output) = admit(&fleet, "scanner-1", view.head) else { panic!("not accepted") };
+    let Admission::Accept(_, output) = admit(&fleet, "scanner-1", view.head) else {
+        panic!("not accepted")
+    };
     let ControllerMessage::Update(update) = &output.messages[1] else { panic!("no replay") };
     assert_eq!(update.deltas.len(), 400);
     view.apply_update(update).unwrap();
@@ -42,10 +45,18 @@ fn a_node_that_cannot_replay_is_told_why() {
     let head = fleet.mesh.head();
     assert!(matches!(
         admit(&fleet, "scanner-1", old_head),
-        Admission::Resync { message: ControllerMessage::ResyncRequired { reason: ResyncReason::OldDisk, .. }, .. }
+        Admission::Resync {
+            message: ControllerMessage::ResyncRequired { reason: ResyncReason::OldDisk, .. },
+            ..
+        }
     ));
-    for foreign in [Head { hash: HistoryHash([1; 16]), ..head }, Head { generation: Generation(999), ..head }] {
-        assert!(matches!(admit(&fleet, "scanner-1", foreign), Admission::Reject(Rejection::DifferentHistory(_))));
+    for foreign in
+        [Head { hash: HistoryHash([1; 16]), ..head }, Head { generation: Generation(999), ..head }]
+    {
+        assert!(matches!(
+            admit(&fleet, "scanner-1", foreign),
+            Admission::Reject(Rejection::DifferentHistory(_))
+        ));
     }
     fleet.submit(Action::Revoke("scanner-1".into()));
     assert!(matches!(admit(&fleet, "scanner-1", head), Admission::Reject(Rejection::Revoked)));
@@ -57,10 +68,13 @@ fn a_recovery_epoch_sends_a_snapshot_to_a_node_that_is_ahead() {
     let ahead = Head { generation: Generation(999), ..fleet.mesh.head() };
     fleet.views.clear();
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
-    let Admission::Accept(mut session, output) = admit(&fleet, "scanner-1", ahead) else { panic!("not accepted") };
+    let Admission::Accept(mut session, output) = admit(&fleet, "scanner-1", ahead) else {
+        panic!("not accepted")
+    };
     assert!(matches!(output.messages[1], ControllerMessage::Snapshot(_)));
     let mut output = SessionOutput::default();
-    let stale_ack = NodeMessage::Ack { epoch: ahead.epoch, generation: fleet.mesh.head().generation };
+    let stale_ack =
+        NodeMessage::Ack { epoch: ahead.epoch, generation: fleet.mesh.head().generation };
     session.handle_message(stale_ack, fleet.mesh.head(), &mut output).unwrap();
     assert_eq!(output.reports, []);
 }
@@ -71,7 +85,9 @@ fn a_session_asks_for_a_lease_only_after_the_backlog_is_acked() {
     fleet.take_offline("scanner-1");
     fleet.apply_grants(&[]);
     let Head { epoch, generation, .. } = fleet.mesh.head();
-    let Admission::Accept(mut session, _) = admit(&fleet, "scanner-1", fleet.get_view("scanner-1").head) else {
+    let Admission::Accept(mut session, _) =
+        admit(&fleet, "scanner-1", fleet.get_view("scanner-1").head)
+    else {
         panic!("not accepted")
     };
     let mut send = |message| {

@@ -13,7 +13,11 @@ fn reserve(name: &str, tag: &str, address: &str) -> Reservation {
 #[test]
 fn a_token_stops_working_when_used_up_or_revoked() {
     let mut fleet = Fleet::new(&[]);
-    let scope = |remaining_uses| TokenScope::Enroll { tags: vec!["tag:a".into()], user: None, remaining_uses };
+    let scope = |remaining_uses| TokenScope::Enroll {
+        tags: vec!["tag:a".into()],
+        user: None,
+        remaining_uses,
+    };
     let single = fleet.create_token(scope(Some(1)));
     fleet.enroll_with("not a name", single).unwrap_err();
     fleet.enroll_with("first", single).unwrap();
@@ -27,7 +31,10 @@ fn a_token_stops_working_when_used_up_or_revoked() {
 #[test]
 fn a_reservation_keeps_its_address_and_needs_a_matching_token() {
     let mut fleet = Fleet::new(&[]);
-    let rows = vec![reserve("server-1", "tag:server", "10.10.3.4"), reserve("scanner-1", "tag:server", "10.10.0.1")];
+    let rows = vec![
+        reserve("server-1", "tag:server", "10.10.3.4"),
+        reserve("scanner-1", "tag:server", "10.10.0.1"),
+    ];
     for _ in 0..2 {
         fleet.operate(Action::ImportInventory(rows.clone())).unwrap();
     }

@@ -29,7 +29,9 @@ pub fn make_keys(seed: u128) -> PublicKeys {
 /// Renders `(source, destination, service)` triples as a policy file.
 pub fn render_policy(grants: &[(&str, &str, &str)]) -> String {
     let render = |(source, destination, service): &(&str, &str, &str)| {
-        format!(r#"  {{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{service}"]}}, // kept"#)
+        format!(
+            r#"  {{"src": ["{source}"], "dst": ["{destination}"], "ip": ["{service}"]}}, // kept"#
+        )
     };
     let lines: Vec<_> = grants.iter().map(render).collect();
     format!("{{\"grants\": [\n{}\n]}}", lines.join("\n"))
@@ -53,7 +55,10 @@ impl Fleet {
     /// The site of most tests: two scanners that may reach one server on two ports.
     pub fn new_site() -> Self {
         let mut fleet = Self::new(&["server-1", "scanner-1", "scanner-2"]);
-        fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22"), ("tag:scanner", "tag:server", "tcp:443")]);
+        fleet.apply_grants(&[
+            ("tag:scanner", "tag:server", "tcp:22"),
+            ("tag:scanner", "tag:server", "tcp:443"),
+        ]);
         fleet.run_for(Duration::from_secs(2));
         assert_eq!(fleet.get_view("server-1").peers.len(), 2);
         fleet
@@ -76,9 +81,15 @@ impl Fleet {
         self.operate_with_key(self.counter, action)
     }
 
-    pub fn operate_with_key(&mut self, idempotency_key: u128, action: Action) -> Result<Option<ChangeId>, Refusal> {
+    pub fn operate_with_key(
+        &mut self,
+        idempotency_key: u128,
+        action: Action,
+    ) -> Result<Option<ChangeId>, Refusal> {
         let request = Request { idempotency_key, actor: "test".into(), action };
-        let Reply::Operated(outcome) = self.apply(Command::Operate(Box::new(request))) else { unreachable!() };
+        let Reply::Operated(outcome) = self.apply(Command::Operate(Box::new(request))) else {
+            unreachable!()
+        };
         self.exchange();
         outcome
     }
@@ -109,14 +120,18 @@ impl Fleet {
 
     pub fn enroll(&mut self, name: &str) -> Result<NodeId, Refusal> {
         let tags = vec![format!("tag:{}", name.split('-').next().unwrap()).into()];
-        let token_hash = self.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+        let token_hash =
+            self.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
         self.enroll_with(name, token_hash)
     }
 
     pub fn enroll_with(&mut self, name: &str, token_hash: TokenHash) -> Result<NodeId, Refusal> {
         self.counter += 1;
-        let enrollment = Enrollment { token_hash, name: name.into(), keys: make_keys(self.counter) };
-        let Reply::Enrolled(mut results) = self.apply(Command::Enroll(vec![enrollment])) else { unreachable!() };
+        let enrollment =
+            Enrollment { token_hash, name: name.into(), keys: make_keys(self.counter) };
+        let Reply::Enrolled(mut results) = self.apply(Command::Enroll(vec![enrollment])) else {
+            unreachable!()
+        };
         let node_id = results.remove(0)?;
         self.load_snapshot(name);
         Ok(node_id)
@@ -199,7 +214,10 @@ impl Fleet {
             let mut reports = Vec::new();
             for (&node_id, view) in &mut self.views {
                 let node = self.mesh.get_node(node_id).unwrap();
-                if self.frozen.contains(&node_id) || !node.is_active() || node.acked == head.generation {
+                if self.frozen.contains(&node_id)
+                    || !node.is_active()
+                    || node.acked == head.generation
+                {
                     continue;
                 }
                 let unapplied = self.unapplied.remove(&node_id).unwrap_or_default().into_iter();
@@ -209,11 +227,14 @@ impl Fleet {
 
                 let Head { epoch, generation, .. } = head;
                 let records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
-                let owners = records.filter(|it| matches!(it.keys, Keys::Switched { .. })).map(|it| it.id);
+                let owners =
+                    records.filter(|it| matches!(it.keys, Keys::Switched { .. })).map(|it| it.id);
                 reports.push((node_id, Report::Ack { epoch, generation }));
-                reports.push((node_id, Report::ConfirmKeys { generation, owners: owners.collect() }));
+                reports
+                    .push((node_id, Report::ConfirmKeys { generation, owners: owners.collect() }));
                 if let Some(request) = view.key_request {
-                    let keys = Box::new(make_keys(u128::from(request.0) << 64 | u128::from(node_id.0)));
+                    let keys =
+                        Box::new(make_keys(u128::from(request.0) << 64 | u128::from(node_id.0)));
                     reports.push((node_id, Report::OfferKeys { request, keys }));
                 }
             }

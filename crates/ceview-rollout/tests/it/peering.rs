@@ -9,7 +9,10 @@ use crate::fleet::Fleet;
 fn a_node_learns_nothing_about_unrelated_nodes() {
     let mut fleet = Fleet::new_site();
     fleet.enroll("payroll-1").unwrap();
-    fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22"), ("tag:payroll", "tag:server", "*")]);
+    fleet.apply_grants(&[
+        ("tag:scanner", "tag:server", "tcp:22"),
+        ("tag:payroll", "tag:server", "*"),
+    ]);
     let requester = fleet.get_id("scanner-1");
     for name in ["payroll-1", "scanner-2", "absent"] {
         let resolved = fleet.mesh.resolve_peer_target(requester, &PeerTarget::Name(name.into()));
@@ -26,7 +29,8 @@ fn a_node_learns_nothing_about_unrelated_nodes() {
 #[test]
 fn an_idle_peering_is_dropped_unless_its_groups_are_small() {
     let mut fleet = Fleet::new_site();
-    let report_idle = |fleet: &mut Fleet, name, peer| fleet.report(name, Report::Idle(vec![fleet.get_id(peer)]));
+    let report_idle =
+        |fleet: &mut Fleet, name, peer| fleet.report(name, Report::Idle(vec![fleet.get_id(peer)]));
     report_idle(&mut fleet, "scanner-1", "server-1");
     report_idle(&mut fleet, "server-1", "scanner-1");
     assert_eq!(fleet.get_view("scanner-1").peers.len(), 1);
@@ -48,7 +52,10 @@ fn a_dropped_peering_holds_a_rotation_until_its_drop_is_acked() {
     fleet.apply_grants(&[]);
     fleet.run_for(Duration::from_secs(1));
     assert!(fleet.get_view("server-1").peers.is_empty());
-    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::Node("server-1".into()), deadline: None });
+    let id = fleet.submit(Action::RotateKeys {
+        selection: NodeSelection::Node("server-1".into()),
+        deadline: None,
+    });
     fleet.run_for(Duration::from_secs(3));
     assert_eq!(fleet.list_awaited(id), ["scanner-1"]);
     fleet.bring_online("scanner-1");

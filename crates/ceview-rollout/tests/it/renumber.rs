@@ -12,7 +12,10 @@ const SETTLE: Duration = Duration::from_secs(3);
 fn make_request(range: &str, moves: &[(&str, &str)]) -> RenumberRequest {
     RenumberRequest {
         range: range.parse().unwrap(),
-        explicit_addresses: moves.iter().map(|&(name, it)| (name.into(), it.parse().unwrap())).collect(),
+        explicit_addresses: moves
+            .iter()
+            .map(|&(name, it)| (name.into(), it.parse().unwrap()))
+            .collect(),
         is_retire_manual: false,
         deadline: None,
     }
@@ -37,7 +40,13 @@ fn retire_waits_for_a_straggler_while_others_switch_and_enroll() {
     assert_eq!(fleet.list_awaited(id), ["scanner-1"]);
     assert_eq!(list_addresses(&fleet, "scanner-1"), ["10.10.0.2", "100.64.0.2"]);
     assert_eq!(list_addresses(&fleet, "scanner-3"), ["100.64.0.4", "10.10.0.4"]);
-    assert!(fleet.operate(renumber("172.16.0.0/16")).unwrap_err().message.contains(&format!("change {id}")));
+    assert!(
+        fleet
+            .operate(renumber("172.16.0.0/16"))
+            .unwrap_err()
+            .message
+            .contains(&format!("change {id}"))
+    );
 
     fleet.bring_online("scanner-1");
     fleet.run_for(Duration::from_secs(1));
@@ -53,8 +62,10 @@ fn retire_waits_for_a_straggler_while_others_switch_and_enroll() {
 #[test]
 fn literals_follow_a_renumber_and_the_retired_range_is_refused() {
     let mut fleet = Fleet::new_site();
-    let old_grants = [("10.10.0.0/30", "10.10.0.1", "tcp:22"), ("10.0.0.0/8", "192.168.0.0/16", "*")];
-    let new_grants = [("100.64.0.0/30", "100.64.0.1", "tcp:22"), ("100.64.0.0/10", "192.168.0.0/16", "*")];
+    let old_grants =
+        [("10.10.0.0/30", "10.10.0.1", "tcp:22"), ("10.0.0.0/8", "192.168.0.0/16", "*")];
+    let new_grants =
+        [("100.64.0.0/30", "100.64.0.1", "tcp:22"), ("100.64.0.0/10", "192.168.0.0/16", "*")];
     let (old_text, new_text) = (render_policy(&old_grants), render_policy(&new_grants));
     fleet.apply_grants(&old_grants);
     let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
@@ -73,7 +84,8 @@ fn literals_follow_a_renumber_and_the_retired_range_is_refused() {
 #[test]
 fn an_invalid_renumber_is_refused_with_its_cause_and_changes_nothing() {
     let mut fleet = Fleet::new_site();
-    fleet.apply_grants(&[("172.16.0.0/24", "tag:server", "*"), ("10.10.0.2/31", "tag:server", "*")]);
+    fleet
+        .apply_grants(&[("172.16.0.0/24", "tag:server", "*"), ("10.10.0.2/31", "tag:server", "*")]);
     let cases = [
         (make_request("10.20.0.0/30", &[]), "2 usable addresses and the mesh has 3 nodes"),
         (make_request("10.0.0.0/8", &[]), "overlaps the current range"),
@@ -83,7 +95,10 @@ fn an_invalid_renumber_is_refused_with_its_cause_and_changes_nothing() {
         (make_request("172.16.0.0/16", &[]), "selects no node now"),
         (make_request("10.10.0.0/16", &[("server-1", "10.10.0.2")]), "both server-1 and scanner-1"),
         (make_request("10.10.0.0/16", &[("server-1", "10.20.0.2")]), "not a host address"),
-        (make_request("10.10.0.0/16", &[("scanner-1", "10.10.9.9")]), "10.10.0.2/31 selects 10.10.0.2"),
+        (
+            make_request("10.10.0.0/16", &[("scanner-1", "10.10.9.9")]),
+            "10.10.0.2/31 selects 10.10.0.2",
+        ),
     ];
     let before = fleet.mesh.encode();
     for (request, expected) in cases {
@@ -108,14 +123,17 @@ fn a_smaller_range_compacts() {
 fn moving_one_node_waits_for_its_peers_and_for_no_other_node() {
     let mut fleet = Fleet::new_site();
     fleet.take_offline("scanner-2");
-    let id = fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("scanner-1", "10.10.9.9")])));
+    let id =
+        fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("scanner-1", "10.10.9.9")])));
     fleet.run_for(SETTLE);
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
 
-    let id = fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("server-1", "10.10.7.7")])));
+    let id =
+        fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("server-1", "10.10.7.7")])));
     fleet.run_for(SETTLE);
     assert_eq!(fleet.list_awaited(id), ["scanner-2"]);
-    let [server, straggler] = ["server-1", "scanner-2"].map(|name| fleet.get_record(name).addresses);
+    let [server, straggler] =
+        ["server-1", "scanner-2"].map(|name| fleet.get_record(name).addresses);
     assert_eq!(Addresses::select_wire_pair(server, straggler).0, Ipv4Addr::new(10, 10, 0, 1));
 }
 

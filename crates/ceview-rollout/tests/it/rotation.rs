@@ -55,7 +55,10 @@ fn a_deadline_cuts_off_the_straggler_which_resyncs_only_with_fresh_keys() {
 
     let held_keys = vec![ceview_model::IdentityKey(fleet.get_record("scanner-1").keys.active().0)];
     let request = fleet.mesh.project(fleet.get_id("scanner-1")).key_request.unwrap();
-    fleet.report("scanner-1", Report::Resync { incarnation: 1, held_keys: held_keys.clone(), offer: None });
+    fleet.report(
+        "scanner-1",
+        Report::Resync { incarnation: 1, held_keys: held_keys.clone(), offer: None },
+    );
     assert!(fleet.get_record("scanner-1").is_cut_off);
     let offer = Some(Box::new((request, make_keys(u128::MAX))));
     fleet.report("scanner-1", Report::Resync { incarnation: 1, held_keys, offer });
@@ -95,7 +98,14 @@ fn keys_rotate_by_themselves_for_ten_lifetimes_and_each_rotation_is_audited() {
     let mut fleet = Fleet::new_site();
     fleet.edit_settings(|settings| settings.key_lifetime = Some(Duration::from_secs(60)));
     fleet.run_for(Duration::from_secs(615));
-    let rotations = fleet.mesh.iter_changes().filter(|change| change.kind == ChangeKind::KeyRotation);
-    assert_eq!(rotations.map(|change| change.state).collect::<Vec<_>>(), [ChangeState::Complete; 10]);
-    assert_eq!(fleet.mesh.iter_audit().filter(|event| event.message.contains("rotate")).count(), 10);
+    let rotations =
+        fleet.mesh.iter_changes().filter(|change| change.kind == ChangeKind::KeyRotation);
+    assert_eq!(
+        rotations.map(|change| change.state).collect::<Vec<_>>(),
+        [ChangeState::Complete; 10]
+    );
+    assert_eq!(
+        fleet.mesh.iter_audit().filter(|event| event.message.contains("rotate")).count(),
+        10
+    );
 }

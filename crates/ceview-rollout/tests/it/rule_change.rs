@@ -48,7 +48,10 @@ fn two_offline_ends_hold_a_removal_and_are_named() {
     assert_eq!(fleet.list_awaited(removal), ["scanner-1", "server-2"]);
     let flows = fleet.mesh.get_progress(removal).open_flows;
     assert_eq!(flows.len(), 1);
-    assert_eq!((flows[0].source, flows[0].destination), (fleet.get_id("scanner-1"), fleet.get_id("server-2")));
+    assert_eq!(
+        (flows[0].source, flows[0].destination),
+        (fleet.get_id("scanner-1"), fleet.get_id("server-2"))
+    );
     assert_eq!(flows[0].services.iter().map(ToString::to_string).collect::<Vec<_>>(), ["tcp:22"]);
     assert_eq!(fleet.mesh.get_progress(next).hold, Some(Hold::EarlierChange(removal)));
 }
@@ -57,7 +60,7 @@ fn two_offline_ends_hold_a_removal_and_are_named() {
 fn an_ack_a_confirm_down_a_release_or_a_lease_expiry_ends_the_wait() {
     let remedies: [fn(&mut Fleet); 4] = [
         |fleet| fleet.bring_online("server-2"),
-        |fleet| drop(fleet.operate(Action::ConfirmDown("server-2".into())).unwrap()),
+        |fleet| _ = fleet.operate(Action::ConfirmDown("server-2".into())).unwrap(),
         |fleet| fleet.report("server-2", Report::ReleaseLease { epoch: 1 }),
         |fleet| fleet.run_for(Duration::from_secs(62)),
     ];
@@ -97,14 +100,17 @@ fn only_a_queued_rule_change_can_be_aborted() {
 #[test]
 fn tags_and_rules_change_in_one_generation() {
     let mut fleet = Fleet::new_site();
-    let retag = |name: &str, tag: &str| Identity { name: name.into(), tags: vec![tag.into()], user: None };
+    let retag =
+        |name: &str, tag: &str| Identity { name: name.into(), tags: vec![tag.into()], user: None };
     let mut request = fleet.make_policy_request(&[("tag:server", "tag:scanner", "tcp:22")]);
     request.retags = vec![retag("server-1", "tag:scanner"), retag("scanner-1", "tag:server")];
     let before = fleet.mesh.head().generation;
     fleet.submit(Action::ApplyPolicy(request));
     assert_eq!(fleet.mesh.head().generation.0, before.0 + 1);
     let view = fleet.get_view("server-1");
-    let allows_from = |name| view.rules.allows(fleet.get_record(name).as_subject(), view.local.as_subject(), TCP, 22);
+    let allows_from = |name| {
+        view.rules.allows(fleet.get_record(name).as_subject(), view.local.as_subject(), TCP, 22)
+    };
     assert_eq!(["scanner-1", "scanner-2"].map(allows_from), [true, false]);
 }
 
@@ -112,7 +118,8 @@ fn tags_and_rules_change_in_one_generation() {
 fn a_retried_request_is_saved_once_and_if_match_detects_a_newer_one() {
     let mut fleet = Fleet::new_site();
     let if_match = Some(fleet.mesh.get_saved_policy().0);
-    let action = Action::ApplyPolicy(PolicyRequest { if_match, ..fleet.make_policy_request(ONLY_HTTPS) });
+    let action =
+        Action::ApplyPolicy(PolicyRequest { if_match, ..fleet.make_policy_request(ONLY_HTTPS) });
     let first = fleet.operate_with_key(u128::MAX, action.clone()).unwrap();
     assert_eq!(fleet.operate_with_key(u128::MAX, action.clone()).unwrap(), first);
     assert_eq!(fleet.operate(action).unwrap_err().kind, RefusalKind::Conflict);

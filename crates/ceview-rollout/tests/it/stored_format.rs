@@ -17,7 +17,12 @@ fn build_busy_mesh() -> Mesh {
     fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
     let range = "100.64.0.0/10".parse().unwrap();
     let explicit_addresses = Default::default();
-    fleet.submit(Action::Renumber(RenumberRequest { range, explicit_addresses, is_retire_manual: true, deadline: None }));
+    fleet.submit(Action::Renumber(RenumberRequest {
+        range,
+        explicit_addresses,
+        is_retire_manual: true,
+        deadline: None,
+    }));
     fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);
     fleet.apply_grants(&[("tag:scanner", "10.10.0.1", "*")]);
     fleet.submit(Action::Revoke("scanner-2".into()));
@@ -35,8 +40,15 @@ fn equal_histories_encode_to_equal_bytes() {
 #[test]
 fn the_version_1_sample_opens_with_its_changes_in_progress() {
     let mesh = Mesh::decode(&std::fs::read(SAMPLE_PATH).unwrap()).unwrap();
-    let states: Vec<_> = mesh.iter_open_changes().map(|it| format!("{} {}", it.kind, it.state)).collect();
-    let expected = ["key_rotation enforced", "renumber enforced", "policy enforced", "policy queued", "revocation enforced"];
+    let states: Vec<_> =
+        mesh.iter_open_changes().map(|it| format!("{} {}", it.kind, it.state)).collect();
+    let expected = [
+        "key_rotation enforced",
+        "renumber enforced",
+        "policy enforced",
+        "policy queued",
+        "revocation enforced",
+    ];
     assert_eq!(states, expected);
     assert_eq!(mesh.get_progress(ChangeId(4)).open_flows.len(), 1);
     assert!(mesh.get_saved_policy().1.text.contains("100.64.0.1"));
