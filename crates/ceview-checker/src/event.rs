@@ -17,7 +17,7 @@ pub type FlowIndex = u32;
 pub type RequestId = u32;
 /// The ID that the API gave a change.
 pub type ChangeId = u64;
-pub type FaultId = u32;
+pub type FaultId = u64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Event {
@@ -264,4 +264,23 @@ pub enum FaultKind {
     ControllerMinority,
     /// No majority of the controllers works.
     ControllerMajority,
+}
+
+impl Event {
+    /// Lists the nodes that a fault or a request names.
+    pub(crate) fn list_nodes(&self) -> Vec<NodeIndex> {
+        match self {
+            Self::FaultStarted { nodes, .. } => nodes.clone(),
+            Self::Requested { action, .. } => match &**action {
+                Action::ApplyPolicy { retags, .. } => retags.iter().map(|retag| retag.0).collect(),
+                Action::Renumber { explicit_addresses, .. } => {
+                    explicit_addresses.iter().map(|entry| entry.0).collect()
+                }
+                Action::RotateKeys { nodes, .. } => nodes.clone().unwrap_or_default(),
+                Action::Revoke(node) | Action::ConfirmDown(node) => vec![*node],
+                Action::Abort(_) => Vec::new(),
+            },
+            _ => Vec::new(),
+        }
+    }
 }

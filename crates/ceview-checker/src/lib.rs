@@ -1,13 +1,28 @@
 //! The history format and the checker that judges a history against the promises P1 to P6.
 //!
+//! Each process of a run appends [`Event`]s to its own file with a [`HistoryWriter`].
+//! [`History::load`] merges the files, and [`check_history`] turns them into a [`Report`].
+//!
 //! This crate depends on no product crate, so that a bug in the product cannot hide itself.
 
+mod addresses;
+mod changes;
+mod checks;
 mod event;
+mod faults;
 mod file;
+mod history;
+mod node;
 mod policy;
+mod reference;
+mod report;
 mod time;
+mod versions;
 
+pub use checks::check_history;
 pub use event::*;
 pub use file::{HistoryReader, HistoryWriter};
+pub use history::{Clocks, History, HistoryError};
 pub use policy::{Grant, Policy, Protocol, Selector, Service};
+pub use report::{ChangeReport, Promise, Report, Violation};
 pub use time::Timestamp;

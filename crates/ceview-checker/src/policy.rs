@@ -3,10 +3,29 @@
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+use crate::NodeDeclaration;
+
 /// Whatever no grant allows is denied.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     pub grants: Vec<Grant>,
+}
+
+impl Policy {
+    /// Returns whether `source` may open a flow to `port` on `destination`, both as declared.
+    pub fn allows(
+        &self,
+        source: &NodeDeclaration,
+        destination: &NodeDeclaration,
+        protocol: Protocol,
+        port: u16,
+    ) -> bool {
+        self.grants.iter().any(|grant| {
+            grant.services.iter().any(|service| service.contains(protocol, port))
+                && grant.sources.iter().any(|selector| selector.matches(source))
+                && grant.destinations.iter().any(|selector| selector.matches(destination))
+        })
+    }
 }
 
 /// Allows each source to open flows to each service on each destination.
@@ -26,6 +45,17 @@ pub enum Selector {
     /// The nodes whose address is in this network when the policy is submitted. While a renumber
     /// is open, the old and the new address both count. Later renumbers change nothing (R10).
     Network(Ipv4Net),
+}
+
+impl Selector {
+    pub fn matches(&self, node: &NodeDeclaration) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Tag(tag) => node.tags.contains(tag),
+            Self::Name(name) => node.name == *name,
+            Self::Network(network) => network.contains(&node.address),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Timestamps and sets of time intervals.
+//! Timestamps.
 
 use std::fmt;
 use std::ops::{Add, Sub};

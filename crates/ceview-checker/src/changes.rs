@@ -1,0 +1,210 @@
+//! The operator's side of a history: which changes were saved, and when each was seen in each state.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::report::{Findings, Promise};
+use crate::{
+    Action, ChangeId, ChangeKind, ChangeState, Event, History, NodeIndex, ObservedChange, Outcome,
+    RequestId, Timestamp,
+};
+
+pub(crate) struct Change<'a> {
+    pub id: ChangeId,
+    pub request: RequestId,
+    pub action: &'a Action,
+    pub requested_at: Timestamp,
+    pub saved_at: Timestamp,
+    pub generation: Option<u64>,
+    /// The start, the end and the result of each read.
+    reads: Vec<(Timestamp, Timestamp, ChangeState)>,
+}
+
+impl Change<'_> {
+    pub fn get_kind(&self) -> ChangeKind {
+        match self.action {
+            Action::ApplyPolicy { .. } => ChangeKind::Policy,
+            Action::Renumber { .. } => ChangeKind::Renumber,
+            Action::RotateKeys { .. } => ChangeKind::KeyRotation,
+            _ => ChangeKind::Revocation,
+        }
+    }
+
+    pub fn get_last_state(&self) -> Option<ChangeState> {
+        self.reads.iter().map(|read| read.2).max()
+    }
+
+    /// Returns a time by which the change had reached `state`. `Aborted` implies no other state.
+    pub fn find_time_of(&self, state: ChangeState) -> Option<Timestamp> {
+        let implies = |seen| seen == state || (seen > state && seen != ChangeState::Aborted);
+        self.reads.iter().find(|read| implies(read.2)).map(|read| read.1)
+    }
+
+    /// Returns the latest time at which the change had certainly not reached `state`.
+    pub fn get_last_time_before(&self, state: ChangeState) -> Timestamp {
+        let earlier = self.reads.iter().filter(|read| read.2 < state);
+        earlier.fold(self.requested_at, |latest, read| latest.max(read.0))
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.get_last_state() == Some(ChangeState::Aborted)
+    }
+
+    /// Returns the earliest time at which the change may cut a node off (R18).
+    pub fn get_deadline(&self, default: Duration) -> Timestamp {
+        let deadline = match *self.action {
+            Action::ApplyPolicy { deadline, .. }
+            | Action::Renumber { deadline, .. }
+            | Action::RotateKeys { deadline, .. } => deadline,
+            _ => None,
+        };
+        self.requested_at + deadline.unwrap_or(default)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Changes<'a> {
+    pub saved: BTreeMap<ChangeId, Change<'a>>,
+    /// When each node was first named by a saved `Revoke` or `ConfirmDown` request.
+    pub revoked_at: BTreeMap<NodeIndex, Timestamp>,
+    pub confirmed_down_at: BTreeMap<NodeIndex, Timestamp>,
+}
+
+impl<'a> Changes<'a> {
+    /// Collects the changes, and checks P1 for them: none is lost, reordered or saved twice.
+    pub fn collect(history: &'a History, findings: &mut Findings) -> Self {
+        let mut changes = Self::default();
+        changes.add_requests(history, findings);
+        let mut last_full_list = Timestamp::MIN;
+        for &(time, ref event) in &history.events {
+            let Event::Observed { read_started_at, changes: observed, is_full_list } = event else {
+                continue;
+            };
+            for change in observed {
+                changes.add_read(history, (*read_started_at, time), change, findings);
+            }
+            if *is_full_list {
+                last_full_list = *read_started_at;
+                changes.check_full_list(*read_started_at, observed, findings);
+            }
+        }
+        if changes.saved.values().any(|change| change.saved_at > last_full_list) {
+            findings.add(Promise::Run, || "no full list of changes follows the last save".into());
+        }
+        changes.check_order(findings);
+        changes
+    }
+
+    pub fn iter_kind(&self, kind: ChangeKind) -> impl Iterator<Item = &Change<'a>> {
+        self.saved.values().filter(move |change| change.get_kind() == kind)
+    }
+
+    fn add_requests(&mut self, history: &'a History, findings: &mut Findings) {
+        let mut requests = BTreeMap::new();
+        for &(time, ref event) in &history.events {
+            match event {
+                Event::Requested { request, action } => {
+                    requests.entry(*request).or_insert((time, &**action, None));
+                }
+                Event::Replied { request, outcome } => match requests.get_mut(request) {
+                    Some((_, _, Some((_, first)))) if *first == outcome => {}
+                    Some((_, _, Some((_, first)))) => findings.add(Promise::P1, || {
+                        format!("request={request} was answered {first:?}, and then {outcome:?}")
+                    }),
+                    Some((_, _, reply)) => *reply = Some((time, outcome)),
+                    None => findings.add(Promise::Run, || format!("request={request} is unknown")),
+                },
+                _ => {}
+            }
+        }
+        for (request, (requested_at, action, reply)) in requests {
+            let Some((saved_at, outcome)) = reply else {
+                findings.add(Promise::Run, || format!("request={request} has no definite answer"));
+                continue;
+            };
+            let &Outcome::Saved(id) = outcome else { continue };
+            match *action {
+                Action::Abort(_) => continue,
+                Action::ConfirmDown(node) => {
+                    self.confirmed_down_at.entry(node).or_insert(requested_at);
+                    continue;
+                }
+                Action::Revoke(node) => drop(self.revoked_at.entry(node).or_insert(requested_at)),
+                _ => {}
+            }
+            let Some(id) = id else { continue };
+            let (generation, reads) = (None, Vec::new());
+            let change = Change { id, request, action, requested_at, saved_at, generation, reads };
+            if let Some(other) = self.saved.insert(id, change) {
+                findings.add(Promise::P1, || {
+                    format!("change={id} answers request={} and request={request}", other.request)
+                });
+            }
+        }
+    }
+
+    fn add_read(
+        &mut self,
+        history: &History,
+        (start, end): (Timestamp, Timestamp),
+        observed: &ObservedChange,
+        findings: &mut Findings,
+    ) {
+        let &ObservedChange { id, kind, state, generation } = observed;
+        let Some(change) = self.saved.get_mut(&id) else {
+            if kind != ChangeKind::KeyRotation || !history.run.has_automatic_rotation {
+                findings.add(Promise::P1, || {
+                    format!("change={id} ({kind}) answers no request: one was saved twice")
+                });
+            }
+            return;
+        };
+        let is_regression = |earlier: ChangeState| {
+            state < earlier || (earlier == ChangeState::Complete && state == ChangeState::Aborted)
+        };
+        if let Some(read) = change.reads.iter().find(|read| read.1 < start && is_regression(read.2))
+        {
+            findings.add(Promise::P1, || format!("change={id} was {}, and later {state}", read.2));
+        }
+        if kind == ChangeKind::Policy
+            && let Some(generation) = generation
+            && let Some(earlier) = change.generation.replace(generation)
+            && earlier != generation
+        {
+            findings.add(Promise::P1, || {
+                format!("change={id} had generation={earlier}, and later generation={generation}")
+            });
+        }
+        // Of several reads with one result, only the first end and the last start matter.
+        match change.reads.iter_mut().find(|read| read.2 == state) {
+            Some(read) => read.0 = read.0.max(start),
+            None => change.reads.push((start, end, state)),
+        }
+    }
+
+    fn check_full_list(&self, start: Timestamp, list: &[ObservedChange], findings: &mut Findings) {
+        let mut listed: Vec<_> = list.iter().map(|change| change.id).collect();
+        listed.sort_unstable();
+        for change in self.saved.values().filter(|change| change.saved_at < start) {
+            if listed.binary_search(&change.id).is_err() {
+                findings
+                    .add(Promise::P1, || format!("change={} was saved, and is lost", change.id));
+            }
+        }
+    }
+
+    fn check_order(&self, findings: &mut Findings) {
+        let mut last_requested: Option<&Change> = None;
+        for change in self.saved.values() {
+            if let Some(lower) = last_requested.filter(|lower| change.saved_at < lower.requested_at)
+            {
+                findings.add(Promise::P1, || {
+                    format!("change={} was saved before change={} was sent", change.id, lower.id)
+                });
+            }
+            if last_requested.is_none_or(|last| last.requested_at < change.requested_at) {
+                last_requested = Some(change);
+            }
+        }
+    }
+}

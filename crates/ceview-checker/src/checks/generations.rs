@@ -1,0 +1,131 @@
+//! P1 and P5 for nodes: generations are applied in order, and reported only once enforced.
+
+use foldhash::HashMap;
+
+use super::Context;
+use crate::report::{Findings, Promise};
+use crate::{FaultKind, Head, History, NodeEvent, NodeIndex, Timestamp};
+
+pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
+    let history = context.history;
+    let mut hashes = HashMap::default();
+    for (index, node) in (0..).zip(&history.nodes) {
+        let mut add_violation = |promise, time, message: String| {
+            let time = history.format_time(time);
+            findings.add(promise, || format!("node={} at {time}: {message}", node.get_name()));
+        };
+        let mut replay = Replay { history, node: index, head: None, incarnation: None, acked: 0 };
+        for &(time, ref event) in &node.events {
+            if let Err((promise, message)) = replay.check_event(time, event) {
+                add_violation(promise, time, message);
+            }
+            replay.apply_event(event);
+            if let Some(head) = replay.head
+                && *hashes.entry((head.epoch, head.generation)).or_insert(head.hash) != head.hash
+            {
+                let message = format!("another node has another hash for {head:?}");
+                add_violation(Promise::P1, time, message);
+            }
+        }
+        for &(time, generation, _) in &node.reports {
+            if !node.may_have_reached(generation, time + history.clock_error) {
+                let message =
+                    format!("the API reported generation={generation} before it was enforced");
+                add_violation(Promise::P5, time, message);
+            }
+        }
+        for &time in &node.lost_tails {
+            let is_killed =
+                history.iter_faults(index).any(|f| f.kind == FaultKind::NodeDown && f.end >= time);
+            if !is_killed {
+                add_violation(
+                    Promise::Run,
+                    time,
+                    "its history ends, and no fault explains that".into(),
+                );
+            }
+        }
+    }
+}
+
+/// One node's state, as far as its events have been read.
+struct Replay<'a> {
+    history: &'a History,
+    node: NodeIndex,
+    head: Option<Head>,
+    incarnation: Option<u32>,
+    /// The highest acknowledgement since the last snapshot.
+    acked: u64,
+}
+
+impl Replay<'_> {
+    fn check_event(&self, time: Timestamp, event: &NodeEvent) -> Result<(), (Promise, String)> {
+        let (current, acked) = (self.head, self.acked);
+        let enforced = current.map_or(0, |head| head.generation);
+        let has_old_disk =
+            || self.history.has_fault_before(self.node, FaultKind::DiskRollback, time);
+        match *event {
+            NodeEvent::Applied { from, to }
+                if current != Some(from)
+                    || to.epoch != from.epoch
+                    || to.generation < from.generation =>
+            {
+                Err((Promise::P1, format!("applied {from:?} to {to:?}, but was at {current:?}")))
+            }
+            NodeEvent::Snapshot { head, incarnation }
+                if !self.allows_snapshot(time, head, incarnation) =>
+            {
+                Err((
+                    Promise::P1,
+                    format!("skipped from {current:?} to {head:?} without a reason to resync"),
+                ))
+            }
+            NodeEvent::Acked { generation } if generation > enforced => Err((
+                Promise::P5,
+                format!("acknowledged generation={generation} at generation={enforced}"),
+            )),
+            NodeEvent::Started { head }
+                if head.map_or(0, |head| head.generation) < acked && !has_old_disk() =>
+            {
+                Err((
+                    Promise::P5,
+                    format!("acknowledged generation={acked}, but its disk has {head:?}"),
+                ))
+            }
+            NodeEvent::Forwarding(true) if enforced < acked => Err((
+                Promise::P5,
+                format!("forwards at generation={enforced} after acknowledging generation={acked}"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// A node that has a view replays every generation, unless it must resync (R18, R19, R21).
+    fn allows_snapshot(&self, time: Timestamp, head: Head, incarnation: u32) -> bool {
+        let Some(current) = self.head else { return true };
+        let has_fault = |kind| self.history.has_fault_before(self.node, kind, time);
+        let was_cut_off =
+            self.history.get_node(self.node).cut_off_times.first().is_some_and(|&at| at <= time);
+        // A resync is repeated if the node crashes before the snapshot is on its disk.
+        let is_new_incarnation = self.incarnation.is_none_or(|previous| {
+            incarnation > previous || (incarnation == previous && has_fault(FaultKind::NodeDown))
+        });
+        head.epoch > current.epoch
+            || (head.epoch == current.epoch
+                && head.generation >= current.generation
+                && is_new_incarnation
+                && (was_cut_off || has_fault(FaultKind::DiskRollback)))
+    }
+
+    fn apply_event(&mut self, event: &NodeEvent) {
+        match *event {
+            NodeEvent::Started { head } => self.head = head,
+            NodeEvent::Applied { to, .. } => self.head = Some(to),
+            NodeEvent::Snapshot { head, incarnation } => {
+                (self.head, self.incarnation, self.acked) = (Some(head), Some(incarnation), 0);
+            }
+            NodeEvent::Acked { generation } => self.acked = self.acked.max(generation),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The fault log, which alone decides who is live and which gaps are excused.
+
+use std::collections::BTreeMap;
+
+use crate::node::NodeHistory;
+use crate::{Event, FaultKind, History, NodeIndex, Timestamp};
+
+pub(crate) struct Fault {
+    pub kind: FaultKind,
+    pub start: Timestamp,
+    pub end: Timestamp,
+    /// Sorted.
+    pub nodes: Vec<NodeIndex>,
+}
+
+impl Fault {
+    /// Pairs starts with ends, and lists each fault in the nodes that it affects.
+    pub fn collect(events: &[(Timestamp, Event)], nodes: &mut [NodeHistory]) -> Vec<Self> {
+        let mut faults: Vec<Self> = Vec::new();
+        let mut index_by_id = BTreeMap::new();
+        for &(time, ref event) in events {
+            match *event {
+                Event::FaultStarted { fault, kind, nodes: ref affected } => {
+                    let mut affected = affected.clone();
+                    if kind == FaultKind::ControllerMajority {
+                        affected = (0..nodes.len() as NodeIndex).collect();
+                    }
+                    affected.sort_unstable();
+                    affected.iter().for_each(|&n| nodes[n as usize].faults.push(faults.len()));
+                    index_by_id.insert(fault, faults.len());
+                    faults.push(Self { kind, start: time, end: Timestamp::MAX, nodes: affected });
+                }
+                Event::FaultEnded { fault } => {
+                    if let Some(index) = index_by_id.remove(&fault) {
+                        faults[index].end = time;
+                    }
+                }
+                _ => {}
+            }
+        }
+        faults
+    }
+
+    /// Returns whether an affected node cannot acknowledge generations or renew its lease.
+    pub fn blocks_control(&self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self.kind,
+            NodeDown | NodeOffline | ControlPartition | DiskFailure | ControllerMajority
+        )
+    }
+
+    /// Returns whether the fault stops packets between two nodes, at least one of them affected.
+    pub fn blocks_tunnel(&self, ends: [NodeIndex; 2]) -> bool {
+        match self.kind {
+            FaultKind::NodeDown | FaultKind::NodeOffline => true,
+            FaultKind::TunnelPartition => {
+                ends.iter().any(|end| self.nodes.binary_search(end).is_err())
+            }
+            _ => false,
+        }
+    }
+}
+
+impl History {
+    /// Iterates over the faults of `node` in the order of their start.
+    pub(crate) fn iter_faults(&self, node: NodeIndex) -> impl Iterator<Item = &Fault> {
+        self.get_node(node).faults.iter().map(|&index| &self.faults[index])
+    }
+
+    pub(crate) fn has_fault_before(
+        &self,
+        node: NodeIndex,
+        kind: FaultKind,
+        time: Timestamp,
+    ) -> bool {
+        self.iter_faults(node)
+            .any(|fault| fault.kind == kind && fault.start <= time + self.clock_error)
+    }
+
+    /// Returns whether `node` could follow the controllers at all times from `from` to `to`.
+    pub(crate) fn is_live(&self, node: NodeIndex, from: Timestamp, to: Timestamp) -> bool {
+        let recovered_by = from - self.run.recovery_timeout;
+        let is_enrolled =
+            self.get_node(node).declared_at <= self.steady.min(from).max(recovered_by);
+        is_enrolled
+            && !self.iter_faults(node).any(|fault| {
+                fault.blocks_control()
+                    && fault.start <= to + self.clock_error
+                    && fault.end >= recovered_by
+            })
+    }
+
+    /// Returns the end of the first `recovery_timeout` from `start` on in which no fault keeps one
+    /// of `nodes` from the controllers.
+    pub(crate) fn get_recovery_deadline(
+        &self,
+        nodes: &[NodeIndex],
+        mut start: Timestamp,
+    ) -> Timestamp {
+        let mut faults: Vec<_> = nodes.iter().flat_map(|&node| self.iter_faults(node)).collect();
+        faults.sort_by_key(|fault| fault.start);
+        for fault in faults.into_iter().filter(|fault| fault.blocks_control()) {
+            if fault.start <= start + self.run.recovery_timeout {
+                start = start.max(fault.end);
+            }
+        }
+        start + self.run.recovery_timeout
+    }
+}

@@ -1,0 +1,220 @@
+//! Merges the files of a run into one history on one clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::faults::Fault;
+use crate::node::NodeHistory;
+use crate::{Event, FlowDeclaration, HistoryReader, NodeIndex, RunDeclaration, Timestamp};
+
+/// Bounds the memory that a wrong node or flow index can claim.
+const MAX_INDEX: u32 = 10_000_000;
+
+/// How the machines' clocks relate. The default suits a run on one machine.
+#[derive(Clone, Debug, Default)]
+pub struct Clocks {
+    /// Added to each machine's timestamps. A machine without an entry has offset 0.
+    pub offsets_us: BTreeMap<String, i64>,
+    /// The largest difference between two corrected clocks. The product gets the benefit of it.
+    pub error: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error("cannot read the history file {path}: {source}")]
+    Read { path: PathBuf, source: io::Error },
+    #[error("the history is malformed: {0}")]
+    Malformed(String),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Delivery {
+    pub sent_at: Timestamp,
+    pub delivered_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct FlowHistory {
+    declaration: Option<Box<FlowDeclaration>>,
+    pub declared_at: Timestamp,
+    pub stopped_at: Option<Timestamp>,
+    pub sends: Vec<Timestamp>,
+    /// Probes, then replies, each in the order of delivery.
+    pub deliveries: [Vec<Delivery>; 2],
+    pub resets: Vec<Timestamp>,
+    pub corruptions: Vec<Timestamp>,
+    /// The clock offset of the sender of probes, then of replies.
+    sender_offsets_us: [i64; 2],
+}
+
+impl FlowHistory {
+    pub fn get_declaration(&self) -> &FlowDeclaration {
+        self.declaration.as_ref().expect("History::load rejects undeclared flows")
+    }
+}
+
+/// Everything that a run recorded, sorted by time.
+pub struct History {
+    pub(crate) run: RunDeclaration,
+    pub(crate) clock_error: Duration,
+    pub(crate) start: Timestamp,
+    pub(crate) steady: Timestamp,
+    pub(crate) draining: Timestamp,
+    pub(crate) nodes: Vec<NodeHistory>,
+    pub(crate) flows: Vec<FlowHistory>,
+    pub(crate) faults: Vec<Fault>,
+    /// The events that belong to no single node or flow.
+    pub(crate) events: Vec<(Timestamp, Event)>,
+}
+
+impl History {
+    pub fn load(paths: &[PathBuf], clocks: &Clocks) -> Result<Self, HistoryError> {
+        let mut builder = Builder::default();
+        for path in paths {
+            let result = HistoryReader::open(path).and_then(|reader| {
+                let offset_us = clocks.offsets_us.get(&reader.machine).copied().unwrap_or(0);
+                builder.read_file(reader, offset_us)
+            });
+            result.map_err(|source| HistoryError::Read { path: path.clone(), source })?;
+        }
+        builder.finish(clocks.error).map_err(HistoryError::Malformed)
+    }
+
+    pub(crate) fn get_node(&self, node: NodeIndex) -> &NodeHistory {
+        &self.nodes[node as usize]
+    }
+
+    /// Formats `time` relative to the start of the run.
+    pub(crate) fn format_time(&self, time: Timestamp) -> String {
+        format!("{:.3}s", time.since(self.start).as_secs_f64())
+    }
+
+    pub(crate) fn describe_flow(&self, flow: &FlowDeclaration) -> String {
+        let FlowDeclaration { flow: index, protocol, port, .. } = flow;
+        let [source, destination] =
+            [flow.source, flow.destination].map(|node| self.get_node(node).get_name());
+        format!("flow={index} ({source} -> {destination} {protocol:?}:{port})")
+    }
+}
+
+#[derive(Default)]
+struct Builder {
+    nodes: Vec<NodeHistory>,
+    flows: Vec<FlowHistory>,
+    events: Vec<(Timestamp, Event)>,
+    has_oversized_index: bool,
+}
+
+fn get_or_grow<T: Default>(items: &mut Vec<T>, index: u32) -> Option<&mut T> {
+    if index <= MAX_INDEX && index as usize >= items.len() {
+        items.resize_with(index as usize + 1, T::default);
+    }
+    items.get_mut(index as usize)
+}
+
+impl Builder {
+    fn read_file(&mut self, reader: HistoryReader, offset_us: i64) -> io::Result<()> {
+        let mut hosted_nodes = BTreeSet::new();
+        let (mut last_time, mut is_closed) = (Timestamp::MIN, false);
+        reader.read_events(|time, event| {
+            let time = Timestamp(time.0.saturating_add(offset_us));
+            last_time = last_time.max(time);
+            match event {
+                Event::Node { node, .. } => drop(hosted_nodes.insert(node)),
+                Event::Closed => is_closed = true,
+                _ => {}
+            }
+            self.has_oversized_index |= self.add_event(time, offset_us, event).is_none();
+        })?;
+        for node in hosted_nodes.into_iter().filter(|_| !is_closed) {
+            if let Some(node) = self.nodes.get_mut(node as usize) {
+                node.lost_tails.push(last_time);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_event(&mut self, time: Timestamp, offset_us: i64, event: Event) -> Option<()> {
+        let (nodes, flows) = (&mut self.nodes, &mut self.flows);
+        match event {
+            Event::Sent { flow } => {
+                let flow = get_or_grow(flows, flow)?;
+                flow.sends.push(time);
+                flow.sender_offsets_us[0] = offset_us;
+            }
+            Event::Delivered { flow, is_reply, sent_at } => {
+                let flow = get_or_grow(flows, flow)?;
+                let direction = usize::from(is_reply);
+                flow.deliveries[direction].push(Delivery { sent_at, delivered_at: time });
+                flow.sender_offsets_us[1 - direction] = offset_us;
+            }
+            Event::DeclareFlow(declaration) => {
+                let flow = get_or_grow(flows, declaration.flow)?;
+                (flow.declaration, flow.declared_at) = (Some(declaration), time);
+            }
+            Event::FlowStopped { flow } => get_or_grow(flows, flow)?.stopped_at = Some(time),
+            Event::StreamReset { flow } => get_or_grow(flows, flow)?.resets.push(time),
+            Event::Corrupted { flow } => get_or_grow(flows, flow)?.corruptions.push(time),
+            Event::Node { node, event } => get_or_grow(nodes, node)?.events.push((time, event)),
+            Event::Reported { node, generation, state } => {
+                get_or_grow(nodes, node)?.reports.push((time, generation, state));
+            }
+            Event::DeclareNode(declaration) => {
+                let node = get_or_grow(nodes, declaration.node)?;
+                (node.declaration, node.declared_at) = (Some(declaration), time);
+            }
+            Event::Closed => {}
+            event => self.events.push((time, event)),
+        }
+        Some(())
+    }
+
+    fn finish(mut self, clock_error: Duration) -> Result<History, String> {
+        self.validate_indexes()?;
+        self.events.sort_by_key(|(time, _)| *time);
+        self.nodes.iter_mut().for_each(NodeHistory::build_indexes);
+        for flow in &mut self.flows {
+            flow.sends.sort();
+            for (deliveries, offset_us) in flow.deliveries.iter_mut().zip(flow.sender_offsets_us) {
+                deliveries.iter_mut().for_each(|delivery| delivery.sent_at.0 += offset_us);
+                deliveries.sort_by_key(|delivery| delivery.delivered_at);
+            }
+        }
+        let run = self.events.iter().find_map(|(_, event)| match event {
+            Event::Run(run) => Some(RunDeclaration::clone(run)),
+            _ => None,
+        });
+        let find_time = |expected: Event| {
+            let entry = self.events.iter().find(|(_, event)| *event == expected);
+            entry.map(|(time, _)| *time).ok_or_else(|| format!("it has no {expected:?} event"))
+        };
+        Ok(History {
+            run: run.ok_or("it has no Run event")?,
+            clock_error,
+            start: self.events[0].0,
+            steady: find_time(Event::Steady)?,
+            draining: find_time(Event::Draining)?,
+            faults: Fault::collect(&self.events, &mut self.nodes),
+            nodes: self.nodes,
+            flows: self.flows,
+            events: self.events,
+        })
+    }
+
+    fn validate_indexes(&self) -> Result<(), String> {
+        if self.has_oversized_index {
+            return Err(format!("a node or flow index exceeds {MAX_INDEX}"));
+        }
+        if let Some(index) = self.flows.iter().position(|flow| flow.declaration.is_none()) {
+            return Err(format!("flow={index} is not declared"));
+        }
+        let flows = self.flows.iter().map(FlowHistory::get_declaration);
+        let undeclared = (0..self.nodes.len() as u32)
+            .chain(flows.flat_map(|flow| [flow.source, flow.destination]))
+            .chain(self.events.iter().flat_map(|(_, event)| event.list_nodes()))
+            .find(|&node| self.nodes.get(node as usize).is_none_or(|n| n.declaration.is_none()));
+        undeclared.map_or(Ok(()), |node| Err(format!("node={node} is not declared")))
+    }
+}

@@ -1,0 +1,178 @@
+//! The checker's result: the JSON report and its readable form.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChangeId, ChangeKind, ChangeState};
+
+const MAX_EXAMPLE_COUNT: u64 = 10;
+const MAX_PRINTED_CHANGE_COUNT: usize = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    P6,
+    /// The run reached its load and its history is complete, so the other results mean something.
+    Run,
+}
+
+impl Promise {
+    const SUMMARIES: [(Self, &str); 7] = [
+        (Self::P1, "saved changes are kept and applied in order"),
+        (Self::P2, "forbidden traffic never flows"),
+        (Self::P3, "allowed traffic keeps flowing"),
+        (Self::P4, "nothing is retired or cut off early"),
+        (Self::P5, "no report is ahead of enforcement"),
+        (Self::P6, "no change is half-applied"),
+        (Self::Run, "the run reached its load"),
+    ];
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub message: String,
+}
+
+/// Counts every violation, and keeps the first few of each promise.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub counts: BTreeMap<Promise, u64>,
+    pub examples: Vec<Violation>,
+}
+
+impl Findings {
+    pub fn add(&mut self, promise: Promise, format_message: impl FnOnce() -> String) {
+        let count = self.counts.entry(promise).or_default();
+        *count += 1;
+        if *count <= MAX_EXAMPLE_COUNT {
+            self.examples.push(Violation { promise, message: format_message() });
+        }
+    }
+}
+
+/// Times start just before the request was sent. `None` means that the event was never seen.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangeReport {
+    pub id: ChangeId,
+    pub kind: ChangeKind,
+    pub state: Option<ChangeState>,
+    /// The time from the end of warm-up to the request.
+    pub requested_ms: f64,
+    /// The live nodes that the change affects, according to the reference model and the fault log.
+    pub audience_count: u64,
+    pub node_p50_ms: f64,
+    pub node_p99_ms: f64,
+    pub node_max_ms: f64,
+    pub saved_ms: f64,
+    /// How long the change was seen waiting for an earlier one (R9).
+    pub queued_ms: f64,
+    pub enforced_ms: Option<f64>,
+    pub complete_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub duration_ms: f64,
+    pub clock_error_ms: f64,
+    pub node_count: u64,
+    /// Node pairs with a delivery after warm-up.
+    pub tunnel_count: u64,
+    pub fault_count: u64,
+    pub sent_count: u64,
+    /// Replies included.
+    pub delivered_count: u64,
+    pub forbidden_sent_count: u64,
+    pub forbidden_delivered_count: u64,
+    /// The longest time without a delivery on a flow with an interval of at most 20 ms, while the
+    /// flow was allowed and both ends were live.
+    pub max_gap_ms: f64,
+    /// As `max_gap_ms`, for TCP connections of any interval.
+    pub max_stream_gap_ms: f64,
+    /// The longest time to the first delivery after a rule opened a flow or a fault ended.
+    pub max_recovery_ms: f64,
+    /// Resets that no fault or rule change explains.
+    pub stream_reset_count: u64,
+    pub controller_max_rss_mb: f64,
+    /// The changes that were requested after warm-up.
+    pub changes: Vec<ChangeReport>,
+    pub measurements: BTreeMap<String, f64>,
+    pub violation_count: u64,
+    pub violation_counts: BTreeMap<Promise, u64>,
+    /// The first few violations of each promise.
+    pub violations: Vec<Violation>,
+}
+
+pub(crate) fn to_millis(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}
+
+impl Report {
+    fn write_changes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "change  kind          audience   node p99   node max   enforced   complete"
+        )?;
+        for change in self.changes.iter().take(MAX_PRINTED_CHANGE_COUNT) {
+            let (id, kind) = (change.id, change.kind.to_string());
+            write!(formatter, "{id:>6}  {kind:<12} {:>9}", change.audience_count)?;
+            let (p99, max) = (Some(change.node_p99_ms), Some(change.node_max_ms));
+            for time in [p99, max, change.enforced_ms, change.complete_ms] {
+                write!(formatter, "{:>11}", time.map_or("-".into(), |ms| format!("{ms:.1} ms")))?;
+            }
+            writeln!(formatter)?;
+        }
+        match self.changes.len().saturating_sub(MAX_PRINTED_CHANGE_COUNT) {
+            0 => Ok(()),
+            count => writeln!(formatter, "({count} more changes are in the report)"),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            name, node_count, tunnel_count, fault_count, sent_count, delivered_count, ..
+        } = self;
+        writeln!(
+            formatter,
+            "{name}: {node_count} nodes, {tunnel_count} tunnels, {fault_count} faults"
+        )?;
+        writeln!(formatter, "probes: {sent_count} sent, {delivered_count} delivered with replies")?;
+        let (sent, delivered) = (self.forbidden_sent_count, self.forbidden_delivered_count);
+        writeln!(formatter, "forbidden probes: {sent} sent, {delivered} delivered")?;
+        let (gap, stream_gap, resets) =
+            (self.max_gap_ms, self.max_stream_gap_ms, self.stream_reset_count);
+        writeln!(
+            formatter,
+            "longest gap: {gap:.1} ms; on TCP: {stream_gap:.1} ms, {resets} resets\n"
+        )?;
+        self.write_changes(formatter)?;
+        writeln!(formatter)?;
+        for (promise, summary) in Promise::SUMMARIES {
+            let label = format!("{promise:?}");
+            match self.violation_counts.get(&promise) {
+                None => writeln!(formatter, "{label:<3} ok    {summary}")?,
+                Some(count) => {
+                    writeln!(formatter, "{label:<3} FAIL  {summary}: {count} violations")?
+                }
+            }
+            for violation in self.violations.iter().filter(|one| one.promise == promise) {
+                writeln!(formatter, "          {}", violation.message)?;
+            }
+        }
+        match self.violation_count {
+            0 => write!(formatter, "\nverdict: PASS"),
+            count => write!(formatter, "\nverdict: FAIL with {count} violations"),
+        }
+    }
+}

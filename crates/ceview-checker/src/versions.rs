@@ -1,0 +1,94 @@
+//! Which versions of the rules can be in force at a given time. See [`crate::reference`] for the
+//! numbering.
+
+use std::ops::RangeInclusive;
+
+use crate::changes::{Change, Changes};
+use crate::report::{Findings, Promise};
+use crate::{Action, ChangeKind, ChangeState, History, Timestamp};
+
+/// Each vector has one entry per rule change, so entry `n` is about version `n + 1`.
+pub(crate) struct Versions<'a> {
+    /// Without those that were aborted in the queue.
+    pub rule_changes: Vec<&'a Change<'a>>,
+    /// No node can enforce the version before this time.
+    earliest_starts: Vec<Timestamp>,
+    /// Nothing that only earlier versions allow may flow from this time on (R8, R9).
+    completions: Vec<Timestamp>,
+    /// `u64::MAX` for a change that never started.
+    generations: Vec<u64>,
+}
+
+impl<'a> Versions<'a> {
+    pub fn build(history: &History, changes: &'a Changes<'a>, findings: &mut Findings) -> Self {
+        let rule_changes: Vec<_> = changes
+            .iter_kind(ChangeKind::Policy)
+            .filter(|change| change.generation.is_some() || !change.is_aborted())
+            .collect();
+        let earliest_starts = rule_changes.iter().scan(Timestamp::MIN, |start, change| {
+            *start = change.get_last_time_before(ChangeState::Running).max(*start);
+            Some(*start)
+        });
+        let mut completions = Vec::new();
+        let mut implied_completion = Timestamp::MAX;
+        for change in rule_changes.iter().rev() {
+            let open_at = change.get_last_time_before(ChangeState::Complete);
+            if implied_completion + history.clock_error < open_at {
+                findings.add(Promise::P2, || {
+                    let (id, time) = (change.id, history.format_time(open_at));
+                    format!(
+                        "change={id} was open at {time}, after a later one overtook it (R8, R9)"
+                    )
+                });
+            }
+            let completion = change.find_time_of(ChangeState::Complete);
+            implied_completion = implied_completion.min(completion.unwrap_or(Timestamp::MAX));
+            completions.push(implied_completion);
+            if let Action::ApplyPolicy { is_overlapping: false, .. } = change.action {
+                implied_completion = implied_completion.min(find_start(history, change));
+            }
+        }
+        completions.reverse();
+        let generations = list_generations(&rule_changes, findings);
+        Self { earliest_starts: earliest_starts.collect(), rule_changes, completions, generations }
+    }
+
+    /// Returns the versions that count as old or new at some time from `from` to `to`.
+    pub fn get_range(&self, from: Timestamp, to: Timestamp) -> RangeInclusive<usize> {
+        let newest = self.earliest_starts.partition_point(|&start| start <= to);
+        self.completions.partition_point(|&time| time < from).min(newest)..=newest
+    }
+
+    /// Returns the version of a node that is at `generation`.
+    pub fn get_version_at(&self, generation: u64) -> usize {
+        self.generations.partition_point(|&first| first <= generation)
+    }
+
+    pub fn get_generation(&self, version: usize) -> u64 {
+        self.generations[version - 1]
+    }
+
+    pub fn get_earliest_start(&self, version: usize) -> Timestamp {
+        self.earliest_starts[version - 1]
+    }
+}
+
+/// Returns the first time at which the API or a node showed that `change` had started.
+fn find_start(history: &History, change: &Change) -> Timestamp {
+    let applied = history.nodes.iter().filter_map(|node| node.find_time_of(change.generation?));
+    applied.chain(change.find_time_of(ChangeState::Running)).min().unwrap_or(Timestamp::MAX)
+}
+
+fn list_generations(rule_changes: &[&Change], findings: &mut Findings) -> Vec<u64> {
+    let mut generations: Vec<u64> = Vec::new();
+    for change in rule_changes {
+        let (id, generation) = (change.id, change.generation.unwrap_or(u64::MAX));
+        if change.generation.is_none() && change.find_time_of(ChangeState::Running).is_some() {
+            findings.add(Promise::Run, || format!("change={id} started, but has no generation"));
+        } else if generations.last().is_some_and(|&previous| previous > generation) {
+            findings.add(Promise::P1, || format!("change={id} started before an earlier one"));
+        }
+        generations.push(generation);
+    }
+    generations
+}
