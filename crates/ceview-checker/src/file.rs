@@ -66,6 +66,11 @@ impl HistoryWriter {
         }
     }
 
+    /// Writes the recorded events now. Otherwise that happens every 100 ms.
+    pub fn flush(&self) {
+        self.0.flush();
+    }
+
     /// Marks the file as complete, writes everything and returns the first error, if any.
     pub fn close(&self) -> io::Result<()> {
         self.record(Event::Closed);

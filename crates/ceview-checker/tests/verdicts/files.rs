@@ -1,0 +1,123 @@
+//! The stored format, truncation and clocks.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ceview_checker::*;
+
+use crate::fixture::*;
+
+fn read_all_events(path: &Path) -> Vec<(Timestamp, Event)> {
+    let mut events = Vec::new();
+    HistoryReader::open(path)
+        .unwrap()
+        .read_events(|time, event| events.push((time, event)))
+        .unwrap();
+    events
+}
+
+fn get_sample_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/history-v1.bin")
+}
+
+/// The fixture with only its first 100 ms of probes.
+fn create_sample() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.remove_events(600..END_MS, |event| {
+        matches!(event, Event::Sent { .. } | Event::Delivered { .. })
+    });
+    fixture.add_fault(FaultKind::ClockStep, &[GATEWAY], 700..800);
+    fixture.add_full_list();
+    fixture
+}
+
+#[test]
+fn committed_sample_of_version_1_opens() {
+    let mut events = read_all_events(&get_sample_path());
+    assert_eq!(events.pop().unwrap().1, Event::Closed);
+    let expected = create_sample().events.into_iter().map(|(ms, event)| (to_timestamp(ms), event));
+    assert_eq!(events, Vec::from_iter(expected));
+}
+
+#[test]
+fn truncated_file_yields_a_prefix() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("history");
+    let writer = HistoryWriter::create(&path, "machine").unwrap();
+    for flow in 0..3 {
+        writer.record(Event::Sent { flow });
+        writer.flush();
+    }
+    let (bytes, events) = (std::fs::read(&path).unwrap(), read_all_events(&path));
+    for length in 0..bytes.len() {
+        std::fs::write(&path, &bytes[..length]).unwrap();
+        let prefix = read_all_events(&path);
+        assert!(prefix.len() < events.len() && events.starts_with(&prefix), "length={length}");
+    }
+    std::fs::write(&path, [bytes, vec![0; 4096]].concat()).unwrap();
+    assert_eq!(read_all_events(&path), events);
+}
+
+#[test]
+fn other_version_and_undeclared_flow_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [directory.path().join("history")];
+    let load_error = || History::load(&paths, &Clocks::default()).err().unwrap().to_string();
+    let mut fixture = create_sample();
+    fixture.add(0, Event::Sent { flow: 5 });
+    fixture.write(&paths[0]);
+    assert!(load_error().contains("flow=5 is not declared"));
+    std::fs::write(&paths[0], "ceview-history 2\n").unwrap();
+    assert!(load_error().contains("expected \"ceview-history 1"));
+}
+
+#[test]
+fn offsets_merge_the_clocks_of_two_machines() {
+    const OFFSET_MS: i64 = 5000;
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["local", "server"].map(|name| directory.path().join(name));
+    let server = HistoryWriter::create(&paths[1], "server").unwrap();
+    let mut local = Fixture::default();
+    for (ms, mut event) in Fixture::new().events {
+        if let Event::Delivered { is_reply: true, sent_at, .. } = &mut event {
+            sent_at.0 -= OFFSET_MS * 1000;
+        }
+        match event {
+            Event::Node { node: SERVER, .. } | Event::Delivered { is_reply: false, .. } => {
+                server.record_at(to_timestamp(ms - OFFSET_MS), event);
+            }
+            _ => local.add(ms, event),
+        }
+    }
+    server.close().unwrap();
+    local.write(&paths[0]);
+    let count_violations = |offset_ms: i64, error_ms| {
+        let offsets_us = [("server".into(), offset_ms * 1000)].into();
+        let clocks = Clocks { offsets_us, error: Duration::from_millis(error_ms) };
+        check_history(&History::load(&paths, &clocks).unwrap()).violation_count
+    };
+    assert_eq!(count_violations(OFFSET_MS, 0), 0);
+    assert!(count_violations(OFFSET_MS + 100, 0) > 0);
+    assert_eq!(count_violations(OFFSET_MS + 100, 100), 0);
+}
+
+#[test]
+fn lost_tail_needs_a_fault() {
+    for has_fault in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["main", "killed"].map(|name| directory.path().join(name));
+        let killed = HistoryWriter::create(&paths[1], "machine").unwrap();
+        let event = NodeEvent::Acked { generation: 9 };
+        killed.record_at(to_timestamp(40_000), Event::Node { node: GATEWAY, event });
+        killed.flush();
+        let mut fixture = Fixture::new();
+        fixture
+            .add(41_000, Event::Reported { node: GATEWAY, generation: 10, state: NodeState::Live });
+        if has_fault {
+            fixture.add_fault(FaultKind::NodeDown, &[GATEWAY], 40_050..END_MS);
+        }
+        fixture.write(&paths[0]);
+        let report = check_history(&History::load(&paths, &Clocks::default()).unwrap());
+        assert_eq!(report.violation_count, u64::from(!has_fault), "{report}");
+    }
+}

@@ -1,0 +1,7 @@
+//! The checker passes a correct history, and fails one with each kind of violation.
+
+mod changes;
+mod files;
+mod fixture;
+mod nodes;
+mod traffic;

@@ -1,0 +1,214 @@
+//! Forbidden deliveries and gaps.
+
+use ceview_checker::*;
+
+use crate::fixture::*;
+
+#[test]
+fn forbidden_delivery_fails() {
+    let test_cases = [
+        (FORBIDDEN_FLOW, false, 10_020),
+        (CLOSED_FLOW, false, 10_060),
+        (CLOSED_FLOW, true, 10_060),
+        (OPENED_FLOW, false, 9_990),
+    ];
+    for (flow, is_reply, ms) in test_cases {
+        let mut fixture = Fixture::new();
+        fixture.add_delivery(flow, is_reply, ms, ms + 1);
+        assert_eq!(fixture.assert_fails(Promise::P2, "deny it").forbidden_delivered_count, 1);
+    }
+}
+
+#[test]
+fn packet_in_flight_across_a_change_passes() {
+    let mut fixture = Fixture::new();
+    fixture.add_delivery(CLOSED_FLOW, false, 10_005, 10_500);
+    fixture.add_delivery(OPENED_FLOW, false, 9_990, 10_030);
+    fixture.assert_passes();
+}
+
+#[test]
+fn delivery_after_one_end_applied_the_change_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_delivery(CLOSED_FLOW, false, 10_015, 10_016);
+    fixture.assert_fails(Promise::P5, "scanner was at generation=3");
+}
+
+#[test]
+fn hostile_sender_is_stopped_by_the_destination() {
+    let create_fixture = |sent_ms| {
+        let mut fixture = Fixture::new();
+        fixture.get_flow_mut(CLOSED_FLOW).is_hostile = true;
+        fixture.add_delivery(CLOSED_FLOW, false, sent_ms, sent_ms + 1);
+        fixture
+    };
+    create_fixture(10_015).assert_passes();
+    create_fixture(10_025).assert_fails(Promise::P5, "server was at generation=3");
+    let mut fixture = Fixture::new();
+    fixture.get_flow_mut(FORBIDDEN_FLOW).is_hostile = true;
+    fixture.add_delivery(FORBIDDEN_FLOW, false, 5000, 5001);
+    fixture.assert_fails(Promise::P2, "deny it");
+}
+
+/// The scanner and the server lose the controllers, and change 5 closes `OPENED_FLOW` between them.
+fn create_isolated_site(is_overlapping: bool) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 39_000..END_MS + 10);
+    for (id, ms, generation) in [(5, 40_000, 10), (6, 45_000, 11)] {
+        let policy = create_policy(81, "100.64.2.0/24");
+        fixture.add_request(id, ms, create_rule_change(policy, is_overlapping));
+        fixture.add_generation(ms + 10, GATEWAY, generation);
+        fixture.add_read(id, ms + 50, ChangeState::Enforced, Some(generation));
+    }
+    fixture
+}
+
+#[test]
+fn removed_flow_outlives_the_next_change_only_with_overlap() {
+    create_isolated_site(true).assert_passes();
+    let report = create_isolated_site(false).assert_fails(Promise::P2, "overtook it");
+    assert!(report.forbidden_delivered_count > 0);
+}
+
+#[test]
+fn refused_or_aborted_policy_allows_nothing() {
+    let action = || create_rule_change(create_policy(9, "100.64.2.0/24"), false);
+    let mut refused = Fixture::new();
+    refused.add(40_000, Event::Requested { request: 5, action: action().into() });
+    refused.add(40_001, Event::Replied { request: 5, outcome: Outcome::Refused("busy".into()) });
+    let mut aborted = Fixture::new();
+    aborted.add_request(5, 40_000, action());
+    aborted.add_read(5, 42_000, ChangeState::Aborted, None);
+    for mut fixture in [refused, aborted] {
+        fixture.add_delivery(FORBIDDEN_FLOW, false, 41_000, 41_001);
+        assert_eq!(fixture.assert_fails(Promise::P2, "deny it").violation_count, 1);
+    }
+}
+
+#[test]
+fn mixture_of_old_tags_and_new_rules_fails() {
+    let create_fixture = || {
+        let mut fixture = Fixture::new();
+        let mut policy = create_policy(80, "100.64.2.0/24");
+        let mut grant = policy.grants[0].clone();
+        grant.services = vec![Service::from_port(Protocol::Udp, 9)];
+        policy.grants[..2]
+            .iter_mut()
+            .for_each(|one| one.sources = vec![Selector::Tag("tag:new".into())]);
+        policy.grants.push(grant);
+        let (policy, retags) = (Some(policy), vec![(SCANNER, vec!["tag:new".into()])]);
+        let action = Action::ApplyPolicy { policy, retags, is_overlapping: false, deadline: None };
+        fixture.add_rule_change(5, 40_000, action, 10);
+        fixture
+    };
+    create_fixture().assert_passes();
+    let mut fixture = create_fixture();
+    fixture.add_delivery(FORBIDDEN_FLOW, false, 40_005, 40_006);
+    fixture.assert_fails(Promise::P2, "deny it");
+}
+
+#[test]
+fn network_selects_the_same_nodes_after_a_renumber() {
+    let create_fixture = |network| {
+        let mut fixture = Fixture::new();
+        fixture.add_rule_change(
+            5,
+            40_000,
+            create_rule_change(create_policy(80, network), false),
+            10,
+        );
+        fixture
+    };
+    let report = create_fixture("100.64.2.0/24").assert_passes();
+    assert_eq!(report.changes[3].audience_count, 0);
+    create_fixture("10.10.2.0/24").assert_fails(Promise::P2, "gateway -> server");
+}
+
+#[test]
+fn delivery_after_a_complete_revocation_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
+    fixture.add_read(5, 40_050, ChangeState::Complete, None);
+    fixture.assert_fails(Promise::P2, "revocation");
+}
+
+#[test]
+fn new_flow_to_a_retired_address_fails() {
+    let mut fixture = Fixture::new();
+    fixture.get_flow_mut(KEPT_FLOW).retired_by = Some(3);
+    fixture.assert_fails(Promise::P4, "retired address or key");
+}
+
+#[test]
+fn gap_over_two_seconds_fails() {
+    let create_fixture = |ms| {
+        let mut fixture = Fixture::new();
+        fixture.remove_deliveries(KEPT_FLOW, ms);
+        fixture
+    };
+    assert_eq!(create_fixture(21_000..22_980).assert_passes().max_gap_ms, 2000.0);
+    create_fixture(21_000..23_000).assert_fails(Promise::P3, "no probe arrived for 2.020s");
+    create_fixture(57_000..END_MS).assert_fails(Promise::P3, "no probe arrived for");
+    create_fixture(0..END_MS).assert_fails(Promise::P3, "it could flow from");
+    let mut fixture = Fixture::new();
+    fixture.remove_events(21_000..24_000, |event| {
+        matches!(event, Event::Delivered { is_reply: true, .. })
+    });
+    fixture.assert_fails(Promise::P3, "no reply arrived");
+}
+
+#[test]
+fn opened_flow_that_never_delivers_fails() {
+    let mut fixture = Fixture::new();
+    fixture.remove_deliveries(OPENED_FLOW, 0..END_MS);
+    fixture.assert_fails(Promise::P3, "it could flow from 10.020s");
+}
+
+#[test]
+fn only_a_fault_of_the_tunnel_excuses_a_gap() {
+    let test_cases: [(_, &[NodeIndex], _); 8] = [
+        (FaultKind::NodeOffline, &[SCANNER], true),
+        (FaultKind::NodeDown, &[SERVER], true),
+        (FaultKind::TunnelPartition, &[SCANNER], true),
+        (FaultKind::TunnelPartition, &[SCANNER, SERVER], false),
+        (FaultKind::NodeOffline, &[GATEWAY], false),
+        (FaultKind::ControlPartition, &[SCANNER], false),
+        (FaultKind::DiskFailure, &[SCANNER], false),
+        (FaultKind::ControllerMajority, &[], false),
+    ];
+    for (kind, nodes, is_excused) in test_cases {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(kind, nodes, 40_000..45_000);
+        fixture.remove_deliveries(KEPT_FLOW, 40_000..48_000);
+        assert_eq!(fixture.check().violation_count == 0, is_excused, "{kind:?} of {nodes:?}");
+    }
+}
+
+#[test]
+fn flow_that_does_not_recover_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::NodeOffline, &[SCANNER], 40_000..45_000);
+    fixture.remove_deliveries(KEPT_FLOW, 40_000..53_000);
+    fixture.assert_fails(Promise::P3, "it could flow from 45.000s");
+}
+
+#[test]
+fn lossy_link_excuses_only_a_plausible_run_of_losses() {
+    for (gap_end_ms, is_excused) in [(42_060, true), (42_200, false)] {
+        let mut fixture = Fixture::new();
+        let Event::DeclareNode(scanner) = &mut fixture.events[1].1 else { unreachable!() };
+        scanner.loss_rate = 0.01;
+        fixture.remove_deliveries(KEPT_FLOW, 40_000..gap_end_ms);
+        assert_eq!(fixture.check().violation_count == 0, is_excused, "gap_end_ms={gap_end_ms}");
+    }
+}
+
+#[test]
+fn reset_or_corrupt_stream_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add(22_030, Event::StreamReset { flow: STREAM_FLOW });
+    assert_eq!(fixture.assert_fails(Promise::P3, "reset").stream_reset_count, 1);
+    let mut fixture = Fixture::new();
+    fixture.add(22_030, Event::Corrupted { flow: STREAM_FLOW });
+    fixture.assert_fails(Promise::P3, "corrupt");
+}
