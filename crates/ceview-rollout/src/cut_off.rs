@@ -127,8 +127,9 @@ impl Mesh {
             self.discard_lost_keys(draft, node_id, held_keys);
         } else {
             if let Some(request) = node.key_request {
-                let offer =
-                    offer.filter(|(offered, keys)| *offered == request && self.is_unused(keys));
+                let offer = offer.filter(|(offered, keys)| {
+                    *offered == request && self.nodes.are_keys_unused(keys)
+                });
                 let Some(&(_, keys)) = offer else { return };
                 self.replace_keys(draft, node_id, keys);
             }

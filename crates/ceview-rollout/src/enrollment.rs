@@ -202,6 +202,9 @@ impl Mesh {
             if let Some(&node_id) = self.nodes.by_identity_key.get(&enrollment.keys.identity) {
                 return Ok(node_id);
             }
+            if !self.nodes.are_keys_unused(&enrollment.keys) {
+                return Err(Refusal::conflict("another node has this WireGuard key"));
+            }
             let node_id = self.claim_name(enrollment, &excluded, observer)?;
             self.activate(node_id, enrollment, observer);
             draft.record(&self.nodes[node_id].record);

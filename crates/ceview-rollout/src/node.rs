@@ -5,7 +5,9 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
-use ceview_model::{ChangeId, Endpoints, Generation, IdentityKey, Keys, NodeId, NodeRecord, Peer};
+use ceview_model::{
+    ChangeId, Endpoints, Generation, IdentityKey, Keys, NodeId, NodeRecord, Peer, WireguardKey,
+};
 use derive_more::Display;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -186,8 +188,12 @@ impl Node {
         self.is_active() && self.replica.is_some() && self.is_leased(now)
     }
 
+    fn iter_keys(&self) -> impl Iterator<Item = PublicKeys> + use<> {
+        std::iter::once(self.keys).chain(self.new_keys)
+    }
+
     pub(crate) fn iter_identity_keys(&self) -> impl Iterator<Item = IdentityKey> + use<> {
-        std::iter::once(self.keys).chain(self.new_keys).map(|keys| keys.identity)
+        self.iter_keys().map(|keys| keys.identity)
     }
 
     /// Returns whether a peering from generation `created` carries only the new key (R12).
@@ -212,6 +218,7 @@ pub(crate) struct NodeTable {
     pub by_name: imbl::OrdMap<SmolStr, NodeId>,
     /// Keeps the keys of revoked nodes, so that those can be told.
     pub by_identity_key: imbl::OrdMap<IdentityKey, NodeId>,
+    wireguard_keys: imbl::OrdSet<WireguardKey>,
     /// The nodes for which [`Node::is_reachable`] holds.
     pub reachable: RoaringBitmap,
 }
@@ -249,15 +256,24 @@ impl NodeTable {
         }
     }
 
+    /// Returns whether no node has either of `keys`. Peers identify a node by its WireGuard key,
+    /// so a node that claimed another's could have that node's packets attributed to it.
+    pub fn are_keys_unused(&self, keys: &PublicKeys) -> bool {
+        !self.by_identity_key.contains_key(&keys.identity)
+            && !self.wireguard_keys.contains(&keys.wireguard)
+    }
+
     /// Replaces the keys of `node_id`. Identity keys that it no longer has stop authenticating.
     pub fn set_keys(&mut self, node_id: NodeId, keys: PublicKeys, new_keys: Option<PublicKeys>) {
-        for key in self[node_id].iter_identity_keys() {
-            self.by_identity_key.remove(&key);
+        for previous in self[node_id].iter_keys() {
+            self.by_identity_key.remove(&previous.identity);
+            self.wireguard_keys.remove(&previous.wireguard);
         }
         let node = &mut self[node_id];
         (node.keys, node.new_keys) = (keys, new_keys);
-        for key in self[node_id].iter_identity_keys() {
-            self.by_identity_key.insert(key, node_id);
+        for current in self[node_id].iter_keys() {
+            self.by_identity_key.insert(current.identity, node_id);
+            self.wireguard_keys.insert(current.wireguard);
         }
     }
 }

@@ -163,11 +163,6 @@ impl Mesh {
         Ok(())
     }
 
-    /// Returns whether no node authenticates with the identity key of `keys`.
-    pub(crate) fn is_unused(&self, keys: &PublicKeys) -> bool {
-        !self.nodes.by_identity_key.contains_key(&keys.identity)
-    }
-
     pub(crate) fn accept_key_offer(
         &mut self,
         node_id: NodeId,
@@ -176,7 +171,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) {
         let node = &self.nodes[node_id];
-        let is_new = self.is_unused(&keys) && keys.wireguard != node.keys.wireguard;
+        let is_new = self.nodes.are_keys_unused(&keys);
         if node.key_request != Some(request) || node.new_keys.is_some() || !is_new {
             return;
         }

@@ -109,3 +109,18 @@ fn keys_rotate_by_themselves_for_ten_lifetimes_and_each_rotation_is_audited() {
         10
     );
 }
+
+#[test]
+fn a_node_cannot_claim_the_wireguard_key_of_another() {
+    let mut fleet = Fleet::new_site();
+    let old_keys = fleet.get_record("scanner-1").keys;
+    fleet.freeze("scanner-1");
+    rotate(&mut fleet, NodeSelection::Node("scanner-1".into()), None);
+    let request = fleet.mesh.head().generation;
+    let wireguard = fleet.get_record("scanner-2").keys.active();
+    let stolen = Box::new(PublicKeys { wireguard, ..make_keys(u128::MAX) });
+    fleet.report("scanner-1", Report::OfferKeys { request, keys: stolen });
+    assert_eq!(fleet.get_record("scanner-1").keys, old_keys);
+    fleet.report("scanner-1", Report::OfferKeys { request, keys: Box::new(make_keys(u128::MAX)) });
+    assert_ne!(fleet.get_record("scanner-1").keys, old_keys);
+}
