@@ -29,26 +29,7 @@ impl<'a> Versions<'a> {
             *start = change.get_last_time_before(ChangeState::Running).max(*start);
             Some(*start)
         });
-        let mut completions = Vec::new();
-        let mut implied_completion = Timestamp::MAX;
-        for change in rule_changes.iter().rev() {
-            let open_at = change.get_last_time_before(ChangeState::Complete);
-            if implied_completion + history.clock_error < open_at {
-                findings.add(Promise::P2, || {
-                    let (id, time) = (change.id, history.format_time(open_at));
-                    format!(
-                        "change={id} was open at {time}, after a later one overtook it (R8, R9)"
-                    )
-                });
-            }
-            let completion = change.find_time_of(ChangeState::Complete);
-            implied_completion = implied_completion.min(completion.unwrap_or(Timestamp::MAX));
-            completions.push(implied_completion);
-            if let Action::ApplyPolicy { is_overlapping: false, .. } = change.action {
-                implied_completion = implied_completion.min(find_start(history, change));
-            }
-        }
-        completions.reverse();
+        let completions = list_completions(history, &rule_changes, findings);
         let generations = list_generations(&rule_changes, findings);
         Self { earliest_starts: earliest_starts.collect(), rule_changes, completions, generations }
     }
@@ -71,6 +52,38 @@ impl<'a> Versions<'a> {
     pub fn get_earliest_start(&self, version: usize) -> Timestamp {
         self.earliest_starts[version - 1]
     }
+}
+
+/// A version is complete once the API says so about it or a later one, and once a later one has
+/// started that had to wait for it (R9).
+fn list_completions(
+    history: &History,
+    rule_changes: &[&Change],
+    findings: &mut Findings,
+) -> Vec<Timestamp> {
+    let mut completions = Vec::new();
+    let [mut reported_at, mut next_started_at, mut released_at] = [Timestamp::MAX; 3];
+    for change in rule_changes.iter().rev() {
+        if reported_at < change.get_last_time_before(ChangeState::Complete) {
+            findings.add(Promise::P1, || {
+                format!("change={} was still open after a later one was complete", change.id)
+            });
+        }
+        reported_at = change
+            .find_time_of(ChangeState::Complete)
+            .map_or(reported_at, |time| time.min(reported_at));
+        completions.push(reported_at.min(next_started_at));
+        // Changes start in saved order, so an overlapping one also releases those queued before it.
+        if let Action::ApplyPolicy { is_overlapping: true, .. } = change.action {
+            released_at = released_at.min(change.requested_at);
+        }
+        let started_at = find_start(history, change);
+        if started_at + history.clock_error < released_at {
+            next_started_at = next_started_at.min(started_at);
+        }
+    }
+    completions.reverse();
+    completions
 }
 
 /// Returns the first time at which the API or a node showed that `change` had started.

@@ -66,8 +66,14 @@ fn create_isolated_site(is_overlapping: bool) -> Fixture {
 #[test]
 fn removed_flow_outlives_the_next_change_only_with_overlap() {
     create_isolated_site(true).assert_passes();
-    let report = create_isolated_site(false).assert_fails(Promise::P2, "overtook it");
-    assert!(report.forbidden_delivered_count > 0);
+    create_isolated_site(false).assert_fails(Promise::P2, "sent at 45.020s");
+}
+
+#[test]
+fn rule_changes_that_complete_out_of_order_fail() {
+    let mut fixture = create_isolated_site(true);
+    fixture.add_read(6, 46_000, ChangeState::Complete, Some(11));
+    fixture.assert_fails(Promise::P1, "change=5 was still open");
 }
 
 #[test]
