@@ -63,13 +63,14 @@ impl Client {
         parse_json(&self.post_bytes(path + "?dry_run=true", body, None).await?)
     }
 
-    /// Returns change `id` as soon as its state is `until` or a later one, which includes `Aborted`.
+    /// Returns change `id` as soon as its state is `until`, a later one or a final one.
     /// The wait has no limit while the cluster is reachable.
     pub async fn wait_for_change(
         &self,
         id: u64,
         until: ChangeState,
     ) -> Result<Change, ClientError> {
+        let until = until.min(ChangeState::Complete);
         let query = WaitQuery { until, timeout_ms: Some(POLL_DURATION.as_millis() as u64) };
         let path = format!("/v1/changes/{id}/wait");
         loop {

@@ -12,24 +12,28 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::events::push_bounded;
-use crate::{Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, Settings};
+use crate::{
+    Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, Settings, TokenScope,
+};
 
 const MAX_REQUEST_COUNT: usize = 20_000;
 const MIN_LEASE: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
-/// The outcomes of the most recent accepted requests.
+type Outcome = Result<Option<ChangeId>, Refusal>;
+
+/// The outcomes of the most recent requests that were accepted, or ended by [`Action::Refuse`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RequestCache {
-    outcomes: imbl::OrdMap<u128, Option<ChangeId>>,
+    outcomes: imbl::OrdMap<u128, Outcome>,
     order: imbl::Vector<u128>,
 }
 
 impl Mesh {
-    /// Returns the outcome of the accepted request with `idempotency_key`, if there was one.
+    /// Returns the outcome of the request with `idempotency_key`, if it is final.
     /// A retry checks this before it validates, because its first attempt changed the state.
-    pub fn get_request_outcome(&self, idempotency_key: u128) -> Option<Option<ChangeId>> {
-        self.requests.outcomes.get(&idempotency_key).copied()
+    pub fn get_request_outcome(&self, idempotency_key: u128) -> Option<Outcome> {
+        self.requests.outcomes.get(&idempotency_key).cloned()
     }
 
     pub(crate) fn apply_request(
@@ -39,14 +43,17 @@ impl Mesh {
     ) -> Result<Option<ChangeId>, Refusal> {
         let key = request.idempotency_key;
         if let Some(outcome) = self.get_request_outcome(key) {
-            return Ok(outcome);
+            return outcome;
         }
-        let outcome = self.apply_action(&request.action, &request.actor, observer)?;
-        self.requests.outcomes.insert(key, outcome);
+        let outcome = self.apply_action(&request.action, &request.actor, observer);
+        if outcome.is_err() && !matches!(request.action, Action::Refuse(_)) {
+            return outcome;
+        }
+        self.requests.outcomes.insert(key, outcome.clone());
         if let Some(evicted) = push_bounded(&mut self.requests.order, key, MAX_REQUEST_COUNT) {
             self.requests.outcomes.remove(&evicted);
         }
-        Ok(outcome)
+        outcome
     }
 
     fn apply_action(
@@ -82,12 +89,14 @@ impl Mesh {
                 self.start_recovery_epoch(observer);
                 (None, format!("start recovery epoch {}", self.head().epoch))
             }
-            Action::SetSettings(settings) => {
-                validate_settings(settings)?;
-                self.settings = Arc::new(settings.clone());
-                self.prepeering.request(self.now());
-                (None, format!("set {settings:?}"))
+            Action::SetSettings(settings) => (None, self.set_settings(settings)?),
+            Action::ReplaceSettings { expected, settings } => {
+                if **expected != *self.settings {
+                    return Err(Refusal::conflict("the settings were changed concurrently"));
+                }
+                (None, self.set_settings(settings)?)
             }
+            Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Abort(id) => {
                 self.abort_change(*id, observer)?;
                 (Some(*id), format!("abort change {id}"))
@@ -111,7 +120,7 @@ impl Mesh {
             }
             Action::CreateToken { hash, token } => {
                 self.create_token(*hash, token)?;
-                (None, format!("create token {} with scope {:?}", hash.to_id(), token.scope))
+                (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
             }
             Action::RevokeToken(id) => {
                 self.revoke_token(id)?;
@@ -120,6 +129,21 @@ impl Mesh {
         };
         self.log_event(EventKind::Audit { actor: actor.clone() }, change, None, message);
         Ok(change)
+    }
+
+    /// Returns the message for the audit log.
+    fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
+        validate_settings(settings)?;
+        let previous = self.settings.list_values();
+        self.settings = Arc::new(settings.clone());
+        self.prepeering.request(self.now());
+        let values = settings.list_values().into_iter().filter(|value| !previous.contains(value));
+        let values: Vec<_> = values.map(|(name, value)| format!("{name}={value}")).collect();
+        Ok(if values.is_empty() {
+            "keep the settings".into()
+        } else {
+            format!("set {}", values.join(" "))
+        })
     }
 
     /// Returns whether the description changed.
@@ -148,6 +172,44 @@ impl Mesh {
             ))
             .with_help("enroll the node again with `ceview token create --replace NAME`")),
         }
+    }
+}
+
+impl Settings {
+    /// Lists each setting under the name that operators know it by.
+    fn list_values(&self) -> Vec<(&'static str, String)> {
+        let format = |duration| format_duration(duration).to_string();
+        let by_tag = self.offline_deadline_by_tag.iter();
+        let by_tag: Vec<_> = by_tag.map(|(tag, &it)| format!("{tag}={}", format(it))).collect();
+        let start_tags: Vec<_> = self.offline_start_tags.iter().map(SmolStr::as_str).collect();
+        vec![
+            ("offline_deadline", format(self.offline_deadline)),
+            ("offline_deadline_by_tag", format!("[{}]", by_tag.join(","))),
+            ("offline_start_tags", format!("[{}]", start_tags.join(","))),
+            ("overlap", self.is_overlapping.to_string()),
+            ("step_timeout", format(self.step_timeout)),
+            ("drain", format(self.drain)),
+            ("grace", format(self.grace)),
+            ("replica_timeout", format(self.replica_timeout)),
+            ("peering_idle_timeout", format(self.peering_idle_timeout)),
+            ("prepeer_small_group_size", self.prepeer_small_group_size.to_string()),
+            ("prepeer_large_group_size", self.prepeer_large_group_size.to_string()),
+            ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
+        ]
+    }
+}
+
+fn describe_scope(scope: &TokenScope) -> String {
+    match scope {
+        TokenScope::Enroll { tags, user, remaining_uses } => {
+            let count =
+                remaining_uses.map_or("any number of".into(), |count| format!("up to {count}"));
+            let user = user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
+            format!("to enroll {count} nodes with tags [{}]{user}", tags.join(" "))
+        }
+        TokenScope::Replace { name } => format!("to replace {name}"),
+        TokenScope::Operator { name, is_read_only: true } => format!("for {name}, read-only"),
+        TokenScope::Operator { name, is_read_only: false } => format!("for {name}, as an admin"),
     }
 }
 

@@ -160,6 +160,14 @@ pub enum Action {
     },
     /// Takes the [`TokenHash::to_id`] of the token.
     RevokeToken(SmolStr),
+    /// Like `SetSettings`, but refused unless the settings are still `expected`.
+    ReplaceSettings {
+        expected: Box<Settings>,
+        settings: Box<Settings>,
+    },
+    /// Makes this refusal the outcome of the request's idempotency key, unless it has one. An
+    /// earlier attempt that is still on its way can then no longer take effect.
+    Refuse(Refusal),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,6 +345,11 @@ impl Refusal {
 
     pub fn conflict(message: impl Into<String>) -> Self {
         Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
+    }
+
+    /// Returns this refusal without its help, which can be as long as a policy.
+    pub fn to_summary(&self) -> Self {
+        Self { kind: self.kind, message: self.message.clone(), help: None }
     }
 
     pub fn with_help(self, help: impl Into<String>) -> Self {

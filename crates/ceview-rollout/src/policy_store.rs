@@ -14,9 +14,6 @@ use crate::{CompiledPolicy, Mesh, Refusal};
 /// Earlier texts are kept for rollback until they exceed this size in all.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 
-/// The text of a mesh that has no policy yet.
-const DENY_ALL_TEXT: &str = "{\n  \"grants\": [],\n}\n";
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct QueuedRuleChange {
     pub id: ChangeId,
@@ -38,7 +35,10 @@ pub(crate) struct PolicyStore {
 impl Default for PolicyStore {
     fn default() -> Self {
         Self {
-            current: CompiledPolicy { text: DENY_ALL_TEXT.into(), ..CompiledPolicy::default() },
+            current: CompiledPolicy {
+                text: Mesh::INITIAL_POLICY_TEXT.into(),
+                ..CompiledPolicy::default()
+            },
             current_id: ChangeId(0),
             queue: VecDeque::new(),
             history: imbl::OrdMap::new(),
@@ -97,6 +97,19 @@ fn to_invalid(error: PolicyError) -> Refusal {
 }
 
 impl Mesh {
+    /// The text of a mesh that has no policy yet, which denies everything.
+    pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
+
+    /// Fails if `expected` is set and is not the newest saved rule change.
+    pub fn check_if_match(&self, expected: Option<ChangeId>) -> Result<(), Refusal> {
+        let (newest_id, _) = self.get_saved_policy();
+        let Some(expected) = expected.filter(|&expected| expected != newest_id) else {
+            return Ok(());
+        };
+        let message = format!("the newest saved rule change is {newest_id}, not {expected}");
+        Err(Refusal::conflict(message).with_help("merge it from `ceview policy get`"))
+    }
+
     /// Returns the policy of the newest rule change that has started.
     pub fn get_current_policy(&self) -> &CompiledPolicy {
         &self.policies.current
@@ -148,15 +161,29 @@ impl Mesh {
         text: &str,
         retags: &[Identity],
     ) -> Result<CompiledPolicy, Refusal> {
+        self.compile_policy_with_warnings(text, retags).map(|(policy, _)| policy)
+    }
+
+    /// Like [`Mesh::compile_policy`], and also lists the parts of `text` that have no effect.
+    pub fn compile_policy_with_warnings(
+        &self,
+        text: &str,
+        retags: &[Identity],
+    ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
         let text = self.translate_for_saving(text)?;
         let policy = Policy::parse(&text).map_err(to_invalid)?;
         let identities = self.list_future_identities(retags)?;
-        policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
+        if policy.needs_subjects() {
+            policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
+        }
+        let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current.address_version;
-        Ok(CompiledPolicy { text, rules: Arc::new(policy.into_rules()), address_version })
+        let rules = Arc::new(policy.into_rules());
+        Ok((CompiledPolicy { text, rules, address_version }, warnings))
     }
 
-    fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
+    /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
+    pub fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
         if self.policies.current.address_version == 0 {
             return Ok(text.into());
         }

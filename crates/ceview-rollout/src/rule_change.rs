@@ -59,11 +59,7 @@ impl Mesh {
         request: &PolicyRequest,
         actor: &SmolStr,
     ) -> Result<ChangeId, Refusal> {
-        let (newest_id, _) = self.get_saved_policy();
-        if let Some(expected) = request.if_match.filter(|&expected| expected != newest_id) {
-            let message = format!("the newest saved rule change is {newest_id}, not {expected}");
-            return Err(Refusal::conflict(message).with_help("merge it from `ceview policy get`"));
-        }
+        self.check_if_match(request.if_match)?;
         let address_version = self.policies.current.address_version;
         if request.policy.as_ref().is_some_and(|policy| policy.address_version != address_version) {
             return Err(Refusal::conflict(

@@ -86,6 +86,7 @@ pub struct InventoryRow {
     pub address: Option<Ipv4Addr>,
     #[serde(default)]
     pub tags: Vec<String>,
+    /// An empty string means no owner. In a retag, null keeps the current one.
     pub user: Option<String>,
 }
 

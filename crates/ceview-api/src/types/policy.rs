@@ -88,15 +88,11 @@ pub struct ExplainQuery {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     pub is_allowed: bool,
-    /// The newest rule change that has started.
-    pub policy_id: u64,
     pub source: String,
     pub destination: String,
     pub service: String,
-    /// The entries of the policy that allow the flow.
+    /// The first rule that allows the flow or, for a denied one, the rules between the same nodes.
     pub rules: Vec<RuleLocation>,
-    /// What the source may reach on the destination.
-    pub allowed_services: Vec<String>,
     /// Reasons besides the policy for which the flow may not pass.
     pub notes: Vec<String>,
 }
