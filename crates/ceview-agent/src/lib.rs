@@ -3,6 +3,7 @@
 //! A [`Host`] owns a data directory and runs one node or thousands, each as one task.
 //! Applications talk to a node through its [`NodeHandle`].
 
+pub mod apps;
 mod config;
 mod error;
 mod handle;

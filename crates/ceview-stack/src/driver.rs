@@ -33,11 +33,6 @@ impl Driver {
         Self { stack, timer: None }
     }
 
-    /// Sets the source address of new flows. Open connections keep theirs.
-    pub fn set_address(&mut self, address: Ipv4Addr) {
-        self.stack.lock().address = Some(address);
-    }
-
     /// Delivers inbound IPv4 packets, and drops those that are malformed.
     pub fn handle_packets<'a>(&mut self, packets: impl IntoIterator<Item = &'a [u8]>) {
         let mut state = self.stack.lock();
@@ -47,9 +42,16 @@ impl Driver {
         }
     }
 
-    /// Fails the socket of `flow`, whose packets the link will never deliver.
-    pub fn handle_refusal(&mut self, flow: Flow, error: SocketError) {
-        self.stack.lock().handle_refusal(flow, error);
+    /// Reports to the socket of `flow` that the link refused its packets. An established TCP
+    /// connection fails only if the refusal `is_permanent`, and otherwise retransmits.
+    pub fn handle_refusal(&mut self, flow: Flow, error: SocketError, is_permanent: bool) {
+        let mut state = self.stack.lock();
+        match IpProtocol::from(flow.protocol) {
+            IpProtocol::Tcp => state.tcp.handle_refusal(flow, error, is_permanent),
+            IpProtocol::Udp => state.udp.handle_refusal(flow, error),
+            IpProtocol::Icmp => state.echoes.handle_refusal(*flow.destination.ip(), &error),
+            _ => {}
+        }
     }
 
     /// Runs the timers, and appends outbound packets to `output` until it holds `max_count`.
@@ -125,15 +127,6 @@ impl State {
                     self.echoes.handle_packet(&packet, &mut self.outbox);
                 }
             }
-            _ => {}
-        }
-    }
-
-    fn handle_refusal(&mut self, flow: Flow, error: SocketError) {
-        match IpProtocol::from(flow.protocol) {
-            IpProtocol::Tcp => self.tcp.handle_refusal(flow, error),
-            IpProtocol::Udp => self.udp.handle_refusal(flow, error),
-            IpProtocol::Icmp => self.echoes.handle_refusal(*flow.destination.ip(), &error),
             _ => {}
         }
     }

@@ -54,6 +54,11 @@ impl Stack {
         self.lock().get_address()
     }
 
+    /// Sets the source address of new flows. Open connections keep theirs.
+    pub fn set_address(&self, address: Ipv4Addr) {
+        self.lock().address = Some(address);
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }

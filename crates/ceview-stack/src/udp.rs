@@ -68,7 +68,8 @@ impl UdpTable {
         if let Some(binding) = self.bindings.get_mut(&flow.source.port())
             && binding.connection.is_some_and(|(_, remote)| remote == flow.destination)
         {
-            binding.error = Some(error);
+            // The link's reason arrives before the ICMP error that it generates for the same packet.
+            binding.error.get_or_insert(error);
             wake_task(&mut binding.waker);
         }
     }

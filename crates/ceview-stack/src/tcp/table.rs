@@ -97,9 +97,11 @@ impl TcpTable {
         outbox.wake_driver();
     }
 
-    pub fn handle_refusal(&mut self, flow: Flow, error: SocketError) {
+    pub fn handle_refusal(&mut self, flow: Flow, error: SocketError, is_permanent: bool) {
         let tuple = Tuple { local: flow.source, remote: flow.destination };
-        if let Some(&id) = self.ids_by_tuple.get(&tuple) {
+        if let Some(&id) = self.ids_by_tuple.get(&tuple)
+            && (is_permanent || !self.entries[id].connection.is_established())
+        {
             self.entries[id].connection.abort(error);
             self.schedule(id);
         }

@@ -1,0 +1,38 @@
+//! TCP port forwards, into and out of the mesh.
+
+use std::io;
+
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use super::Sockets;
+use super::server::accept_next;
+use super::splice::{connect_target, reset_on_close, splice_streams};
+use super::target::HostPort;
+
+/// Carries a local connection to `target` in the mesh.
+pub(super) async fn forward_client(
+    client: TcpStream,
+    sockets: Sockets,
+    target: HostPort,
+) -> io::Result<()> {
+    let mesh = connect_target(&sockets, &target).await.inspect_err(|_| reset_on_close(&client))?;
+    splice_streams(client, mesh).await
+}
+
+/// Carries each connection from the mesh to `target` outside it, until the node stops.
+pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: HostPort) {
+    let mut clients = JoinSet::new();
+    while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
+        let target = target.clone();
+        clients.spawn(async move {
+            let service =
+                TcpStream::connect((&*target.host, target.port)).await.inspect_err(|error| {
+                    tracing::warn!(%target, %error, "cannot connect to the exposed service");
+                    mesh.abort();
+                })?;
+            service.set_nodelay(true)?;
+            splice_streams(service, mesh).await
+        });
+    }
+}

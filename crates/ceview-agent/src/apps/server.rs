@@ -1,0 +1,96 @@
+//! Listening on the kernel's sockets.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+use tokio::task::JoinSet;
+
+/// How long a client has to send its request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after `accept` fails, which it does while the process is out of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const BACKLOG: u32 = 4096;
+
+pub(super) fn bind_tcp(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let listener = bind().with_context(|| format!("cannot bind {flag} to TCP {address}"))?;
+    tracing::info!(address = %listener.local_addr()?, "{flag} listens on TCP");
+    Ok(listener)
+}
+
+pub(super) async fn bind_udp(flag: &str, address: SocketAddr) -> anyhow::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).await;
+    let socket = socket.with_context(|| format!("cannot bind {flag} to UDP {address}"))?;
+    tracing::info!(address = %socket.local_addr()?, "{flag} listens on UDP");
+    Ok(socket)
+}
+
+/// Runs `serve_client` for each connection. Cancelling this future closes the connections.
+pub(super) async fn serve_connections<F>(
+    listener: TcpListener,
+    serve_client: impl Fn(TcpStream) -> F,
+) where
+    F: Future<Output = io::Result<()>> + Send + 'static,
+{
+    let mut clients = JoinSet::new();
+    loop {
+        match accept_next(listener.accept(), &mut clients).await {
+            Ok((client, _)) => {
+                let _ = client.set_nodelay(true);
+                clients.spawn(serve_client(client));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Waits for `accept`, and meanwhile frees the tasks of `clients` that end.
+pub(super) async fn accept_next<T>(
+    accept: impl Future<Output = T>,
+    clients: &mut JoinSet<io::Result<()>>,
+) -> T {
+    let mut accept = std::pin::pin!(accept);
+    loop {
+        tokio::select! {
+            accepted = &mut accept => return accepted,
+            Some(result) = clients.join_next() => if let Ok(Err(error)) = result {
+                tracing::debug!(%error, "connection ended");
+            },
+        }
+    }
+}
+
+/// Fails `read_request` if the client is too slow.
+pub(super) async fn limit_request_time<T>(
+    read_request: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, read_request).await;
+    result.unwrap_or_else(|_| Err(ErrorKind::TimedOut.into()))
+}
+
+/// Receives one datagram, with no buffer held while it waits.
+pub(super) async fn receive_datagram(socket: &UdpSocket) -> io::Result<(Vec<u8>, SocketAddr)> {
+    loop {
+        socket.readable().await?;
+        let mut payload = Vec::with_capacity(u16::MAX.into());
+        match socket.try_recv_buf_from(&mut payload) {
+            Ok((_, source)) => {
+                tokio::task::coop::consume_budget().await;
+                return Ok((payload.as_slice().to_vec(), source));
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+    }
+}

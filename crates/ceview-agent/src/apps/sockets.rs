@@ -1,0 +1,162 @@
+//! The socket API, and the task that connects its stack to a node's packet port.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
+
+use super::target::parse_target;
+use crate::{FlowRefusal, NodeHandle, PacketBatch, PacketSender, PortEvent, Refusal};
+
+/// The most packets that one wakeup of the node encrypts.
+const MAX_BATCH_LENGTH: usize = 128;
+
+/// TCP, UDP and ICMP echo on one node, without root or a kernel interface. Clones share the node.
+///
+/// A `host` is a node name or an overlay address. Connections survive key rotations and
+/// renumbers. A refusal is immediate, and its error says why:
+///
+/// | [`ErrorKind`] | reason |
+/// |---|---|
+/// | `PermissionDenied` | denied by policy, or no such node |
+/// | `AddrNotAvailable` | address retired |
+/// | `HostUnreachable` | peer cut off |
+/// | `NetworkDown` | this node has no lease, is cut off or has stopped |
+/// | `ConnectionRefused` | nothing listens on the port |
+///
+/// ```no_run
+/// # async fn example(node: ceview_agent::NodeHandle) -> std::io::Result<()> {
+/// use tokio::io::AsyncWriteExt;
+///
+/// let sockets = ceview_agent::apps::Sockets::open(&node);
+/// let mut stream = sockets.connect("dock-server", 7000).await?;
+/// stream.write_all(b"pallet 4711\n").await
+/// # }
+/// ```
+#[derive(Clone)]
+pub struct Sockets {
+    node: NodeHandle,
+    stack: Stack,
+}
+
+impl Sockets {
+    /// Takes over the node's packet port, until the node stops. Call it once for each node.
+    pub fn open(node: &NodeHandle) -> Self {
+        let (stack, driver) = Stack::new(ceview_tunnel::DEFAULT_MTU);
+        let sockets = Self { node: node.clone(), stack };
+        tokio::spawn(sockets.clone().run_driver(driver));
+        sockets
+    }
+
+    /// Returns the underlying stack, which takes addresses only.
+    pub fn stack(&self) -> &Stack {
+        // The caller can learn of an enrollment before the driver's task does.
+        self.update_address();
+        &self.stack
+    }
+
+    /// Returns the address of `host`, after peering with it if this is the first use.
+    pub async fn resolve(&self, host: &str) -> io::Result<Ipv4Addr> {
+        Ok(self.node.resolve(parse_target(host)?).await.map_err(convert_refusal)?)
+    }
+
+    pub async fn connect(&self, host: &str, port: u16) -> io::Result<TcpStream> {
+        let address = self.resolve(host).await?;
+        self.stack().connect(SocketAddrV4::new(address, port)).await
+    }
+
+    /// Listens on `port`, or on a free port if it is 0. The policy decides who can connect.
+    pub fn listen(&self, port: u16) -> io::Result<TcpListener> {
+        self.stack().listen(port)
+    }
+
+    /// Binds an unconnected UDP socket to `port`, or to a free port if it is 0.
+    pub fn bind_udp(&self, port: u16) -> io::Result<UdpSocket> {
+        self.stack().bind_udp(port)
+    }
+
+    /// Returns a UDP socket on a free port that is connected to `port` of `host`.
+    pub async fn connect_udp(&self, host: &str, port: u16) -> io::Result<UdpSocket> {
+        let address = self.resolve(host).await?;
+        let socket = self.bind_udp(0)?;
+        socket.connect(SocketAddrV4::new(address, port))?;
+        Ok(socket)
+    }
+
+    /// Sends one echo request and returns the round-trip time. The caller applies a timeout.
+    pub async fn ping(&self, host: &str) -> io::Result<Duration> {
+        let address = self.resolve(host).await?;
+        self.stack().ping(address, 0).await
+    }
+
+    fn update_address(&self) {
+        // The borrow lasts across the update, so a stale address cannot overwrite a newer one.
+        let state = self.node.state.borrow();
+        if let Some(addresses) = state.addresses {
+            self.stack.set_address(addresses.active());
+        }
+    }
+
+    async fn run_driver(self, mut driver: Driver) {
+        let mut port = self.node.open_packet_port().await;
+        let mut state = self.node.watch_state();
+        state.mark_changed();
+        let mut packets = Vec::new();
+        loop {
+            // Input comes first, so that one acknowledgement covers everything that has arrived.
+            tokio::select! {
+                biased;
+                Ok(()) = state.changed() => self.update_address(),
+                event = port.receiver.recv() => {
+                    let Some(event) = event else { return };
+                    handle_event(&mut driver, event);
+                    for _ in 0..port.receiver.len() {
+                        let Ok(event) = port.receiver.try_recv() else { break };
+                        handle_event(&mut driver, event);
+                    }
+                    poll_fn(|context| {
+                        let _ = driver.poll_transmit(context, &mut packets, MAX_BATCH_LENGTH);
+                        std::task::Poll::Ready(())
+                    })
+                    .await;
+                }
+                () = poll_fn(|context| driver.poll_transmit(context, &mut packets, MAX_BATCH_LENGTH)) => {}
+            }
+            send_packets(&port.sender, &mut packets).await;
+        }
+    }
+}
+
+fn handle_event(driver: &mut Driver, event: PortEvent) {
+    match event {
+        PortEvent::Packets(batch) => driver.handle_packets(batch.iter()),
+        PortEvent::Refused(FlowRefusal { protocol, local, remote, reason }) => {
+            let flow = Flow { protocol, source: local, destination: remote };
+            let is_permanent = !matches!(reason, Refusal::PeeringTimeout | Refusal::Stopped(_));
+            driver.handle_refusal(flow, convert_refusal(reason), is_permanent);
+        }
+    }
+}
+
+async fn send_packets(sender: &PacketSender, packets: &mut Vec<Vec<u8>>) {
+    if packets.is_empty() {
+        return;
+    }
+    let mut batch = PacketBatch::default();
+    packets.drain(..).for_each(|packet| batch.push(&packet));
+    // An error means that the node has stopped, which also ends the port's receiver.
+    let _ = sender.send(batch).await;
+}
+
+fn convert_refusal(refusal: Refusal) -> SocketError {
+    let kind = match refusal {
+        Refusal::DeniedByPolicy => ErrorKind::PermissionDenied,
+        Refusal::AddressRetired => ErrorKind::AddrNotAvailable,
+        Refusal::PeerCutOff => ErrorKind::HostUnreachable,
+        Refusal::PeeringTimeout => ErrorKind::TimedOut,
+        Refusal::Stopped(_) => ErrorKind::NetworkDown,
+    };
+    SocketError::new(kind, refusal)
+}

@@ -1,0 +1,109 @@
+//! A SOCKS5 proxy into the mesh.
+
+pub(super) mod wire;
+
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::OnceLock;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpStream, UdpSocket};
+
+use self::wire::{ReplyCode, Request};
+use super::Sockets;
+use super::credentials::Credentials;
+use super::server::{limit_request_time, receive_datagram};
+use super::splice::{connect_target, splice_streams};
+
+pub(super) async fn serve_client(
+    mut client: TcpStream,
+    sockets: Sockets,
+    credentials: Option<Credentials>,
+) -> io::Result<()> {
+    // The handshake is boxed, so that an open connection does not keep its memory.
+    match Box::pin(limit_request_time(wire::read_request(&mut client, credentials))).await? {
+        Request::Connect(target) => match Box::pin(connect_target(&sockets, &target)).await {
+            Ok(mesh) => {
+                wire::write_reply(&mut client, ReplyCode::Succeeded, mesh.local_addr().into())
+                    .await?;
+                splice_streams(client, mesh).await
+            }
+            Err(error) => wire::write_failure(&mut client, ReplyCode::from(&error)).await,
+        },
+        Request::UdpAssociate { client_port } => {
+            Box::pin(serve_association(client, sockets, client_port)).await
+        }
+    }
+}
+
+/// Relays datagrams until the client closes `control`.
+async fn serve_association(
+    mut control: TcpStream,
+    sockets: Sockets,
+    client_port: u16,
+) -> io::Result<()> {
+    let relay = UdpSocket::bind((control.local_addr()?.ip(), 0)).await?;
+    let mesh = match sockets.bind_udp(0) {
+        Ok(mesh) => mesh,
+        Err(error) => return wire::write_failure(&mut control, ReplyCode::from(&error)).await,
+    };
+    wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
+    let expected_client = SocketAddr::new(control.peer_addr()?.ip(), client_port);
+    let association =
+        Association { relay, mesh, sockets, expected_client, client: OnceLock::new() };
+    tokio::select! {
+        result = association.relay_requests() => result,
+        result = association.relay_replies() => result,
+        _ = async { while control.read_u8().await.is_ok() {} } => Ok(()),
+    }
+}
+
+struct Association {
+    relay: UdpSocket,
+    mesh: ceview_stack::UdpSocket,
+    sockets: Sockets,
+    /// Only the authenticated host may use the relay. Port 0 stands for any port.
+    expected_client: SocketAddr,
+    /// The source of the first accepted datagram.
+    client: OnceLock<SocketAddr>,
+}
+
+impl Association {
+    async fn relay_requests(&self) -> io::Result<()> {
+        loop {
+            let (datagram, source) = receive_datagram(&self.relay).await?;
+            if self.accepts_source(source)
+                && let Some((target, payload)) = wire::decode_datagram(&datagram).await
+            {
+                // An address goes straight to the data plane, which keeps a flow to a retired one.
+                let address = match target.host.parse() {
+                    Ok(address) => Ok(address),
+                    Err(_) => self.sockets.resolve(&target.host).await,
+                };
+                let send = async {
+                    self.mesh.send_to(payload, SocketAddrV4::new(address?, target.port)).await
+                };
+                if let Err(error) = send.await {
+                    tracing::debug!(%target, reason = %error, "datagram refused");
+                }
+            }
+        }
+    }
+
+    fn accepts_source(&self, source: SocketAddr) -> bool {
+        source.ip() == self.expected_client.ip()
+            && [0, source.port()].contains(&self.expected_client.port())
+            && *self.client.get_or_init(|| source) == source
+    }
+
+    async fn relay_replies(&self) -> io::Result<()> {
+        loop {
+            let reply = self.mesh.recv_from().await?;
+            if let Some(client) = self.client.get() {
+                // The header can make a datagram too long, which loses only that datagram.
+                let datagram = wire::encode_datagram(reply.source.into(), &reply.payload);
+                let _ = self.relay.send_to(&datagram, client).await;
+            }
+        }
+    }
+}
