@@ -14,6 +14,7 @@
 
 mod client;
 mod config;
+pub mod controllers;
 mod failover;
 mod operation;
 mod transport;

@@ -1,1 +1,14 @@
 //! A controller replica: Raft, node connections and the operator API.
+//!
+//! [`provision`] creates a data directory, and [`run_controller`] runs it.
+
+pub mod config;
+mod credentials;
+mod mailbox;
+mod nodes;
+mod process;
+pub mod provision;
+pub mod raft;
+pub mod state;
+
+pub use process::run_controller;

@@ -61,6 +61,7 @@ pub fn get_controller_name() -> ServerName<'static> {
     ServerName::try_from(CONTROLLER_NAME).expect("CONTROLLER_NAME is a valid DNS name")
 }
 
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, and neither has WireGuard")]
 pub fn get_crypto_provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         Arc::new(CryptoProvider {

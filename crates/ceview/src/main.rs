@@ -27,6 +27,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Create, run and administer controllers
+    Controller(commands::controller::Arguments),
     /// Print a shell completion script
     Completions(commands::completions::Arguments),
 }
@@ -35,6 +37,7 @@ fn main() -> ExitCode {
     let Cli { options, command } = Cli::parse();
     logging::initialize(options.log_format);
     exit::report(match command {
+        Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Completions(arguments) => commands::completions::run(arguments),
     })
 }

@@ -29,9 +29,13 @@ pub struct GlobalOptions {
     pub log_format: LogFormat,
 }
 
+pub fn get_default_config_path() -> Option<PathBuf> {
+    std::env::home_dir().map(|home| home.join(".config/ceview/config.toml"))
+}
+
 impl GlobalOptions {
     pub fn get_config_path(&self) -> Result<PathBuf, Failure> {
-        let default = std::env::home_dir().map(|home| home.join(".config/ceview/config.toml"));
+        let default = get_default_config_path();
         self.config.clone().or(default.filter(|path| path.exists())).ok_or_else(|| {
             Failure::usage("no configuration file").with_help(
                 "set CEVIEW_CONFIG or --config to the file that `ceview controller init` wrote",

@@ -1,0 +1,119 @@
+//! The TLS configurations of a controller's listeners and of its connections to its peers.
+//!
+//! Every controller holds the authority's key. It issues its own certificates, with new keys that
+//! never reach the disk, at each start and whenever the authority changes.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use ceview_proto::tls::{self, ReplaceableCertificate};
+use ceview_proto::{CertificateAuthority, LeafKeyAlgorithm, NodeAcceptor};
+use parking_lot::RwLock;
+use rustls::ServerConfig;
+use rustls::pki_types::UnixTime;
+use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::raft::PEER_PROTOCOL;
+
+pub struct Credentials {
+    /// Presented to nodes and peers.
+    certificate: Arc<ReplaceableCertificate>,
+    api_certificate: Arc<ReplaceableCertificate>,
+    /// The name or IP address that a browser verifies.
+    api_host: String,
+    peer_tls: RwLock<PeerTls>,
+}
+
+struct PeerTls {
+    authority: Arc<CertificateAuthority>,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+/// A time at which every certificate is valid. Peers ignore expiry, so that a wrong clock cannot
+/// split the cluster and a cluster whose authority has expired can still replace it.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(std::time::Duration::from_secs(1)))
+    }
+}
+
+impl Credentials {
+    pub fn new(authority: &CertificateAuthority, api_host: String) -> Result<Self> {
+        let certificate = ReplaceableCertificate::new(
+            authority.issue_certificate(LeafKeyAlgorithm::Ed25519, &[])?,
+        );
+        let api_certificate =
+            ReplaceableCertificate::new(issue_api_certificate(authority, &api_host)?);
+        let peer_tls = build_peer_tls(authority, &certificate)?.into();
+        Ok(Self { certificate, api_certificate, api_host, peer_tls })
+    }
+
+    /// Issues new certificates if `authority` is not the current one, and returns whether it did.
+    pub fn set_authority(&self, authority: &CertificateAuthority) -> Result<bool> {
+        if *self.get_authority() == *authority {
+            return Ok(false);
+        }
+        self.certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::Ed25519, &[])?);
+        self.api_certificate.replace(issue_api_certificate(authority, &self.api_host)?);
+        *self.peer_tls.write() = build_peer_tls(authority, &self.certificate)?;
+        Ok(true)
+    }
+
+    pub fn get_authority(&self) -> Arc<CertificateAuthority> {
+        self.peer_tls.read().authority.clone()
+    }
+
+    pub fn get_peer_acceptor(&self) -> TlsAcceptor {
+        self.peer_tls.read().acceptor.clone()
+    }
+
+    pub fn get_peer_connector(&self) -> TlsConnector {
+        self.peer_tls.read().connector.clone()
+    }
+
+    /// The acceptor follows later changes of the authority.
+    pub fn build_node_acceptor(&self) -> NodeAcceptor {
+        NodeAcceptor::new(self.certificate.clone())
+    }
+
+    /// The configuration follows later changes of the authority.
+    pub fn build_api_config(&self) -> Arc<ServerConfig> {
+        let no_client_certificate = WebPkiClientVerifier::no_client_auth();
+        tls::build_server_config(self.api_certificate.clone(), no_client_certificate, "http/1.1")
+            .into()
+    }
+}
+
+fn issue_api_certificate(
+    authority: &CertificateAuthority,
+    host: &str,
+) -> Result<rustls::sign::CertifiedKey> {
+    Ok(authority
+        .issue_certificate(LeafKeyAlgorithm::EcdsaP256, &[host.into(), "localhost".into()])?)
+}
+
+fn build_peer_tls(
+    authority: &CertificateAuthority,
+    certificate: &Arc<ReplaceableCertificate>,
+) -> Result<PeerTls> {
+    let anchors = authority.get_trust_anchors();
+    let roots = tls::build_root_store(&anchors)?.into();
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots, tls::get_crypto_provider()).build()?;
+    let mut server = tls::build_server_config(certificate.clone(), verifier, PEER_PROTOCOL);
+    server.time_provider = Arc::new(FixedTime);
+    let mut client = tls::build_client_config(&anchors, PEER_PROTOCOL)?;
+    client.client_auth_cert_resolver = certificate.clone();
+    client.time_provider = Arc::new(FixedTime);
+    Ok(PeerTls {
+        authority: authority.clone().into(),
+        acceptor: Arc::new(server).into(),
+        connector: Arc::new(client).into(),
+    })
+}

@@ -1,0 +1,86 @@
+//! The bounded queue of notices from the state machine to one node's connection.
+
+use std::task::{Poll, Waker};
+
+use ceview_rollout::Notice;
+use parking_lot::Mutex;
+
+/// A connection this far behind is closed. Its node loses nothing, because it can replay.
+/// One batch can bring a hub a notice for each of its peers, so the limit is above that count.
+const MAX_NOTICE_COUNT: usize = 65_536;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum MailboxClosed {
+    #[error("the node has a newer connection to this controller")]
+    Superseded,
+    #[error("the node is more than {MAX_NOTICE_COUNT} notices behind")]
+    Overflow,
+    #[error("this controller installed a snapshot")]
+    StateReplaced,
+    #[error("the connection ended")]
+    Disconnected,
+}
+
+#[derive(Default)]
+pub(crate) struct Mailbox(Mutex<Inner>);
+
+#[derive(Default)]
+struct Inner {
+    notices: Vec<Notice>,
+    closed: Option<MailboxClosed>,
+    waker: Option<Waker>,
+}
+
+impl Mailbox {
+    /// Never blocks, so a stuck node delays no other.
+    pub fn push(&self, notice: Notice) {
+        self.edit(|inner| match inner.closed {
+            Some(_) => {}
+            None if inner.notices.len() < MAX_NOTICE_COUNT => inner.notices.push(notice),
+            None => (inner.notices, inner.closed) = (Vec::new(), Some(MailboxClosed::Overflow)),
+        });
+    }
+
+    /// `Superseded` outranks the other reasons, because it decides who reports the node offline.
+    pub fn close(&self, reason: MailboxClosed) {
+        self.edit(|inner| {
+            inner.notices = Vec::new();
+            inner.closed =
+                inner.closed.filter(|&it| it == MailboxClosed::Superseded).or(Some(reason));
+        });
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.0.lock().closed == Some(MailboxClosed::Superseded)
+    }
+
+    /// Moves the queued notices into `notices`, which must be empty.
+    pub fn take(&self, notices: &mut Vec<Notice>) -> Result<(), MailboxClosed> {
+        let mut inner = self.0.lock();
+        std::mem::swap(&mut inner.notices, notices);
+        inner.closed.map_or(Ok(()), Err)
+    }
+
+    /// Waits until [`Mailbox::take`] has a notice or an error to return.
+    pub async fn wait_until_ready(&self) {
+        std::future::poll_fn(|context| {
+            let mut inner = self.0.lock();
+            if inner.closed.is_some() || !inner.notices.is_empty() {
+                return Poll::Ready(());
+            }
+            inner.waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn edit(&self, edit: impl FnOnce(&mut Inner)) {
+        let mut inner = self.0.lock();
+        edit(&mut inner);
+        let waker = inner.waker.take();
+        drop(inner);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Serves nodes from this replica's applied state: one task for each connection.
+
+mod batcher;
+mod connection;
+mod handshake;
+mod rebalance;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::ClusterInfo;
+use ceview_proto::NodeAcceptor;
+use ceview_rollout::ReplicaId;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, watch};
+
+use crate::raft::Replica;
+use crate::state::SharedState;
+use batcher::Batcher;
+use rebalance::Redirects;
+
+/// Admission control (R13): further clients wait in the kernel's accept queue.
+const MAX_HANDSHAKE_COUNT: usize = 512;
+/// Admissions wait for the state lock on blocking threads, so only a few run at once.
+const MAX_ADMISSION_COUNT: usize = 2;
+/// File descriptors that node connections leave for Raft, storage and the API.
+const RESERVED_FILE_COUNT: u64 = 400;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What every connection shares.
+struct Server {
+    acceptor: NodeAcceptor,
+    state: Arc<SharedState>,
+    replica: Replica,
+    replica_id: ReplicaId,
+    batcher: Batcher,
+    /// Whether this replica's proposals commit. Without that, its nodes are better off elsewhere.
+    is_healthy: watch::Receiver<bool>,
+    cluster: watch::Receiver<Arc<ClusterInfo>>,
+    admissions: Semaphore,
+    redirects: Redirects,
+}
+
+/// Accepts nodes on `listener` until the future is dropped. `advertised_address` is this
+/// replica's entry in the cluster description.
+pub async fn serve(
+    listener: TcpListener,
+    acceptor: NodeAcceptor,
+    state: Arc<SharedState>,
+    replica: Replica,
+    advertised_address: String,
+) {
+    let replica_id = ReplicaId::new(&advertised_address, rand::random());
+    let (batcher, is_healthy, commit_loop) = Batcher::new(replica.clone(), replica_id);
+    let (cluster_sender, cluster) = watch::channel(Arc::default());
+    let server = Arc::new(Server {
+        acceptor,
+        state,
+        replica,
+        replica_id,
+        batcher,
+        is_healthy,
+        cluster,
+        admissions: Semaphore::new(MAX_ADMISSION_COUNT),
+        redirects: Redirects::default(),
+    });
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(commit_loop);
+    tasks.spawn(rebalance::watch_cluster(server.clone(), cluster_sender));
+    tasks.spawn(accept_connections(listener, server));
+    tasks.join_all().await;
+}
+
+async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
+    let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile)
+        .current
+        .unwrap_or(1024)
+        .min(1 << 24);
+    let max_connection_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
+    let connections = Arc::new(Semaphore::new(max_connection_count as usize));
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    loop {
+        let handshake_permit = handshakes.clone().acquire_owned().await.expect("never closed");
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a node connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        // Closing at once sends the node to another controller.
+        let Ok(connection_permit) = connections.clone().try_acquire_owned() else {
+            tracing::debug!(max_connection_count, "refused a node at the open-file limit");
+            continue;
+        };
+        if !*server.is_healthy.borrow() {
+            continue;
+        }
+        let server = server.clone();
+        tokio::spawn(async move {
+            let admitted = Box::pin(handshake::admit(&server, socket, handshake_permit)).await;
+            match admitted {
+                Ok(connection) => connection.run(&server, connection_permit).await,
+                Err(error) => tracing::debug!(%address, %error, "did not admit a node"),
+            }
+        });
+    }
+}

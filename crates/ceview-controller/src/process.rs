@@ -1,0 +1,141 @@
+//! Runs a controller: its storage, its three listeners, and a runtime for each.
+//!
+//! Raft and the API have threads of their own, so thousands of node handshakes or a fan-out delay
+//! neither a heartbeat nor an operator.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::{ControllerConfig, parse_host};
+use crate::credentials::Credentials;
+use crate::raft::storage::{Storage, remove_temporary_files};
+use crate::raft::{Replica, ReplicaOptions};
+
+const RAFT_THREAD_COUNT: usize = 3;
+const API_THREAD_COUNT: usize = 2;
+const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;
+/// Holds a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+
+/// A runtime that does not wait for its tasks when it is dropped.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl BackgroundRuntime {
+    fn start(name: &str, thread_count: usize) -> Result<(Self, tokio::runtime::Handle)> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(thread_count)
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        Ok((Self(Some(runtime)), handle))
+    }
+}
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        self.0.take().map(Runtime::shutdown_background);
+    }
+}
+
+/// Runs the controller in `data_directory` until SIGTERM, SIGINT or a fatal error.
+///
+/// `node_thread_count` defaults to the number of cores, up to 8.
+pub fn run_controller(
+    data_directory: &Path,
+    node_thread_count: Option<NonZeroUsize>,
+) -> Result<()> {
+    let config = ControllerConfig::load(data_directory)?;
+    let addresses = config.get_addresses();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let node_thread_count =
+        node_thread_count.map_or(core_count.min(MAX_DEFAULT_NODE_THREAD_COUNT), usize::from);
+    let (_raft_runtime, raft_runtime) = BackgroundRuntime::start("raft", RAFT_THREAD_COUNT)?;
+    let (_node_runtime, node_runtime) = BackgroundRuntime::start("nodes", node_thread_count)?;
+    let (_api_runtime, api_runtime) = BackgroundRuntime::start("api", API_THREAD_COUNT)?;
+    let termination = raft_runtime.block_on(async { install_signal_handlers() })?;
+    let open_file_limit = raise_open_file_limit();
+
+    let storage = Storage::open(data_directory)?;
+    remove_temporary_files(data_directory)?;
+    let id = storage.identity.controller_id;
+    let state = storage.machine.get_shared_state().clone();
+    let authority = storage.machine.read_cluster().authority.clone();
+    let credentials = Arc::new(Credentials::new(&authority, parse_host(&addresses.api_address)?)?);
+    let options = ReplicaOptions {
+        addresses: addresses.clone(),
+        peer_source_ip: config.peer.listen.ip(),
+        peer_addresses: config.peer_addresses,
+        election_timeout: config.election_timeout,
+        compaction: config.compaction,
+    };
+    let replica = Replica::new(storage, credentials.clone(), options, raft_runtime.clone())?;
+
+    let peer_listener = raft_runtime.block_on(bind_listener("peer", config.peer.listen))?;
+    let node_listener = node_runtime.block_on(bind_listener("node", config.node.listen))?;
+    let api_listener = api_runtime.block_on(bind_listener("api", config.api.listen))?;
+    tracing::info!(%id, node = %config.node.listen, peer = %config.peer.listen, api = %config.api.listen, open_file_limit, "controller started");
+
+    let raft_task = raft_runtime.spawn(replica.clone().run(peer_listener));
+    let node_task = node_runtime.spawn(crate::nodes::serve(
+        node_listener,
+        credentials.build_node_acceptor(),
+        state.clone(),
+        replica.clone(),
+        addresses.node_address,
+    ));
+    drop((api_listener, credentials.build_api_config()));
+    raft_runtime.block_on(async {
+        let result = tokio::select! {
+            () = termination => Ok(()),
+            result = raft_task => result?,
+            result = node_task => result.context("the node server failed"),
+        };
+        replica.shut_down().await;
+        tracing::info!(%id, "controller stopped");
+        result
+    })
+}
+
+/// Returns a future that completes on SIGTERM or SIGINT.
+fn install_signal_handlers() -> Result<impl Future<Output = ()> + use<>> {
+    // With a handler, a write beyond RLIMIT_FSIZE fails like one to a full disk instead of killing
+    // the process. tokio keeps the handler after the stream is dropped.
+    drop(signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Each connected node needs a descriptor. Returns the new limit.
+fn raise_open_file_limit() -> Option<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current
+}
+
+/// Async only because a listener belongs to the runtime on which it is created.
+async fn bind_listener(name: &str, address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot bind the {name} listener to {address}"))
+}

@@ -1,0 +1,173 @@
+//! Creates data directories: for a new cluster, for a joining controller, and from a backup (R21).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use ceview_proto::CertificateAuthority;
+use ceview_rollout::{
+    Action, Command, Entry, Mesh, Reply, Request, Stamp, Token, TokenHash, TokenScope,
+};
+use ipnet::Ipv4Net;
+use openraft::impls::leader_id_adv::LeaderId;
+
+use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
+use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
+use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
+use crate::raft::types::{LogId, Member, Membership, StoredMembership};
+use crate::raft::{ControllerId, describe_cluster, to_unix_ms};
+use crate::state::SharedState;
+
+/// The state of a new cluster of one controller, not yet on disk.
+pub struct NewCluster {
+    config: ControllerConfig,
+    cluster: ClusterState,
+    state: SharedState,
+}
+
+/// What a backup or a stopped controller's data directory holds.
+pub struct SavedState {
+    cluster: ClusterState,
+    pub mesh: Mesh,
+}
+
+impl SavedState {
+    pub fn decode(backup: &[u8]) -> Result<Self> {
+        decode_snapshot(backup).map(|(cluster, mesh)| Self { cluster, mesh })
+    }
+
+    /// Reads a backup file, or the data directory of a stopped controller. From a directory it also
+    /// applies the entries that are not known to be committed, since they may have been.
+    pub fn load(path: &Path) -> Result<Self> {
+        if !path.is_dir() {
+            let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+            return Self::decode(&bytes).with_context(|| format!("cannot restore {path:?}"));
+        }
+        let storage = Storage::open(path)?;
+        storage.apply_through(storage.log.entries.back().map(|entry| entry.log_id))?;
+        let (cluster, mesh) = storage.machine.clone_state();
+        Ok(Self { cluster, mesh })
+    }
+
+    /// Returns the term and index of the last entry. Of two states, the one with the higher pair is newer.
+    pub fn get_log_position(&self) -> (u64, u64) {
+        self.cluster.last_applied.map_or((0, 0), |log_id| (log_id.leader_id.term, log_id.index))
+    }
+
+    /// Returns the ID and peer address of each controller.
+    pub fn list_controllers(&self) -> Vec<(ControllerId, String)> {
+        self.cluster
+            .membership
+            .nodes()
+            .map(|(&id, member)| (id, member.addresses.peer_address.clone()))
+            .collect()
+    }
+}
+
+impl NewCluster {
+    /// Starts an empty mesh on `range`, with a new certificate authority.
+    pub fn initialize(
+        config: ControllerConfig,
+        range: Ipv4Net,
+        authority_lifetime: Duration,
+    ) -> Result<Self> {
+        let authority = CertificateAuthority::generate(SystemTime::now(), authority_lifetime)?;
+        let new_cluster = Self::new(config, ControllerId(1), authority, Mesh::default())?;
+        new_cluster.apply(Action::Initialize { range })?;
+        Ok(new_cluster)
+    }
+
+    /// Continues `saved` in a new recovery epoch, in which every node resyncs.
+    pub fn restore(config: ControllerConfig, saved: SavedState) -> Result<Self> {
+        let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
+        let new_cluster = Self::new(config, id, saved.cluster.authority, saved.mesh)?;
+        new_cluster.apply(Action::StartRecoveryEpoch)?;
+        Ok(new_cluster)
+    }
+
+    fn new(
+        config: ControllerConfig,
+        id: ControllerId,
+        authority: CertificateAuthority,
+        mesh: Mesh,
+    ) -> Result<Self> {
+        let member =
+            Member { addresses: config.get_addresses(), is_voting: true, join_key: rand::random() };
+        let membership =
+            Membership::new(vec![BTreeSet::from([id])], BTreeMap::from([(id, member)]))?;
+        let log_id = Some(LogId::new(LeaderId { term: 1, node_id: id }, 0));
+        let cluster = ClusterState {
+            cluster_id: rand::random(),
+            last_applied: log_id,
+            membership: StoredMembership::new(log_id, membership),
+            max_controller_id: id,
+            authority,
+        };
+        let new_cluster = Self { config, cluster, state: SharedState::default() };
+        new_cluster.state.replace(mesh);
+        new_cluster.apply(Action::SetCluster(describe_cluster(&new_cluster.cluster)))?;
+        Ok(new_cluster)
+    }
+
+    /// Creates an administrator's token, and returns the operator configuration that holds it.
+    pub fn create_operator_config(&self) -> Result<ceview_api::Config> {
+        let text = ceview_api::format_operator_token(&rand::random());
+        let scope = TokenScope::Operator { name: "admin".into(), is_read_only: false };
+        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        self.apply(Action::CreateToken { hash: TokenHash::from_secret(text.as_bytes()), token })?;
+        let api_address = self.config.get_addresses().api_address;
+        Ok(ceview_api::Config::new(
+            vec![api_address],
+            &self.cluster.authority.get_trust_anchors(),
+            text,
+        ))
+    }
+
+    /// Writes the data directory, and returns the ID of its controller.
+    pub fn save(&self, data_directory: &Path) -> Result<ControllerId> {
+        let id = self.cluster.max_controller_id;
+        let snapshot = encode_snapshot(&self.cluster, &self.state.read());
+        create_data_directory(data_directory, &self.config, id, &snapshot).map(|()| id)
+    }
+
+    fn apply(&self, action: Action) -> Result<()> {
+        let stamp = Stamp {
+            clock_id: self.cluster.cluster_id,
+            monotonic_ms: 0,
+            unix_ms: to_unix_ms(SystemTime::now()),
+        };
+        let request =
+            Request { idempotency_key: rand::random(), actor: "controller".into(), action };
+        match self.state.apply(&Entry { stamp, command: Command::Operate(request.into()) }) {
+            Reply::Operated(Err(refusal)) => Err(refusal.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Creates `data_directory` if needed. Fails if it holds a file of a controller.
+pub fn prepare_data_directory(data_directory: &Path) -> Result<()> {
+    ceview_proto::create_private_directory(data_directory)
+        .with_context(|| format!("cannot create {data_directory:?}"))?;
+    for name in [CONFIG_FILE_NAME, LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
+        ensure!(
+            !data_directory.join(name).try_exists()?,
+            "{data_directory:?} already holds {name}; start that controller with `ceview controller run`, \
+             or give an empty directory"
+        );
+    }
+    Ok(())
+}
+
+/// Writes the data directory of member `id`, whose state starts as `backup`.
+pub fn create_data_directory(
+    data_directory: &Path,
+    config: &ControllerConfig,
+    id: ControllerId,
+    backup: &[u8],
+) -> Result<()> {
+    prepare_data_directory(data_directory)?;
+    Storage::create(data_directory, id, backup)?;
+    config.save(data_directory)
+}

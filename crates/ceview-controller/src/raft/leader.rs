@@ -1,0 +1,259 @@
+//! The requests that only the leader executes: proposals, read indexes and membership changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use ceview_proto::CertificateAuthority;
+use ceview_rollout::{Refusal, Stamp};
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::impls::ProgressResponder;
+use openraft::raft::ClientWriteResponse;
+use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, timeout};
+
+use super::messages::{AdminError, LeaderRequest, LeaderResponse};
+use super::planning::{
+    plan_addition, plan_address_change, plan_removal, plan_retirement, plan_rotation,
+};
+use super::replica::{Replica, wait_for_other_leader};
+use super::snapshot::ClusterState;
+use super::types::{ControllerId, LogData, LogId, Member, Membership, Raft, TypeConfig};
+
+const MAX_PENDING_PROPOSALS: usize = 1024;
+/// A controller is current if it has answered the leader within this time...
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+/// ...and its log is at most this many entries behind.
+pub const MAX_CURRENT_LAG: u64 = 200;
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+
+type LeaderResult = Result<LeaderResponse, AdminError>;
+type WriteResult =
+    Result<ClientWriteResponse<TypeConfig>, RaftError<TypeConfig, ClientWriteError<TypeConfig>>>;
+
+pub struct LeaderState {
+    clock_id: u64,
+    clock_start: Instant,
+    /// Locked while an entry is stamped and queued, so that stamps increase along the log.
+    pub last_proposal: Mutex<Instant>,
+    pending_proposals: Semaphore,
+    /// Locked while the membership or the authority is read and changed.
+    administration: Mutex<()>,
+}
+
+impl LeaderState {
+    pub fn new() -> Self {
+        Self {
+            clock_id: rand::random(),
+            clock_start: Instant::now(),
+            last_proposal: Instant::now().into(),
+            pending_proposals: Semaphore::new(MAX_PENDING_PROPOSALS),
+            administration: Mutex::new(()),
+        }
+    }
+}
+
+pub fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+fn convert_write_result(result: WriteResult) -> LeaderResult {
+    match result {
+        Ok(response) => {
+            Ok(LeaderResponse { log_id: Some(response.log_id), reply: Some(response.data) })
+        }
+        Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => {
+            Err(AdminError::NotSaved("the leader has no majority, or has been replaced".into()))
+        }
+        Err(RaftError::APIError(ClientWriteError::LogEntryDiscarded(_))) => {
+            Err(AdminError::OutcomeUnknown("the leader was replaced".into()))
+        }
+        Err(error) => Err(AdminError::OutcomeUnknown(error.to_string())),
+    }
+}
+
+fn respond_with(log_id: Option<LogId>) -> LeaderResult {
+    Ok(LeaderResponse { log_id, reply: None })
+}
+
+/// Returns the leader and the controllers that follow it closely, each with its last log ID.
+pub fn find_current_controllers(raft: &Raft) -> BTreeMap<ControllerId, Option<LogId>> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let is_current = |id: &ControllerId, log_id: &Option<LogId>| {
+        let contact = metrics.heartbeat.as_ref().and_then(|contacts| *contacts.get(id)?);
+        let is_close = log_id
+            .is_some_and(|log_id| Some(log_id.index + MAX_CURRENT_LAG) >= metrics.last_log_index);
+        *id == metrics.id
+            || (is_close && contact.is_some_and(|time| time.elapsed() < CONTACT_TIMEOUT))
+    };
+    let progress = metrics.replication.iter().flatten();
+    progress
+        .filter(|(id, log_id)| is_current(id, log_id))
+        .map(|(&id, &log_id)| (id, log_id))
+        .collect()
+}
+
+impl Replica {
+    pub(super) async fn execute_as_leader(&self, request: LeaderRequest) -> LeaderResult {
+        let raft = self
+            .raft
+            .get()
+            .ok_or_else(|| AdminError::NotSaved("the leader has restarted".into()))?;
+        if let Some(error) =
+            self.log.get_disk_error().filter(|_| !matches!(request, LeaderRequest::GetReadIndex))
+        {
+            return Err(AdminError::NotSaved(format!(
+                "controller {}, the leader, {error}",
+                self.id
+            )));
+        }
+        match request {
+            LeaderRequest::Propose(command) => self.append_command(raft, command).await,
+            LeaderRequest::GetReadIndex => respond_with(get_read_log_id(raft).await?),
+            LeaderRequest::Fence => convert_write_result(raft.write_blank().await),
+            LeaderRequest::TransferLeadership(id) => self.transfer_to(raft, id).await,
+            LeaderRequest::AddController(member) => {
+                self.change_membership(raft, |cluster| plan_addition(cluster, member)).await
+            }
+            LeaderRequest::RemoveController(id) => {
+                self.change_membership(raft, |cluster| {
+                    plan_removal(cluster, id, &find_current_controllers(raft).into_keys().collect())
+                })
+                .await?;
+                // The requester may be the removed controller, which receives no more entries.
+                respond_with(None)
+            }
+            LeaderRequest::SetAddresses(id, addresses) => {
+                self.change_membership(raft, |cluster| plan_address_change(cluster, id, addresses))
+                    .await
+            }
+            LeaderRequest::RotateAuthority(request) => {
+                self.change_authority(raft, |cluster| plan_rotation(cluster, &request)).await
+            }
+            LeaderRequest::RetireAuthorities => {
+                let statuses = self.collect_statuses().await;
+                self.change_authority(raft, |cluster| plan_retirement(cluster, &statuses)).await
+            }
+        }
+    }
+
+    async fn append_command(&self, raft: &Raft, command: Bytes) -> LeaderResult {
+        let Ok(_permit) = self.leader.pending_proposals.try_acquire() else {
+            return Err(AdminError::NotSaved("the leader has too many uncommitted entries".into()));
+        };
+        let (responder, receiver) = ProgressResponder::complete_only();
+        {
+            let mut last_proposal = self.leader.last_proposal.lock().await;
+            *last_proposal = Instant::now();
+            let stamp = Stamp {
+                clock_id: self.leader.clock_id,
+                monotonic_ms: (*last_proposal - self.leader.clock_start).as_millis() as u64,
+                unix_ms: to_unix_ms(SystemTime::now()),
+            };
+            let queued =
+                raft.client_write_ff(LogData::Mesh { stamp, command }, Some(responder)).await;
+            queued.map_err(|error| AdminError::NotSaved(error.to_string()))?;
+        }
+        let result =
+            receiver.await.map_err(|_| AdminError::OutcomeUnknown("the leader stopped".into()))?;
+        convert_write_result(result.map_err(RaftError::APIError))
+    }
+
+    /// Returns the cluster state with every committed entry applied.
+    async fn read_current_cluster(&self, raft: &Raft) -> Result<ClusterState, AdminError> {
+        self.wait_until_applied(get_read_log_id(raft).await?).await?;
+        Ok(self.machine.read_cluster().clone())
+    }
+
+    /// Commits the change that `plan` derives from the current membership, if any.
+    pub(super) async fn change_membership(
+        &self,
+        raft: &Raft,
+        plan: impl FnOnce(&ClusterState) -> Result<Option<ChangeMembers<ControllerId, Member>>, Refusal>,
+    ) -> LeaderResult {
+        let _administration = self.leader.administration.lock().await;
+        let mut cluster = self.read_current_cluster(raft).await?;
+        if is_joint(cluster.membership.membership()) {
+            // An interrupted change left its first half. An empty change completes it.
+            convert_write_result(
+                raft.change_membership(ChangeMembers::AddVoterIds(BTreeSet::new()), false).await,
+            )?;
+            cluster = self.read_current_cluster(raft).await?;
+        }
+        let Some(change) = plan(&cluster)? else { return respond_with(cluster.last_applied) };
+        tracing::info!(?change, "changing the membership");
+        let unchanged = Precondition::LastMembershipLogId {
+            last_membership_log_id: *cluster.membership.log_id(),
+        };
+        // Any error can come from the second of two entries.
+        let result =
+            convert_write_result(raft.change_membership_if(change, false, [unchanged]).await);
+        result.map_err(|error| match error {
+            AdminError::NotSaved(cause) => AdminError::OutcomeUnknown(cause),
+            error => error,
+        })
+    }
+
+    async fn change_authority(
+        &self,
+        raft: &Raft,
+        plan: impl FnOnce(&ClusterState) -> Result<Option<CertificateAuthority>, Refusal>,
+    ) -> LeaderResult {
+        let _administration = self.leader.administration.lock().await;
+        let cluster = self.read_current_cluster(raft).await?;
+        let Some(authority) = plan(&cluster)? else { return respond_with(cluster.last_applied) };
+        let replaces = cluster.authority.get_name().into();
+        convert_write_result(
+            raft.client_write(LogData::SetAuthority { replaces, authority: authority.into() })
+                .await,
+        )
+    }
+
+    async fn transfer_to(&self, raft: &Raft, id: ControllerId) -> LeaderResult {
+        let cluster = self.read_current_cluster(raft).await?;
+        if id == self.id {
+            return respond_with(None);
+        }
+        if !cluster.membership.voter_ids().any(|voter| voter == id) {
+            return Err(Refusal::invalid(format!("controller {id} is not a voter")).into());
+        }
+        if !find_current_controllers(raft).contains_key(&id) {
+            return Err(
+                Refusal::conflict(format!("controller {id} is unreachable or behind")).into()
+            );
+        }
+        raft.trigger()
+            .transfer_leader(id)
+            .await
+            .map_err(|error| AdminError::NotSaved(error.to_string()))?;
+        timeout(TRANSFER_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
+        // The requester repeats the request, until `id` itself confirms that it leads.
+        Err(AdminError::OutcomeUnknown(format!("controller {id} has not taken over")))
+    }
+
+    /// If this controller leads, asks the most current other voter to take over.
+    pub(super) async fn hand_over_leadership(&self, raft: &Raft) -> bool {
+        let current = find_current_controllers(raft);
+        let candidates = raft.voter_ids().filter(|&id| id != self.id);
+        let successor = candidates.filter_map(|id| Some((current.get(&id)?, id))).max();
+        let Some((_, successor)) = successor.filter(|_| raft.is_leader()) else { return false };
+        tracing::info!(%successor, "handing over the leadership");
+        raft.trigger().transfer_leader(successor).await.is_ok()
+    }
+}
+
+async fn get_read_log_id(raft: &Raft) -> Result<Option<LogId>, AdminError> {
+    match raft.get_read_linearizer(ReadPolicy::ReadIndex).await {
+        Ok(linearizer) => Ok(Some(*linearizer.read_log_id().log_id())),
+        Err(_) => {
+            Err(AdminError::NotSaved("the leader has no majority, or has been replaced".into()))
+        }
+    }
+}
+
+pub fn is_joint(membership: &Membership) -> bool {
+    membership.get_joint_config().len() > 1
+}

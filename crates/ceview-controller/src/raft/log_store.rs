@@ -1,0 +1,243 @@
+//! The Raft log. All of it is in memory, where compaction bounds it, and a thread writes it to disk.
+//!
+//! Reads therefore never touch the disk. A write that fails is repeated until it succeeds, and
+//! nothing is acknowledged meanwhile, so a full disk pauses the controller and loses nothing.
+
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::RwLock;
+use tokio::sync::{mpsc, oneshot};
+
+use super::log_file::{LogContents, LogFile, LogWrite};
+use super::types::{LogEntry, LogId, StoredMembership, TypeConfig, Vote, get_entry_bytes};
+
+const QUEUE_LENGTH: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// One replication message holds at least one entry, and more up to this size.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
+enum Job {
+    /// The callback runs once the write is durable.
+    Write(LogWrite, Option<IOFlushed<TypeConfig>>),
+    /// Closes the file after the earlier jobs.
+    Close(oneshot::Sender<()>),
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    contents: Arc<RwLock<LogContents>>,
+    disk_error: Arc<RwLock<Option<String>>>,
+    jobs: mpsc::Sender<Job>,
+}
+
+impl LogStore {
+    pub fn start(file: LogFile, contents: LogContents) -> io::Result<Self> {
+        let (jobs, receiver) = mpsc::channel(QUEUE_LENGTH);
+        let store = Self { contents: Arc::new(contents.into()), disk_error: Arc::default(), jobs };
+        let disk_error = store.disk_error.clone();
+        std::thread::Builder::new()
+            .name("raft-log".into())
+            .spawn(move || run_writer(file, receiver, &disk_error))?;
+        Ok(store)
+    }
+
+    /// Returns why the log cannot be written at present.
+    pub fn get_disk_error(&self) -> Option<String> {
+        self.disk_error.read().clone()
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.contents.read().vote
+    }
+
+    /// Includes entries that are not yet durable, because a leader replicates those.
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let contents = self.contents.read();
+        contents.entries.back().map(|entry| entry.log_id).or(contents.last_purged)
+    }
+
+    /// Returns the last membership after `applied`, committed or not.
+    pub fn find_membership_after(&self, applied: Option<LogId>) -> Option<StoredMembership> {
+        let contents = self.contents.read();
+        let entries = contents.entries.iter().rev();
+        entries.take_while(|entry| Some(entry.log_id) > applied).find_map(|entry| {
+            let EntryPayload::Membership(membership) = &entry.payload else { return None };
+            Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+        })
+    }
+
+    /// Returns the last index to purge so that, of the entries up to `snapshot_index`, at most
+    /// `max_count` entries of `max_bytes` remain.
+    pub fn find_purge_index(
+        &self,
+        snapshot_index: u64,
+        max_count: u64,
+        max_bytes: u64,
+    ) -> Option<u64> {
+        let contents = self.contents.read();
+        let mut bytes = 0;
+        let covered =
+            contents.entries.iter().rev().skip_while(|entry| entry.log_id.index > snapshot_index);
+        covered.zip(1..).find_map(|(entry, count)| {
+            bytes += get_entry_bytes(entry) as u64;
+            (count > max_count || bytes > max_bytes).then_some(entry.log_id.index)
+        })
+    }
+
+    /// Waits for the queued writes, and unlocks the file.
+    pub async fn close(&self) {
+        let (sender, receiver) = oneshot::channel();
+        if self.jobs.send(Job::Close(sender)).await.is_ok() {
+            receiver.await.ok();
+        }
+    }
+
+    async fn queue_write(
+        &self,
+        write: LogWrite,
+        callback: Option<IOFlushed<TypeConfig>>,
+    ) -> io::Result<()> {
+        self.jobs.send(Job::Write(write, callback)).await.map_err(|_| build_closed_error())
+    }
+
+    fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Vec<LogEntry> {
+        let entries = &self.contents.read().entries;
+        let find_position = |index| entries.partition_point(|entry| entry.log_id.index < index);
+        let mut bytes = 0;
+        let is_within_limit = |entry: &&LogEntry| {
+            let previous_bytes = bytes;
+            bytes += get_entry_bytes(entry);
+            previous_bytes < max_bytes
+        };
+        let positions = find_position(start)..find_position(end.max(start));
+        entries.range(positions).take_while(is_within_limit).cloned().collect()
+    }
+}
+
+fn build_closed_error() -> io::Error {
+    io::Error::other("the log is closed")
+}
+
+/// Commits everything that is queued in one transaction, and repeats.
+fn run_writer(
+    mut file: LogFile,
+    mut receiver: mpsc::Receiver<Job>,
+    disk_error: &RwLock<Option<String>>,
+) {
+    let (mut jobs, mut writes, mut callbacks) = (Vec::new(), Vec::new(), Vec::new());
+    let mut closed = None;
+    while closed.is_none() && receiver.blocking_recv_many(&mut jobs, QUEUE_LENGTH) > 0 {
+        for job in jobs.drain(..) {
+            match job {
+                Job::Write(write, callback) => {
+                    writes.push(write);
+                    callbacks.extend(callback);
+                }
+                Job::Close(sender) => closed = Some(sender),
+            }
+        }
+        if closed.is_none() && writes.iter().all(|write| matches!(write, LogWrite::SetCommitted(_)))
+        {
+            continue;
+        }
+        while let Err(error) = file.write(&writes) {
+            let message = format!("cannot write the log: {error:#}");
+            if disk_error.write().replace(message.clone()).is_none() {
+                tracing::error!("{message}; retrying until the disk accepts it");
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        if disk_error.write().take().is_some() {
+            tracing::info!("the log is writable again");
+        }
+        writes.clear();
+        callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
+    }
+    drop(file);
+    drop(closed);
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<LogEntry>> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read_entries(start, end, usize::MAX))
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+        Ok(self.read_entries(start, end, MAX_BATCH_BYTES))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let last_purged_log_id = self.contents.read().last_purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.contents.write().vote = Some(*vote);
+        let (sender, receiver) = <TypeConfig as openraft::type_config::TypeConfigExt>::oneshot();
+        self.queue_write(LogWrite::SetVote(*vote), Some(IOFlushed::signal(sender))).await?;
+        receiver.await.map_err(|_| build_closed_error())?
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.contents.write().committed = committed;
+        self.queue_write(LogWrite::SetCommitted(committed), None).await
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        Ok(self.contents.read().committed)
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = LogEntry>,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        self.contents.write().entries.extend(entries.iter().cloned());
+        self.queue_write(LogWrite::Append(entries), Some(callback)).await
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let index = last_log_id.next_index();
+        self.contents.write().entries.retain(|entry| entry.log_id.index < index);
+        self.queue_write(LogWrite::Truncate(index), None).await
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        {
+            let mut contents = self.contents.write();
+            contents.entries.retain(|entry| entry.log_id.index > log_id.index);
+            contents.last_purged = Some(log_id);
+        }
+        self.queue_write(LogWrite::Purge(log_id), None).await
+    }
+}

@@ -1,0 +1,245 @@
+//! The periodic tasks of a running replica.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use ceview_api::controllers::RotateAuthorityRequest;
+use ceview_model::control::ClusterInfo;
+use ceview_rollout::{Action, Command, Request};
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::leader::{MAX_CURRENT_LAG, find_current_controllers, is_joint};
+use super::messages::LeaderRequest;
+use super::planning::{describe_cluster, find_promotable_learners, is_in_last_fraction};
+use super::replica::Replica;
+use super::snapshot::ClusterState;
+use super::state_machine::StateMachine;
+use super::types::{Raft, encode};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A leader commits ten entries a second, so this long without one means that it does not work.
+const MIN_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const DUTY_TIMEOUT: Duration = Duration::from_secs(10);
+const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+/// The leader rotates the authority in the last tenth of its lifetime.
+const ROTATION_DIVISOR: u32 = 10;
+
+impl Replica {
+    /// Returns only on a fatal error.
+    pub(super) async fn run_maintenance(&self, raft: &Raft) -> Result<()> {
+        tokio::try_join!(
+            self.track_leader(raft),
+            self.track_cluster_state(raft),
+            self.propose_ticks(raft),
+            self.compact_log(raft),
+            self.run_cluster_duties(raft),
+            self.detect_removal(),
+        )
+        .map(drop)
+    }
+
+    /// Publishes the working leader, and keeps a controller that cannot write out of elections.
+    async fn track_leader(&self, raft: &Raft) -> Result<()> {
+        let contact_timeout = MIN_CONTACT_TIMEOUT.max(2 * self.options.election_timeout);
+        let mut last_applied = self.machine.read_cluster().last_applied;
+        let (mut contact, mut last_handover) = (None, None::<Instant>);
+        loop {
+            let metrics = raft.metrics().borrow_watched().clone();
+            metrics.running_state?;
+            let applied = self.machine.read_cluster().last_applied;
+            if let Some(log_id) = applied.filter(|_| applied != last_applied)
+                && log_id.leader_id == metrics.vote.leader_id
+                && metrics
+                    .cluster_committed
+                    .is_some_and(|committed| committed.index <= log_id.index + MAX_CURRENT_LAG)
+            {
+                contact = Some((log_id.leader_id.node_id, Instant::now()));
+            }
+            last_applied = applied;
+            let leader =
+                contact.filter(|(_, time)| time.elapsed() < contact_timeout).map(|(id, _)| id);
+            if self
+                .working_leader
+                .send_if_modified(|known| std::mem::replace(known, leader) != leader)
+            {
+                match leader {
+                    Some(leader) => {
+                        tracing::info!(%leader, term = metrics.current_term, "the cluster has a leader")
+                    }
+                    None => tracing::warn!("this controller has no working leader"),
+                }
+            }
+            raft.runtime_config().elect(self.may_campaign());
+            if self.log.get_disk_error().is_some()
+                && last_handover.is_none_or(|time| time.elapsed() > contact_timeout)
+                && self.hand_over_leadership(raft).await
+            {
+                last_handover = Some(Instant::now());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Keeps the peers' addresses and this controller's certificates in step with the log.
+    async fn track_cluster_state(&self, raft: &Raft) -> Result<()> {
+        let mut metrics = raft.server_metrics();
+        let mut next_warning = Instant::now();
+        loop {
+            let membership = metrics.borrow_watched().membership_config.clone();
+            self.transport.record_membership(&membership);
+            let authority = self.machine.read_cluster().authority.clone();
+            if self.credentials.set_authority(&authority)? {
+                tracing::info!(authority = authority.get_name(), "replaced the certificates");
+            }
+            if let Some(warning) =
+                self.get_expiry_warning().filter(|_| Instant::now() >= next_warning)
+            {
+                tracing::warn!("{warning}");
+                next_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
+            }
+            timeout(POLL_INTERVAL, metrics.changed()).await.ok().transpose()?;
+        }
+    }
+
+    /// Advances the replicated clock while no other entry does.
+    async fn propose_ticks(&self, raft: &Raft) -> Result<()> {
+        let tick = bytes::Bytes::from(encode(&Command::Tick));
+        loop {
+            let due = *self.leader.last_proposal.lock().await + Command::TICK_INTERVAL;
+            if Instant::now() < due {
+                sleep_until(due).await;
+            } else if !raft.is_leader()
+                || self.execute_as_leader(LeaderRequest::Propose(tick.clone())).await.is_err()
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn compact_log(&self, raft: &Raft) -> Result<()> {
+        let limits = self.options.compaction;
+        let mut compacted = None;
+        loop {
+            sleep(4 * POLL_INTERVAL).await;
+            if self.machine.is_snapshot_due(&limits) {
+                raft.trigger().snapshot().await?;
+            }
+            let snapshot = raft.metrics().borrow_watched().snapshot;
+            if let Some(snapshot) =
+                snapshot.filter(|_| std::mem::replace(&mut compacted, snapshot) != snapshot)
+                && let Some(index) =
+                    self.log.find_purge_index(snapshot.index, limits.entries / 4, limits.bytes / 4)
+            {
+                raft.trigger().purge_log(index).await?;
+            }
+        }
+    }
+
+    /// A removed controller receives no more entries, so it has to ask.
+    async fn detect_removal(&self) -> Result<()> {
+        loop {
+            sleep(REMOVAL_CHECK_INTERVAL).await;
+            if self.working_leader.borrow().is_none() {
+                self.check_for_removal().await?;
+            }
+        }
+    }
+
+    /// Proposes whatever the replicated state lacks. A step that fails is tried again.
+    async fn run_cluster_duties(&self, raft: &Raft) -> Result<()> {
+        let mut announced = None;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.working_leader.borrow().is_none() {
+                continue;
+            }
+            let cluster = self.machine.read_cluster().clone();
+            let duties = async {
+                self.announce_addresses(&cluster).await?;
+                if raft.is_leader() {
+                    self.promote_learners(raft, &cluster).await?;
+                    self.renew_authority(&cluster).await?;
+                    self.announce_cluster(&cluster, &mut announced).await?;
+                } else {
+                    announced = None;
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = timeout(DUTY_TIMEOUT, duties).await.map_err(Into::into).flatten() {
+                tracing::info!("a cluster update failed and will be repeated: {error:#}");
+                sleep(10 * POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn announce_addresses(&self, cluster: &ClusterState) -> Result<()> {
+        let addresses = &self.options.addresses;
+        if cluster
+            .membership
+            .get_node(&self.id)
+            .is_some_and(|member| member.addresses != *addresses)
+        {
+            self.submit(LeaderRequest::SetAddresses(self.id, addresses.clone()), true).await?;
+        }
+        Ok(())
+    }
+
+    async fn promote_learners(&self, raft: &Raft, cluster: &ClusterState) -> Result<()> {
+        let find_promotable = |cluster: &ClusterState| -> Option<BTreeSet<_>> {
+            let current = find_current_controllers(raft).into_keys().collect();
+            Some(find_promotable_learners(cluster, &current))
+                .filter(|learners| !learners.is_empty())
+        };
+        if is_joint(cluster.membership.membership()) || find_promotable(cluster).is_some() {
+            self.change_membership(raft, |cluster| {
+                Ok(find_promotable(cluster).map(ChangeMembers::AddVoterIds))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn renew_authority(&self, cluster: &ClusterState) -> Result<()> {
+        if is_in_last_fraction(&cluster.authority, ROTATION_DIVISOR, SystemTime::now()) {
+            let replaces = cluster.authority.get_name().into();
+            self.rotate_authority(RotateAuthorityRequest { replaces, lifetime_seconds: None })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Tells the nodes about changed controllers and trust anchors. `announced` is the description
+    /// that the mesh is known to hold, which saves locking the mesh on every call.
+    async fn announce_cluster(
+        &self,
+        cluster: &ClusterState,
+        announced: &mut Option<(u64, ClusterInfo)>,
+    ) -> Result<()> {
+        let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
+        let expected = Some((term, describe_cluster(cluster)));
+        if *announced != expected && !self.is_cluster_announced().await {
+            let action = Action::SetCluster(describe_cluster(cluster));
+            let request =
+                Request { idempotency_key: rand::random(), actor: "controller".into(), action };
+            self.propose(Command::Operate(request.into())).await?;
+        }
+        *announced = expected;
+        Ok(())
+    }
+
+    /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
+    pub(super) async fn is_cluster_announced(&self) -> bool {
+        let compare = |machine: StateMachine| {
+            let announced = ClusterInfo {
+                version: 0,
+                ..ClusterInfo::clone(machine.get_shared_state().read().cluster())
+            };
+            Ok(announced == describe_cluster(&machine.read_cluster()))
+        };
+        self.machine.run_blocking(compare).await.unwrap_or(false)
+    }
+}

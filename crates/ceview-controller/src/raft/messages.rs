@@ -1,0 +1,142 @@
+//! The messages between controllers.
+//!
+//! A connection starts with a [`Greeting`] and its answer. One with [`Purpose::Append`] then carries
+//! pipelined `AppendEntries`; one with [`Purpose::Call`] carries one [`Request`] at a time.
+
+use bytes::Bytes;
+use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
+use ceview_rollout::{Refusal, Reply};
+use openraft::raft::{
+    AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::Probe;
+use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
+
+/// The ALPN name, which carries the version of these messages and of the log entries.
+pub const PEER_PROTOCOL: &str = "ceview-peer/1";
+pub const MAX_COMMAND_BYTES: usize = 96 << 20;
+pub const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
+pub const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
+pub const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub cluster_id: u64,
+    pub sender: ControllerId,
+    /// Lets a controller that moved be reached before the membership says so.
+    pub sender_address: String,
+    pub target: ControllerId,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    Append,
+    Call,
+}
+
+/// openraft's `AppendResult`, which has no serialization of its own.
+#[derive(Serialize, Deserialize)]
+pub enum AppendResponse {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<TypeConfig>> for AppendResponse {
+    fn from(result: AppendResult<TypeConfig>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<TypeConfig> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Probe,
+    GetStatus,
+    PreVote(VoteRequest<TypeConfig>),
+    Vote(VoteRequest<TypeConfig>),
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Appends to the snapshot that this connection is receiving.
+    SnapshotChunk(Bytes),
+    InstallSnapshot(Vote),
+    Leader(LeaderRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Probe(Box<ProbeResponse>),
+    Status(Box<ReplicaStatus>),
+    Vote(VoteResponse<TypeConfig>),
+    TransferLeader(TransferLeaderResponse<TypeConfig>),
+    ChunkReceived,
+    SnapshotInstalled(Vote),
+    Leader(Result<LeaderResponse, AdminError>),
+    /// The controller did nothing, for this reason.
+    Refused(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProbeResponse {
+    pub probe: Probe<Option<Vote>, Option<LogId>>,
+    /// The membership that `probe` describes, with its addresses.
+    pub membership: StoredMembership,
+    pub is_leader: bool,
+    /// The sender of the probe was a member, and a committed entry removed it.
+    pub is_sender_removed: bool,
+}
+
+/// Work that only the leader can do. Repeating a request is harmless, except for an enrollment.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum LeaderRequest {
+    /// An encoded `Command`.
+    Propose(Bytes),
+    GetReadIndex,
+    /// Commits an empty entry.
+    Fence,
+    AddController(Member),
+    RemoveController(ControllerId),
+    SetAddresses(ControllerId, ControllerAddresses),
+    TransferLeadership(ControllerId),
+    RotateAuthority(RotateAuthorityRequest),
+    RetireAuthorities,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LeaderResponse {
+    /// The requester's state reflects the request once it has applied this entry.
+    pub log_id: Option<LogId>,
+    pub reply: Option<Reply>,
+}
+
+/// Why a request to the leader failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum AdminError {
+    /// Nothing changed, and a later attempt can succeed.
+    #[error("{0}")]
+    NotSaved(String),
+    #[error("the outcome is unknown: {0}")]
+    OutcomeUnknown(String),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}

@@ -1,0 +1,256 @@
+//! Sends openraft's messages over the transport.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use ceview_proto::StreamEvent;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::time::{Instant, timeout};
+
+use super::messages::{AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::snapshot::SnapshotData;
+use super::state_machine::Snapshot;
+use super::transport::{Connection, Transport, exchange};
+use super::types::{ControllerId, Member, TypeConfig, Vote, get_entry_bytes};
+
+/// How long a follower may take to answer. openraft suggests the heartbeat interval, which a large
+/// entry or a slow disk exceeds on every attempt.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The slowest link and disk that replication tolerates.
+const MIN_BYTES_PER_SECOND: f64 = 250_000.0;
+const MAX_IN_FLIGHT_REQUESTS: usize = 32;
+const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
+
+type AppendRequest = AppendEntriesRequest<TypeConfig>;
+type AppendConnection = Connection<AppendResponse, AppendRequest>;
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
+
+fn get_transfer_timeout(bytes: usize) -> Duration {
+    RESPONSE_TIMEOUT + Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND)
+}
+
+fn to_unreachable(error: impl std::fmt::Display) -> Unreachable<TypeConfig> {
+    Unreachable::from_string(format!("{error:#}"))
+}
+
+pub struct Network(pub Arc<Transport>);
+
+impl RaftNetworkFactory<TypeConfig> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: ControllerId, _: &Member) -> Client {
+        Client { transport: self.0.clone(), target, idle_connection: None }
+    }
+}
+
+/// openraft makes separate clients for entries, heartbeats and snapshots, so none delays another.
+pub struct Client {
+    transport: Arc<Transport>,
+    target: ControllerId,
+    /// An append connection whose last stream ended with every request answered.
+    idle_connection: Option<AppendConnection>,
+}
+
+impl Client {
+    async fn call(&self, request: Request) -> RpcResult<Response> {
+        Ok(self
+            .transport
+            .call(self.target, &request, RESPONSE_TIMEOUT)
+            .await
+            .map_err(to_unreachable)?)
+    }
+
+    async fn request_vote(&self, request: Request) -> RpcResult<VoteResponse<TypeConfig>> {
+        match self.call(request).await? {
+            Response::Vote(response) => Ok(response),
+            _ => Err(to_unreachable("unexpected response to a vote request").into()),
+        }
+    }
+
+    async fn send_snapshot(&self, vote: Vote, data: SnapshotData) -> Result<Vote> {
+        let mut connection = self.transport.connect(self.target, Purpose::Call).await?;
+        let mut bytes = Bytes::from(tokio::task::spawn_blocking(|| data.into_bytes()).await??);
+        let install_timeout = get_transfer_timeout(bytes.len());
+        loop {
+            let chunk = bytes.split_to(bytes.len().min(SNAPSHOT_CHUNK_BYTES));
+            let (request, limit) = match chunk.len() {
+                0 => (Request::InstallSnapshot(vote), install_timeout),
+                length => (Request::SnapshotChunk(chunk), get_transfer_timeout(length)),
+            };
+            match timeout(limit, exchange(&mut connection, &request)).await?? {
+                Response::ChunkReceived => {}
+                Response::SnapshotInstalled(vote) => return Ok(vote),
+                Response::Refused(reason) => bail!(reason),
+                _ => bail!("unexpected response to a snapshot"),
+            }
+        }
+    }
+}
+
+/// Sends requests without waiting for earlier responses. A follower thus learns of a commit at
+/// once, even while it is still writing later entries.
+struct AppendPipeline<'a, S> {
+    connection: AppendConnection,
+    idle_connection: &'a mut Option<AppendConnection>,
+    /// `None` once it has ended.
+    requests: Option<S>,
+    /// The size of each unanswered request.
+    in_flight: VecDeque<usize>,
+    /// When the oldest unanswered request became the oldest.
+    waiting_since: Instant,
+}
+
+impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
+    /// Returns `None` once every request is answered and no more will come.
+    async fn receive_response(&mut self) -> Result<Option<AppendResult<TypeConfig>>> {
+        while self.requests.is_some() || !self.in_flight.is_empty() {
+            let in_flight_bytes = self.in_flight.iter().sum();
+            let deadline = self.waiting_since + get_transfer_timeout(in_flight_bytes);
+            let has_room = self.in_flight.len() < MAX_IN_FLIGHT_REQUESTS
+                && in_flight_bytes < MAX_IN_FLIGHT_BYTES;
+            let can_send = has_room && self.requests.is_some();
+            tokio::select! {
+                biased;
+                request = async { self.requests.as_mut()?.next().await }, if can_send => match request {
+                    Some(request) => self.queue_request(&request),
+                    None => self.requests = None,
+                },
+                event = self.connection.next_event() => match event? {
+                    StreamEvent::Message(response) => {
+                        self.in_flight.pop_front().context("unsolicited response")?;
+                        self.waiting_since = Instant::now();
+                        return Ok(Some(response.into()));
+                    }
+                    StreamEvent::Flushed => {}
+                    StreamEvent::Closed => bail!("the follower closed the connection"),
+                },
+                () = tokio::time::sleep_until(deadline), if !self.in_flight.is_empty() => {
+                    bail!("the follower did not answer within {:?}", self.waiting_since.elapsed())
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn queue_request(&mut self, request: &AppendRequest) {
+        if self.in_flight.is_empty() {
+            self.waiting_since = Instant::now();
+        }
+        self.in_flight.push_back(request.entries.iter().map(get_entry_bytes).sum());
+        self.connection.queue(request);
+    }
+
+    /// The follower closes the connection after a rejection, so only a clean end keeps it.
+    async fn advance(
+        pipeline: Option<Self>,
+    ) -> Option<(RpcResult<AppendResult<TypeConfig>>, Option<Self>)> {
+        let mut pipeline = pipeline?;
+        match pipeline.receive_response().await {
+            Ok(Some(response)) => {
+                let pipeline = response.is_ok().then_some(pipeline);
+                Some((Ok(response), pipeline))
+            }
+            Ok(None) => {
+                *pipeline.idle_connection = Some(pipeline.connection);
+                None
+            }
+            Err(error) => Some((Err(to_unreachable(error).into()), None)),
+        }
+    }
+}
+
+impl RaftNetworkV2<TypeConfig> for Client {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendRequest,
+        option: RPCOption,
+    ) -> RpcResult<AppendResult<TypeConfig>> {
+        let mut responses = self.stream_append(futures::stream::iter([request]), option).await?;
+        responses.next().await.ok_or_else(|| to_unreachable("no response"))?
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendRequest> + Send + Unpin + 'static,
+    {
+        async move {
+            let connection = match self.idle_connection.take() {
+                Some(connection) => connection,
+                None => self
+                    .transport
+                    .connect(self.target, Purpose::Append)
+                    .await
+                    .map_err(to_unreachable)?,
+            };
+            let pipeline = AppendPipeline {
+                connection,
+                idle_connection: &mut self.idle_connection,
+                requests: Some(requests),
+                in_flight: VecDeque::new(),
+                waiting_since: Instant::now(),
+            };
+            Ok(futures::stream::unfold(Some(pipeline), AppendPipeline::advance).boxed())
+        }
+        .boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.request_vote(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<TypeConfig>> {
+        self.request_vote(Request::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<TypeConfig>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        match self.call(Request::TransferLeader(request)).await? {
+            Response::TransferLeader(response) => Ok(response),
+            _ => Err(to_unreachable("unexpected response to a leader transfer").into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = self.send_snapshot(vote, snapshot.snapshot) => {
+                Ok(SnapshotResponse::new(result.map_err(to_unreachable)?))
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Answers other controllers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ceview_proto::MessageStream;
+use futures::StreamExt;
+use openraft::raft::VoteRequest;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::messages::{
+    AppendResponse, MAX_FRAME_BYTES, MAX_SNAPSHOT_BYTES, Purpose, Request, Response,
+};
+use super::replica::Replica;
+use super::snapshot::{SnapshotData, split_snapshot};
+use super::state_machine::build_raft_snapshot;
+use super::transport::PeerIo;
+use super::types::{ControllerId, Raft, TypeConfig, Vote};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the memory and descriptors that unauthenticated clients occupy.
+const MAX_HANDSHAKE_COUNT: usize = 256;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// When a whole cluster restarts, a vote request can arrive just before this recovery ends.
+const RECOVERY_WAIT: Duration = Duration::from_millis(250);
+
+pub async fn serve(listener: TcpListener, replica: Replica) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let replica = replica.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = serve_connection(socket, permit, &replica).await {
+                        tracing::debug!(%address, "closed a peer connection: {error:#}");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a peer connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    permit: OwnedSemaphorePermit,
+    replica: &Replica,
+) -> Result<()> {
+    let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.transport.accept(socket)).await??;
+    drop(permit);
+    let mut cluster = replica.machine.watch_cluster();
+    let anchors = cluster.borrow().authority.get_trust_anchors();
+    let serve = async {
+        match greeting.purpose {
+            Purpose::Append => serve_appends(io, replica).await,
+            Purpose::Call => serve_calls(io, greeting.sender, replica).await,
+        }
+    };
+    // The peer's certificate may come from an authority that has just been retired.
+    let retirement = async {
+        let is_retired =
+            |trusted: Vec<Vec<u8>>| anchors.iter().any(|anchor| !trusted.contains(anchor));
+        while cluster.changed().await.is_ok()
+            && !is_retired(cluster.borrow().authority.get_trust_anchors())
+        {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        result = serve => result,
+        () = retirement => bail!("a certificate authority was retired"),
+    }
+}
+
+async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
+    let raft = wait_for_participation(replica).await?;
+    let (reader, writer) = tokio::io::split(io);
+    let reader = MessageStream::<_, _, ()>::new(reader, MAX_FRAME_BYTES);
+    let requests =
+        futures::stream::unfold((reader, replica.log.clone()), async |(mut reader, log)| {
+            let request = reader.receive().await.ok()??;
+            // Entries that cannot be written would accumulate in memory.
+            log.get_disk_error().is_none().then_some((request, (reader, log)))
+        });
+    let mut writer = MessageStream::<_, (), _>::new(writer, 0);
+    let mut responses = std::pin::pin!(raft.stream_append(requests));
+    while let Some(response) = responses.next().await {
+        writer.send(&AppendResponse::from(response?)).await?;
+    }
+    // Closing with unread requests would reset the connection, and could discard the rejection.
+    writer.close().await?;
+    tokio::time::sleep(RECOVERY_WAIT).await;
+    Ok(())
+}
+
+async fn serve_calls(io: PeerIo, sender: ControllerId, replica: &Replica) -> Result<()> {
+    let mut connection = MessageStream::new(io, MAX_FRAME_BYTES);
+    let mut snapshot_bytes = Vec::new();
+    while let Some(request) = connection.receive().await? {
+        // A caller that gives up closes the connection, which cancels its request here.
+        let result = tokio::select! {
+            result = handle_request(request, sender, &mut snapshot_bytes, replica) => result,
+            _ = connection.receive() => return Ok(()),
+        };
+        connection
+            .send(&result.unwrap_or_else(|error| Response::Refused(format!("{error:#}"))))
+            .await?;
+    }
+    Ok(())
+}
+
+async fn handle_request(
+    request: Request,
+    sender: ControllerId,
+    snapshot_bytes: &mut Vec<u8>,
+    replica: &Replica,
+) -> Result<Response> {
+    Ok(match request {
+        Request::Probe => Response::Probe(Box::new(replica.answer_probe(sender))),
+        Request::GetStatus => Response::Status(Box::new(replica.get_status())),
+        Request::PreVote(request) => {
+            Response::Vote(check_candidate(&request, replica).await?.pre_vote(request).await?)
+        }
+        Request::Vote(request) => {
+            Response::Vote(check_candidate(&request, replica).await?.vote(request).await?)
+        }
+        Request::TransferLeader(request) => {
+            let raft = wait_for_participation(replica).await?;
+            ensure!(replica.may_campaign(), "it has not caught up since its restart");
+            Response::TransferLeader(raft.handle_transfer_leader(request).await?)
+        }
+        Request::SnapshotChunk(chunk) => {
+            wait_for_participation(replica).await?;
+            ensure!(
+                snapshot_bytes.len() + chunk.len() <= MAX_SNAPSHOT_BYTES,
+                "the snapshot is too large"
+            );
+            snapshot_bytes.extend_from_slice(&chunk);
+            Response::ChunkReceived
+        }
+        Request::InstallSnapshot(vote) => Response::SnapshotInstalled(
+            install_snapshot(vote, std::mem::take(snapshot_bytes), replica).await?,
+        ),
+        Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
+    })
+}
+
+/// Returns Raft if this controller may count toward a quorum.
+async fn wait_for_participation(replica: &Replica) -> Result<&Raft> {
+    if let Some(error) = replica.log.get_disk_error() {
+        bail!(error);
+    }
+    timeout(RECOVERY_WAIT, replica.raft.wait())
+        .await
+        .ok()
+        .context("it is recovering from a restart")
+}
+
+async fn check_candidate<'a>(
+    request: &VoteRequest<TypeConfig>,
+    replica: &'a Replica,
+) -> Result<&'a Raft> {
+    let raft = wait_for_participation(replica).await?;
+    ensure!(
+        replica.supports_candidate(request.last_log_id),
+        "the candidate may lack entries that it acknowledged before its restart"
+    );
+    Ok(raft)
+}
+
+async fn install_snapshot(vote: Vote, bytes: Vec<u8>, replica: &Replica) -> Result<Vote> {
+    let raft = wait_for_participation(replica).await?;
+    let verify = move || anyhow::Ok((split_snapshot(&bytes)?.0, bytes));
+    let (cluster, bytes) =
+        tokio::task::spawn_blocking(verify).await?.context("invalid snapshot")?;
+    let snapshot = build_raft_snapshot(cluster, SnapshotData::Received(bytes));
+    Ok(raft.install_full_snapshot(vote, snapshot).await?.vote)
+}

@@ -1,0 +1,250 @@
+//! Applies committed entries to the shared state, and takes and installs snapshots of it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_rollout::{Entry, Mesh, Reply};
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot};
+use super::types::{
+    LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode, get_entry_bytes,
+};
+use crate::state::SharedState;
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
+
+/// A snapshot is taken when the entries since the last one reach any of these. A quarter of
+/// `entries` and of `bytes` then stays in the log, for controllers that are a little behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CompactionLimits {
+    pub entries: u64,
+    /// Bounds the memory that the log occupies.
+    pub bytes: u64,
+    /// Bounds the time that a restart spends replaying the log.
+    #[serde(with = "humantime_serde")]
+    pub apply_time: Duration,
+}
+
+impl Default for CompactionLimits {
+    fn default() -> Self {
+        Self { entries: 20_000, bytes: 32 << 20, apply_time: Duration::from_secs(3) }
+    }
+}
+
+/// Totals of the entries that were applied after the last snapshot.
+#[derive(Default)]
+struct Backlog {
+    entries: u64,
+    bytes: u64,
+    apply_time: Duration,
+}
+
+/// Clones share the state.
+#[derive(Clone)]
+pub struct StateMachine(Arc<Inner>);
+
+struct Inner {
+    state: Arc<SharedState>,
+    /// Updated after `state`, so that whoever sees an index also sees its effect on the mesh.
+    cluster: watch::Sender<ClusterState>,
+    /// Locked while `state` and `cluster` change.
+    backlog: Mutex<Backlog>,
+    snapshot_file: SnapshotFile,
+}
+
+impl StateMachine {
+    pub fn new(
+        state: Arc<SharedState>,
+        cluster: ClusterState,
+        snapshot_file: SnapshotFile,
+    ) -> Self {
+        let cluster = watch::Sender::new(cluster);
+        Self(Arc::new(Inner { state, cluster, backlog: Mutex::default(), snapshot_file }))
+    }
+
+    pub fn get_shared_state(&self) -> &Arc<SharedState> {
+        &self.0.state
+    }
+
+    /// The guard delays the next entry: keep it briefly.
+    pub fn read_cluster(&self) -> watch::Ref<'_, ClusterState> {
+        self.0.cluster.borrow()
+    }
+
+    pub fn watch_cluster(&self) -> watch::Receiver<ClusterState> {
+        self.0.cluster.subscribe()
+    }
+
+    /// Returns `false` while an entry is being applied, so that the caller never blocks.
+    pub fn is_snapshot_due(&self, limits: &CompactionLimits) -> bool {
+        self.0.backlog.try_lock().is_some_and(|backlog| {
+            backlog.entries >= limits.entries
+                || backlog.bytes >= limits.bytes
+                || backlog.apply_time >= limits.apply_time
+        })
+    }
+
+    /// Returns a consistent copy-on-write clone. Blocks while an entry is being applied.
+    pub fn clone_state(&self) -> (ClusterState, Mesh) {
+        let _backlog = self.0.backlog.lock();
+        (self.read_cluster().clone(), self.0.state.clone_mesh())
+    }
+
+    /// Blocks for as long as the mesh needs, which can be hundreds of milliseconds.
+    pub fn apply_entry(&self, entry: LogEntry) -> io::Result<Reply> {
+        let mut backlog = self.0.backlog.lock();
+        let start = Instant::now();
+        backlog.entries += 1;
+        backlog.bytes += get_entry_bytes(&entry) as u64;
+        let reply = match &entry.payload {
+            EntryPayload::Normal(LogData::Mesh { stamp, command }) => {
+                self.0.state.apply(&Entry { stamp: *stamp, command: decode(command)? })
+            }
+            _ => Reply::Applied,
+        };
+        self.0.cluster.send_modify(|cluster| apply_to_cluster(cluster, entry));
+        backlog.apply_time += start.elapsed();
+        Ok(reply)
+    }
+
+    /// Repeats a failed write, because openraft stops for good on a storage error.
+    async fn store_snapshot(&self, cluster: ClusterState, bytes: Vec<u8>) -> io::Result<()> {
+        let snapshot = Arc::new((cluster, bytes));
+        loop {
+            let snapshot = snapshot.clone();
+            let store =
+                move |machine: Self| machine.0.snapshot_file.store(&snapshot.0, &snapshot.1);
+            match self.run_blocking(store).await {
+                Ok(()) => return Ok(()),
+                Err(error) => tracing::error!(%error, "cannot write the snapshot; retrying"),
+            }
+            tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Runs `job` off the threads that send heartbeats.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let machine = self.clone();
+        tokio::task::spawn_blocking(move || job(machine)).await?
+    }
+}
+
+fn apply_to_cluster(cluster: &mut ClusterState, entry: LogEntry) {
+    cluster.last_applied = Some(entry.log_id);
+    match entry.payload {
+        EntryPayload::Membership(membership) => {
+            let ids = membership.nodes().map(|(&id, _)| id);
+            cluster.max_controller_id = ids.fold(cluster.max_controller_id, Ord::max);
+            cluster.membership = StoredMembership::new(Some(entry.log_id), membership);
+        }
+        EntryPayload::Normal(LogData::SetAuthority { replaces, authority }) => {
+            if cluster.authority.get_name() == replaces {
+                cluster.authority = *authority;
+            }
+        }
+        EntryPayload::Normal(LogData::Mesh { .. }) | EntryPayload::Blank => {}
+    }
+}
+
+pub fn build_raft_snapshot(cluster: ClusterState, snapshot: SnapshotData) -> Snapshot {
+    let meta =
+        SnapshotMeta { last_log_id: cluster.last_applied, last_membership: cluster.membership };
+    Snapshot { meta, snapshot }
+}
+
+impl RaftStateMachine<TypeConfig> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let cluster = self.read_cluster();
+        Ok((cluster.last_applied, cluster.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let entries: Vec<_> = entries.try_collect().await?;
+        self.run_blocking(|machine| {
+            for (entry, responder) in entries {
+                let reply = machine.apply_entry(entry)?;
+                if let Some(responder) = responder {
+                    responder.send(reply);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        // No entry is being applied during this call, so neither lock waits.
+        *self.0.backlog.lock() = Backlog::default();
+        SnapshotBuilder { machine: self.clone(), state: Some(self.clone_state()) }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<TypeConfig>,
+        data: SnapshotData,
+    ) -> io::Result<()> {
+        let load = |_| {
+            let bytes = data.into_bytes()?;
+            Ok((decode_snapshot(&bytes).map_err(io::Error::other)?, bytes))
+        };
+        let ((cluster, mesh), bytes) = self.run_blocking(load).await?;
+        tracing::info!(last_applied = ?cluster.last_applied.map(|id| id.index), bytes = bytes.len(), "installing a snapshot");
+        self.store_snapshot(cluster.clone(), bytes).await?;
+        self.run_blocking(|machine| {
+            let mut backlog = machine.0.backlog.lock();
+            machine.0.state.replace(mesh);
+            machine.0.cluster.send_replace(cluster);
+            *backlog = Backlog::default();
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = self.run_blocking(|machine| machine.0.snapshot_file.open()).await?;
+        Ok(snapshot.map(|(cluster, data)| build_raft_snapshot(cluster, data)))
+    }
+}
+
+/// Encodes a clone of the state while later entries are applied to the original.
+pub struct SnapshotBuilder {
+    machine: StateMachine,
+    state: Option<(ClusterState, Mesh)>,
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        if let Some((cluster, mesh)) = self.state.take() {
+            let start = Instant::now();
+            let encode = move |_| Ok((encode_snapshot(&cluster, &mesh), cluster));
+            let (bytes, cluster) = self.machine.run_blocking(encode).await?;
+            let byte_count = bytes.len();
+            self.machine.store_snapshot(cluster, bytes).await?;
+            tracing::info!(bytes = byte_count, elapsed = ?start.elapsed(), "stored a snapshot");
+        }
+        let snapshot = self.machine.get_current_snapshot().await?;
+        snapshot.ok_or_else(|| io::Error::other("the stored snapshot is missing"))
+    }
+}

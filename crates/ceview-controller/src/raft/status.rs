@@ -1,0 +1,189 @@
+//! Describes this replica and the cluster to operators.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ceview_api::controllers::{
+    AuthorityStatus, ClusterStatus, Controller, ControllerRole, ReplicaStatus,
+};
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+
+use super::leader::to_unix_ms;
+use super::messages::{Request, Response};
+use super::planning::is_in_last_fraction;
+use super::replica::Replica;
+use super::startup::RecoveryPhase;
+use super::types::{ControllerId, LogId, StoredMembership};
+
+const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
+/// Warnings start in the last fifth of the authority's lifetime.
+const WARNING_DIVISOR: u32 = 5;
+
+impl Replica {
+    /// Describes this replica, without waiting for anything.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let get_index = |log_id: Option<LogId>| log_id.map_or(0, |log_id| log_id.index);
+        let metrics = self.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
+        let recovery = self.describe_recovery();
+        let is_voting =
+            self.get_membership().get_node(&self.id).is_some_and(|member| member.is_voting);
+        let role =
+            match metrics.as_ref().map(|metrics| metrics.state).filter(|_| recovery.is_none()) {
+                None | Some(ServerState::Shutdown) => ControllerRole::Recovering,
+                Some(ServerState::Leader) => ControllerRole::Leader,
+                Some(ServerState::Follower) => ControllerRole::Follower,
+                Some(ServerState::Candidate) => ControllerRole::Candidate,
+                Some(ServerState::Learner) if is_voting => ControllerRole::Joining,
+                Some(ServerState::Learner) => ControllerRole::NonVoting,
+            };
+        let (awaited, recovery_reason) = recovery.unzip();
+        let applied_index = get_index(self.machine.read_cluster().last_applied);
+        ReplicaStatus {
+            id: self.id.0,
+            role,
+            leader: self.working_leader.borrow().map(|id| id.0),
+            term: self.log.get_vote().map_or(0, |vote| vote.leader_id.term),
+            last_log_index: get_index(self.log.get_last_log_id()),
+            applied_index,
+            snapshot_index: get_index(metrics.and_then(|metrics| metrics.snapshot)),
+            awaited_controllers: awaited.into_iter().flatten().map(|id| id.0).collect(),
+            blocked_reason: self.log.get_disk_error().or(recovery_reason),
+            authority: self.get_authority_status(),
+        }
+    }
+
+    /// Describes every controller. Works without a majority.
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let membership = self.get_membership();
+        let statuses = self.collect_statuses().await;
+        let is_leading = |status: &&ReplicaStatus| {
+            status.role == ControllerRole::Leader && status.leader == Some(status.id)
+        };
+        let leader = statuses
+            .values()
+            .filter(is_leading)
+            .max_by_key(|status| status.term)
+            .map(|status| status.id);
+        let controllers = list_controllers(&membership, statuses);
+        let mut warnings: Vec<_> = leader
+            .is_none()
+            .then(|| "the controllers have no leader".to_owned())
+            .into_iter()
+            .collect();
+        warnings.extend(
+            controllers.iter().filter_map(|controller| describe_problem(controller, leader)),
+        );
+        let is_settled = !super::leader::is_joint(membership.membership())
+            && self.machine.read_cluster().membership == membership;
+        let is_healthy = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
+        warnings.extend(self.get_expiry_warning());
+        let anchors = self.machine.read_cluster().authority.get_trust_anchors();
+        ClusterStatus {
+            leader,
+            is_healthy,
+            controllers,
+            authority: self.get_authority_status(),
+            trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
+            warnings,
+        }
+    }
+
+    /// Returns the status of each member that answers.
+    pub(super) async fn collect_statuses(&self) -> BTreeMap<ControllerId, ReplicaStatus> {
+        let fetch_status = async |id| {
+            if id == self.id {
+                return Some((id, self.get_status()));
+            }
+            match self.transport.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
+                Ok(Response::Status(status)) => Some((id, *status)),
+                _ => None,
+            }
+        };
+        let ids: Vec<_> = self.get_membership().nodes().map(|(&id, _)| id).collect();
+        futures::future::join_all(ids.into_iter().map(fetch_status))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// Returns whom an unfinished recovery waits for, and why.
+    fn describe_recovery(&self) -> Option<(Vec<ControllerId>, String)> {
+        match self.recovery.lock().clone() {
+            RecoveryPhase::Recovered => None,
+            RecoveryPhase::Probing(awaited) => {
+                let mut reason =
+                    "restarted, and cannot rule out that its disk is old until every other voter \
+                                  answers or a leader commits without it"
+                        .to_owned();
+                awaited.values().for_each(|cause| reason += &format!("; {cause}"));
+                Some((awaited.into_keys().collect(), reason))
+            }
+            RecoveryPhase::Constrained(constraints) => {
+                let (holder, index) =
+                    (constraints.holder, constraints.min_log.map_or(0, |log_id| log_id.index));
+                Some((
+                    vec![holder],
+                    format!(
+                        "restarted, and waits for log index={index}, which controller {holder} holds"
+                    ),
+                ))
+            }
+        }
+    }
+
+    /// Describes the authority that issued this controller's current certificates.
+    fn get_authority_status(&self) -> AuthorityStatus {
+        let authority = self.credentials.get_authority();
+        AuthorityStatus {
+            name: authority.get_name().into(),
+            expires_unix_ms: to_unix_ms(authority.get_expiry()),
+            is_expiring: is_in_last_fraction(&authority, WARNING_DIVISOR, SystemTime::now()),
+            previous_count: authority.get_trust_anchors().len() - 1,
+        }
+    }
+
+    pub(super) fn get_expiry_warning(&self) -> Option<String> {
+        let authority = self.credentials.get_authority();
+        is_in_last_fraction(&authority, WARNING_DIVISOR, SystemTime::now()).then(|| {
+            format!(
+                "the certificate authority expires at {}; run `ceview controller rotate-ca`, or the \
+                 leader does so in the last tenth of its lifetime",
+                humantime::format_rfc3339_seconds(authority.get_expiry())
+            )
+        })
+    }
+}
+
+fn list_controllers(
+    membership: &StoredMembership,
+    mut statuses: BTreeMap<ControllerId, ReplicaStatus>,
+) -> Vec<Controller> {
+    let controllers = membership.nodes().map(|(id, member)| {
+        let status = statuses.remove(id);
+        Controller {
+            id: id.0,
+            addresses: member.addresses.clone(),
+            role: status.as_ref().map_or(ControllerRole::Unreachable, |status| status.role),
+            is_voter: membership.voter_ids().any(|voter| voter == *id),
+            status,
+        }
+    });
+    controllers.collect()
+}
+
+fn describe_problem(controller: &Controller, leader: Option<u64>) -> Option<String> {
+    let problem = match &controller.status {
+        None => "unreachable",
+        Some(ReplicaStatus { blocked_reason: Some(reason), .. }) => reason,
+        Some(status) if leader.is_some() && status.leader != leader => {
+            "not caught up with the leader"
+        }
+        Some(status) if status.role == ControllerRole::Joining => "not yet promoted to a voter",
+        Some(_) => return None,
+    };
+    Some(format!("controller {}: {problem}", controller.id))
+}

@@ -1,0 +1,97 @@
+//! The Raft files of a data directory: `log.redb` and `snapshot`.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use openraft::LogIdOptionExt;
+
+use super::log_file::{Identity, LogContents, LogFile, LogWrite};
+use super::snapshot::{SnapshotFile, decode_snapshot, split_snapshot};
+use super::state_machine::StateMachine;
+use super::types::{ControllerId, LogId, get_proposer_vote};
+use crate::state::SharedState;
+
+pub const LOG_FILE_NAME: &str = "log.redb";
+pub const SNAPSHOT_FILE_NAME: &str = "snapshot";
+
+/// A locked data directory, with every entry applied that is known to be committed.
+pub struct Storage {
+    pub identity: Identity,
+    pub log_file: LogFile,
+    pub log: LogContents,
+    pub machine: StateMachine,
+}
+
+impl Storage {
+    /// Writes the files of member `controller_id`, whose state starts as `snapshot`.
+    pub fn create(directory: &Path, controller_id: ControllerId, snapshot: &[u8]) -> Result<()> {
+        let (cluster, _) = split_snapshot(snapshot).context("invalid snapshot")?;
+        ensure!(
+            cluster.membership.get_node(&controller_id).is_some(),
+            "controller {controller_id} is not a member of the cluster"
+        );
+        let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
+        let identity = Identity { cluster_id: cluster.cluster_id, controller_id };
+        let writes =
+            [LogWrite::SetVote(get_proposer_vote(&last_applied)), LogWrite::Purge(last_applied)];
+        // The log comes first, because creating it fails if another process has done so.
+        let path = directory.join(LOG_FILE_NAME);
+        LogFile::create(&path, identity, &writes)
+            .with_context(|| format!("cannot create {path:?}"))?;
+        let path = directory.join(SNAPSHOT_FILE_NAME);
+        ceview_proto::write_secret_file(&path, snapshot)
+            .with_context(|| format!("cannot write {path:?}"))
+    }
+
+    pub fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(LOG_FILE_NAME);
+        let (log_file, identity, log) =
+            LogFile::open(&path).with_context(|| format!("cannot open {path:?}"))?;
+        let path = directory.join(SNAPSHOT_FILE_NAME);
+        let (cluster, mesh) = std::fs::read(&path)
+            .map_err(anyhow::Error::from)
+            .and_then(|bytes| decode_snapshot(&bytes))
+            .with_context(|| format!("cannot read {path:?}"))?;
+        ensure!(
+            cluster.cluster_id == identity.cluster_id,
+            "{path:?} belongs to another cluster than the log"
+        );
+        ensure!(
+            cluster.last_applied >= log.last_purged,
+            "{path:?} is older than the start of the log"
+        );
+
+        let state = Arc::new(SharedState::default());
+        state.replace(mesh);
+        let snapshot_file = SnapshotFile::new(path, Some(cluster.clone()));
+        let machine = StateMachine::new(state, cluster, snapshot_file);
+        let storage = Self { identity, log_file, log, machine };
+        storage.apply_through(storage.log.committed)?;
+        Ok(storage)
+    }
+
+    /// Applies the entries up to `last` that continue the applied state. A log that an installed
+    /// snapshot has overtaken holds none.
+    pub fn apply_through(&self, last: Option<LogId>) -> Result<()> {
+        for entry in self.log.entries.iter().take_while(|entry| Some(entry.log_id) <= last) {
+            let applied = self.machine.read_cluster().last_applied;
+            if Some(entry.log_id) > applied && entry.log_id.index == applied.next_index() {
+                self.machine.apply_entry(entry.clone())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Deletes partial snapshots that a crash left in `directory`, which must be locked.
+pub fn remove_temporary_files(directory: &Path) -> std::io::Result<()> {
+    for entry in directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(b".tmp") && entry.file_type()?.is_file()
+        {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,272 @@
+//! Mutually authenticated connections to other controllers, and their addresses.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ceview_proto::{HandshakeError, MessageStream, tls};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsStream;
+
+use super::log_file::Identity;
+use super::messages::{Greeting, MAX_FRAME_BYTES, PEER_PROTOCOL, Purpose, Request, Response};
+use super::types::{ControllerId, StoredMembership};
+use crate::credentials::Credentials;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
+const MAX_GREETING_BYTES: usize = 4 << 10;
+/// Closes the connections of a machine that vanished.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
+
+pub type PeerIo = TlsStream<TcpStream>;
+pub type Connection<In, Out> = MessageStream<PeerIo, In, Out>;
+type CallConnection = Connection<Response, Request>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("{0:#}")]
+    NotSent(anyhow::Error),
+    /// The other controller may have acted on the request.
+    #[error("{0:#}")]
+    NoResponse(anyhow::Error),
+}
+
+#[derive(Default)]
+struct Peer {
+    /// From the newest membership that named the peer.
+    member_address: Option<(Option<super::types::LogId>, String)>,
+    /// From the peer's own greeting, until a connection to it fails.
+    greeted_address: Option<String>,
+    idle_connections: Vec<CallConnection>,
+}
+
+pub struct Transport {
+    identity: Identity,
+    own_address: String,
+    /// Outgoing connections leave from the listener's address, which firewalls expect.
+    source_ip: IpAddr,
+    /// From the operator, for when every controller has moved.
+    configured_addresses: BTreeMap<ControllerId, String>,
+    credentials: Arc<Credentials>,
+    peers: Mutex<BTreeMap<ControllerId, Peer>>,
+}
+
+impl Transport {
+    pub fn new(
+        identity: Identity,
+        own_address: String,
+        source_ip: IpAddr,
+        configured_addresses: BTreeMap<ControllerId, String>,
+        credentials: Arc<Credentials>,
+    ) -> Self {
+        Self {
+            identity,
+            own_address,
+            source_ip,
+            configured_addresses,
+            credentials,
+            peers: Mutex::default(),
+        }
+    }
+
+    /// Records the addresses in `membership`, unless newer ones are known.
+    pub fn record_membership(&self, membership: &StoredMembership) {
+        let mut peers = self.peers.lock();
+        for (&id, member) in membership.nodes() {
+            let address = Some((*membership.log_id(), member.addresses.peer_address.clone()));
+            let known = &mut peers.entry(id).or_default().member_address;
+            *known = address.max(known.take());
+        }
+    }
+
+    /// Returns every other controller that a membership named or that has connected.
+    pub fn list_peers(&self) -> Vec<ControllerId> {
+        self.peers.lock().keys().copied().filter(|&id| id != self.identity.controller_id).collect()
+    }
+
+    pub fn get_address(&self, id: ControllerId) -> Option<String> {
+        let peers = self.peers.lock();
+        let peer = peers.get(&id)?;
+        let member_address = peer.member_address.as_ref().map(|(_, address)| address);
+        peer.greeted_address
+            .as_ref()
+            .or(self.configured_addresses.get(&id))
+            .or(member_address)
+            .cloned()
+    }
+
+    /// Sends `request` to `target` and waits at most `limit` for the response.
+    pub async fn call(
+        &self,
+        target: ControllerId,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<Response, CallError> {
+        let deadline = tokio::time::Instant::now() + limit;
+        let describe_timeout = |_| anyhow!("controller {target} did not answer within {limit:?}");
+        let mut connection = match self.take_idle_connection(target) {
+            Some(connection) => connection,
+            None => tokio::time::timeout_at(deadline, self.connect(target, Purpose::Call))
+                .await
+                .map_err(describe_timeout)
+                .flatten()
+                .map_err(CallError::NotSent)?,
+        };
+        let response = tokio::time::timeout_at(deadline, exchange(&mut connection, request))
+            .await
+            .map_err(describe_timeout)
+            .flatten()
+            .map_err(|error| {
+                self.drop_idle_connections(target);
+                CallError::NoResponse(error)
+            })?;
+        let mut peers = self.peers.lock();
+        let idle_connections = &mut peers.entry(target).or_default().idle_connections;
+        if idle_connections.len() < MAX_IDLE_CONNECTIONS_PER_PEER {
+            idle_connections.push(connection);
+        }
+        match response {
+            Response::Refused(reason) => {
+                Err(CallError::NotSent(anyhow!("controller {target}: {reason}")))
+            }
+            response => Ok(response),
+        }
+    }
+
+    /// Call this when `target` stops answering: its other connections are likely dead as well.
+    pub fn drop_idle_connections(&self, target: ControllerId) {
+        self.peers.lock().entry(target).or_default().idle_connections.clear();
+    }
+
+    fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {
+        let mut peers = self.peers.lock();
+        let idle_connections = &mut peers.get_mut(&target)?.idle_connections;
+        // An idle connection is readable only if the peer has closed it.
+        std::iter::from_fn(|| idle_connections.pop()).find_map(|mut connection| {
+            connection.receive().now_or_never().is_none().then_some(connection)
+        })
+    }
+
+    pub async fn connect<In, Out>(
+        &self,
+        target: ControllerId,
+        purpose: Purpose,
+    ) -> Result<Connection<In, Out>> {
+        let address = self
+            .get_address(target)
+            .with_context(|| format!("controller {target} has no address"))?;
+        let result =
+            timeout(CONNECT_TIMEOUT, self.connect_to_address(&address, target, purpose)).await;
+        let result = result.context("the connection timed out").flatten();
+        if result.is_err() {
+            let mut peers = self.peers.lock();
+            peers.entry(target).or_default().greeted_address.take_if(|greeted| *greeted == address);
+        }
+        let io =
+            result.with_context(|| format!("cannot reach controller {target} at {address}"))?;
+        Ok(MessageStream::new(io, MAX_FRAME_BYTES))
+    }
+
+    async fn connect_to_address(
+        &self,
+        address: &str,
+        target: ControllerId,
+        purpose: Purpose,
+    ) -> Result<PeerIo> {
+        let mut result = Err(anyhow!("the host name has no address"));
+        for socket_address in tokio::net::lookup_host(address).await? {
+            result = self.connect_socket(socket_address).await.map_err(Into::into);
+            if result.is_ok() {
+                break;
+            }
+        }
+        let connect =
+            self.credentials.get_peer_connector().connect(tls::get_controller_name(), result?);
+        let mut io = PeerIo::from(connect.await.map_err(classify_handshake_error)?);
+        tls::check_protocol(io.get_ref().1, PEER_PROTOCOL)?;
+        let greeting = Greeting {
+            cluster_id: self.identity.cluster_id,
+            sender: self.identity.controller_id,
+            sender_address: self.own_address.clone(),
+            target,
+            purpose,
+        };
+        let mut stream = MessageStream::new(&mut io, MAX_GREETING_BYTES);
+        stream.send(&greeting).await?;
+        receive::<_, Result<(), String>, _>(&mut stream).await?.map_err(anyhow::Error::msg)?;
+        Ok(io)
+    }
+
+    async fn connect_socket(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        let is_routable = self.source_ip.is_ipv4() == address.is_ipv4()
+            && self.source_ip.is_loopback() == address.ip().is_loopback();
+        if is_routable && !self.source_ip.is_unspecified() {
+            socket.bind((self.source_ip, 0).into())?;
+        }
+        configure_socket(socket.connect(address).await?)
+    }
+
+    /// Authenticates an incoming connection and reads its greeting.
+    pub async fn accept(&self, socket: TcpStream) -> Result<(Greeting, PeerIo)> {
+        let accept = self.credentials.get_peer_acceptor().accept(configure_socket(socket)?);
+        let mut io = PeerIo::from(accept.await.map_err(classify_handshake_error)?);
+        tls::check_protocol(io.get_ref().1, PEER_PROTOCOL)?;
+        let mut stream = MessageStream::new(&mut io, MAX_GREETING_BYTES);
+        let greeting: Greeting = receive(&mut stream).await?;
+        let result = self.check_greeting(&greeting);
+        stream.send(&result.as_ref().map_err(ToString::to_string)).await?;
+        result?;
+        self.peers.lock().entry(greeting.sender).or_default().greeted_address =
+            Some(greeting.sender_address.clone());
+        Ok((greeting, io))
+    }
+
+    fn check_greeting(&self, greeting: &Greeting) -> Result<()> {
+        let Identity { cluster_id, controller_id } = self.identity;
+        ensure!(
+            greeting.cluster_id == cluster_id,
+            "cluster_id={:016x} differs from cluster_id={cluster_id:016x}: one side was restored, \
+             and the other must join it with an empty data directory",
+            greeting.cluster_id
+        );
+        ensure!(
+            greeting.target == controller_id && greeting.sender != controller_id,
+            "the address of controller {} leads to controller {controller_id}",
+            greeting.target
+        );
+        Ok(())
+    }
+}
+
+fn classify_handshake_error(error: std::io::Error) -> HandshakeError {
+    HandshakeError::from_io(error, PEER_PROTOCOL)
+}
+
+fn configure_socket(socket: TcpStream) -> std::io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    let keepalive =
+        socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 5);
+    socket2::SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    Ok(socket)
+}
+
+async fn receive<S, In, Out>(stream: &mut MessageStream<S, In, Out>) -> Result<In>
+where
+    S: tokio::io::AsyncRead + Unpin,
+    In: DeserializeOwned,
+{
+    stream.receive().await?.context("the other controller closed the connection")
+}
+
+pub async fn exchange(connection: &mut CallConnection, request: &Request) -> Result<Response> {
+    connection.send(request).await?;
+    receive(connection).await
+}

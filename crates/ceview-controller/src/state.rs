@@ -1,0 +1,98 @@
+//! This replica's applied state, shared by Raft, the node connections and the API.
+
+use std::sync::Arc;
+
+use ceview_model::{Head, NodeId};
+use ceview_rollout::{Admission, Applicant, Entry, Mesh, Notice, Observer, ReplicaId, Reply};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+use crate::mailbox::{Mailbox, MailboxClosed};
+
+/// The mailbox of the newest connection of each node, by node ID.
+#[derive(Default)]
+struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
+
+impl Observer for Mailboxes {
+    fn notify(&mut self, node_id: NodeId, notice: Notice) {
+        if let Some(Some(mailbox)) = self.0.get(node_id.0 as usize) {
+            mailbox.push(notice);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SharedState {
+    mesh: RwLock<Mesh>,
+    /// Locked only while `mesh` is, so that a connection misses no notice and gets none twice.
+    mailboxes: Mutex<Mailboxes>,
+    /// Published after the notices of its generation, and readable while an entry is applied.
+    head: RwLock<Head>,
+    applied: watch::Sender<()>,
+}
+
+impl SharedState {
+    /// Applies a committed entry, and wakes the connections that it affects.
+    ///
+    /// An entry that touches every peering takes hundreds of milliseconds at 40,000 nodes.
+    pub fn apply(&self, entry: &Entry) -> Reply {
+        let mut mesh = self.mesh.write();
+        let reply = mesh.apply(entry, &mut *self.mailboxes.lock());
+        *self.head.write() = mesh.head();
+        drop(mesh);
+        self.applied.send_replace(());
+        reply
+    }
+
+    /// Installs a snapshot. Connections have missed notices, so their nodes have to reconnect.
+    pub fn replace(&self, mesh: Mesh) {
+        let mut current = self.mesh.write();
+        for mailbox in self.mailboxes.lock().0.drain(..).flatten() {
+            mailbox.close(MailboxClosed::StateReplaced);
+        }
+        *self.head.write() = mesh.head();
+        *current = mesh;
+        drop(current);
+        self.applied.send_replace(());
+    }
+
+    /// Blocks while an entry is applied, and delays the next one: keep the guard briefly.
+    pub fn read(&self) -> RwLockReadGuard<'_, Mesh> {
+        self.mesh.read()
+    }
+
+    /// Returns a copy-on-write clone, for reads that take longer than a millisecond.
+    pub fn clone_mesh(&self) -> Mesh {
+        self.read().clone()
+    }
+
+    /// Returns a receiver that is marked changed after each applied entry.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.applied.subscribe()
+    }
+
+    /// Returns a head for which every notice is already in the mailboxes.
+    pub fn head(&self) -> Head {
+        *self.head.read()
+    }
+
+    /// Decides on `applicant`. If it is accepted, `mailbox` receives every later notice for it.
+    pub(crate) fn admit(
+        &self,
+        applicant: &Applicant,
+        replica: ReplicaId,
+        mailbox: &Arc<Mailbox>,
+    ) -> Admission {
+        let mesh = self.read();
+        let admission = applicant.admit(&mesh, replica);
+        if let Admission::Accept(session, _) = &admission {
+            let index = session.node_id().0 as usize;
+            let mailboxes = &mut self.mailboxes.lock().0;
+            mailboxes.resize(mailboxes.len().max(index + 1), None);
+            if let Some(previous) = mailboxes[index].replace(mailbox.clone()) {
+                previous.close(MailboxClosed::Superseded);
+            }
+        }
+        admission
+    }
+}

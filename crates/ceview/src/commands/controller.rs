@@ -1,0 +1,133 @@
+//! `ceview controller`: creates, runs and administers controllers.
+
+mod setup;
+mod status;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ceview_api::Client;
+use ceview_api::controllers::RotateAuthorityRequest;
+use ceview_controller::provision::SavedState;
+use serde_json::json;
+
+use self::status::{fetch_status, refresh_config};
+use crate::options::GlobalOptions;
+use crate::output::print_result;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create the first controller of a new mesh, and the operator's configuration file
+    Init(setup::InitArguments),
+    /// Create a controller that joins a running cluster
+    Join(setup::JoinArguments),
+    /// Run a controller in the foreground
+    Run {
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+        /// The threads that serve nodes [default: the number of cores, up to 8]
+        #[arg(long, value_name = "COUNT")]
+        node_threads: Option<NonZeroUsize>,
+    },
+    /// Show every controller, and what a blocked one waits for
+    Status {
+        /// Wait until every controller is reachable, caught up and promoted
+        #[arg(long)]
+        wait: bool,
+    },
+    /// Remove a controller from the cluster
+    Remove { id: u64 },
+    /// Make a controller the leader
+    TransferLeader { id: u64 },
+    /// Write the cluster's state, including its certificate authority, to a file
+    Backup { file: PathBuf },
+    /// Start a new cluster from a backup or a stopped controller's data; saved changes can be lost
+    Restore(setup::RestoreArguments),
+    /// Replace the certificate authority and every controller's certificates
+    RotateCa {
+        /// The lifetime of the new authority [default: that of the current one]
+        #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+        lifetime: Option<Duration>,
+    },
+    /// Stop trusting the certificate authorities before the current one
+    RetireCa,
+    /// Update the controllers' addresses and trust anchors in the operator's configuration file
+    RefreshConfig,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
+    match arguments.command {
+        Command::Init(arguments) => setup::initialize(arguments, options),
+        Command::Join(arguments) => setup::join(arguments, options),
+        Command::Restore(arguments) => setup::restore(arguments, options),
+        Command::Run { data_dir, node_threads } => {
+            ceview_controller::run_controller(&data_dir, node_threads)
+        }
+        Command::Status { wait } => status::show_status(wait, options),
+        Command::Backup { file } => write_backup(file, options),
+        Command::Remove { id } => administer(options, async |client| {
+            remove_controller(client, id).await?;
+            Ok(format!(
+                "removed controller {id}\nits disk holds the authority's key: if that is out of your \
+                 control, run `ceview controller rotate-ca` and then `retire-ca`"
+            ))
+        }),
+        Command::TransferLeader { id } => administer(options, async |client| {
+            client.post::<()>(&format!("/v1/controllers/{id}/lead"), &()).await?;
+            Ok(format!("controller {id} is the leader"))
+        }),
+        Command::RotateCa { lifetime } => administer(options, async |client| {
+            let replaces = fetch_status(client).await?.authority.name;
+            let request = RotateAuthorityRequest {
+                replaces,
+                lifetime_seconds: lifetime.map(|it| it.as_secs()),
+            };
+            client.post::<()>("/v1/authority/rotate", &request).await?;
+            Ok("rotated the authority; `ceview controller retire-ca` ends the trust in the old one"
+                .into())
+        }),
+        Command::RetireCa => administer(options, async |client| {
+            client.post::<()>("/v1/authority/retire", &()).await?;
+            Ok("only the current authority is trusted".into())
+        }),
+        Command::RefreshConfig => options.run_with_client(async |client| {
+            let config = refresh_config(client, options).await?;
+            print_result(options.json, &config.controllers, |addresses| addresses.join("\n"))
+        }),
+    }
+}
+
+/// Runs `change`, which returns a message, and then brings the operator's file up to date.
+fn administer(
+    options: &GlobalOptions,
+    change: impl AsyncFnOnce(&Client) -> Result<String>,
+) -> Result<()> {
+    options.run_with_client(async |client| {
+        let message = change(client).await?;
+        status::try_refresh_config(client, options).await;
+        print_result(options.json, &json!({ "message": message }), |_| message.clone())
+    })
+}
+
+async fn remove_controller(client: &Client, id: u64) -> Result<()> {
+    Ok(client.post(&format!("/v1/controllers/{id}/remove"), &()).await?)
+}
+
+fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {
+    let bytes =
+        options.run_with_client(async |client| Ok(client.download("/v1/backup").await?))?;
+    let generation = SavedState::decode(&bytes).context("invalid backup")?.mesh.head().generation;
+    ceview_proto::write_secret_file(&file, &bytes)
+        .with_context(|| format!("cannot write {file:?}"))?;
+    print_result(options.json, &json!({ "bytes": bytes.len(), "generation": generation }), |_| {
+        format!("wrote generation {generation} to {file:?} ({} bytes); keep it secret", bytes.len())
+    })
+}

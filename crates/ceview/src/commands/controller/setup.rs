@@ -1,0 +1,214 @@
+//! The commands that create a data directory: `init`, `join` and `restore`.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ceview_api::controllers::{JoinRequest, JoinResponse};
+use ceview_controller::config::{ControllerConfig, Listener};
+use ceview_controller::provision::{
+    NewCluster, SavedState, create_data_directory, prepare_data_directory,
+};
+use ceview_controller::raft::ControllerId;
+use ceview_proto::CertificateAuthority;
+use ipnet::Ipv4Net;
+use serde_json::json;
+
+use super::status::{format_time, try_refresh_config};
+use crate::exit::Failure;
+use crate::options::{GlobalOptions, get_default_config_path};
+use crate::output::{note, print_result};
+
+#[derive(clap::Args)]
+struct ControllerArguments {
+    /// The new controller's data directory
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The host name or IP address at which others reach this machine
+    #[arg(long)]
+    host: Option<String>,
+    /// Where to serve nodes (TCP) and relay their packets (UDP)
+    #[arg(long, default_value = "0.0.0.0:7100", value_name = "IP:PORT")]
+    node_listen: SocketAddr,
+    /// Where to serve other controllers
+    #[arg(long, default_value = "0.0.0.0:7101", value_name = "IP:PORT")]
+    peer_listen: SocketAddr,
+    /// Where to serve the operator API and the web page
+    #[arg(long, default_value = "0.0.0.0:7102", value_name = "IP:PORT")]
+    api_listen: SocketAddr,
+    /// What nodes connect to, if not --host and the port of --node-listen
+    #[arg(long, value_name = "HOST:PORT")]
+    node_address: Option<String>,
+    /// What controllers connect to, if not --host and the port of --peer-listen
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<String>,
+    /// What operators connect to, if not --host and the port of --api-listen
+    #[arg(long, value_name = "HOST:PORT")]
+    api_address: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The address range of the mesh
+    #[arg(long, value_name = "CIDR")]
+    range: Ipv4Net,
+    /// The lifetime of the certificate authority [default: 10 years]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    ca_lifetime: Option<Duration>,
+    #[command(flatten)]
+    controller: ControllerArguments,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArguments {
+    /// Serve nodes and the API without voting
+    #[arg(long)]
+    non_voting: bool,
+    /// First remove this controller, whose disk is lost
+    #[arg(long, value_name = "ID")]
+    replace: Option<u64>,
+    #[command(flatten)]
+    controller: ControllerArguments,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArguments {
+    /// A backup file, or the data directory of a stopped controller; it is left as it is
+    source: PathBuf,
+    /// Accept the loss that the command describes without this option
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    controller: ControllerArguments,
+}
+
+impl ControllerArguments {
+    fn build_config(&self) -> Result<ControllerConfig, Failure> {
+        let build_listener = |listen: SocketAddr, address: &Option<String>| {
+            let host_address = self.host.as_ref().map(|host| match host.parse() {
+                Ok(ip) => SocketAddr::new(ip, listen.port()).to_string(),
+                Err(_) => format!("{host}:{}", listen.port()),
+            });
+            Listener { listen, address: address.clone().or(host_address) }
+        };
+        ControllerConfig::new(
+            build_listener(self.node_listen, &self.node_address),
+            build_listener(self.peer_listen, &self.peer_address),
+            build_listener(self.api_listen, &self.api_address),
+        )
+        .map_err(|error| {
+            Failure::usage(format!("{error:#}"))
+                .with_help("--host NAME sets the address of all three listeners")
+        })
+    }
+}
+
+pub fn initialize(arguments: InitArguments, options: &GlobalOptions) -> Result<()> {
+    let lifetime = arguments.ca_lifetime.unwrap_or(CertificateAuthority::DEFAULT_LIFETIME);
+    let cluster =
+        NewCluster::initialize(arguments.controller.build_config()?, arguments.range, lifetime)?;
+    save_new_cluster(&cluster, &arguments.controller.data_dir, options)
+}
+
+pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
+    let data_directory = &arguments.controller.data_dir;
+    let config = arguments.controller.build_config()?;
+    prepare_data_directory(data_directory)?;
+    let request = JoinRequest {
+        addresses: config.get_addresses(),
+        is_voting: !arguments.non_voting,
+        join_key: rand::random(),
+    };
+    let id = options.run_with_client(async |client| {
+        if let Some(replaced) = arguments.replace {
+            super::remove_controller(client, replaced).await?;
+        }
+        let JoinResponse { id } = client.post("/v1/controllers", &request).await?;
+        let copy_state = async {
+            let backup = client.download("/v1/backup").await?;
+            create_data_directory(data_directory, &config, ControllerId(id), &backup)
+        };
+        copy_state.await.map_err(|error| {
+            Failure::failed(format!("controller {id} was added, but has no data: {error:#}"))
+                .with_help(format!(
+                    "empty {data_directory:?}, and join again with `--replace {id}`"
+                ))
+        })?;
+        try_refresh_config(client, options).await;
+        Ok(ControllerId(id))
+    })?;
+    report_created(id, data_directory, options)
+}
+
+pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<()> {
+    let config = arguments.controller.build_config()?;
+    let saved = SavedState::load(&arguments.source)?;
+    note(&describe_loss(&saved));
+    if !arguments.accept_loss {
+        return Err(Failure::failed("nothing was restored")
+            .with_help("stop every old controller, and repeat the command with --accept-loss")
+            .into());
+    }
+    save_new_cluster(&NewCluster::restore(config, saved)?, &arguments.controller.data_dir, options)
+}
+
+fn describe_loss(saved: &SavedState) -> String {
+    let mesh = &saved.mesh;
+    let time = format_time(mesh.to_unix_ms(mesh.now()));
+    let (term, index) = saved.get_log_position();
+    let last_change =
+        mesh.iter_changes().next_back().map_or("none".into(), |change| change.id.to_string());
+    let controllers: Vec<_> =
+        saved.list_controllers().iter().map(|(id, address)| format!("{id} ({address})")).collect();
+    format!(
+        "The source holds the mesh as of {time}: log term {term}, index {index}; generation {}; {} nodes; last change: {last_change}.\n\
+         Whatever was saved after that is lost:\n\
+         - later rule changes are undone, so flows that they closed open again;\n\
+         - nodes and tokens that were revoked later are valid again;\n\
+         - nodes that enrolled or retired their keys later must enroll again;\n\
+         - addresses from a later renumber revert.\n\
+         Every node resyncs in a new epoch. These controllers are removed: {}.\n\
+         If the disk of another one survives, run this command on it too, and prefer the higher term, then index.",
+        mesh.head().generation,
+        mesh.iter_nodes().count(),
+        controllers.join(", ")
+    )
+}
+
+/// Writes the operator's file first, because a cluster without one could not be administered.
+fn save_new_cluster(
+    cluster: &NewCluster,
+    data_directory: &Path,
+    options: &GlobalOptions,
+) -> Result<()> {
+    let path = options.config.clone().or_else(get_default_config_path);
+    let path =
+        path.ok_or_else(|| Failure::usage("pass --config FILE for the operator's configuration"))?;
+    prepare_data_directory(data_directory)?;
+    if path.try_exists()? {
+        return Err(Failure::failed(format!(
+            "{path:?} exists, and may hold the only token of a cluster"
+        ))
+        .with_help("move it away, or name a new file with --config")
+        .into());
+    }
+    let write_config = || {
+        ceview_proto::create_private_directory(
+            std::path::absolute(&path)?.parent().unwrap_or(&path),
+        )?;
+        anyhow::Ok(cluster.create_operator_config()?.save(&path)?)
+    };
+    write_config().with_context(|| format!("cannot write {path:?}"))?;
+    let id = cluster.save(data_directory).inspect_err(|_| drop(std::fs::remove_file(&path)))?;
+    note(&format!("wrote the operator's configuration, with an admin token, to {path:?}"));
+    report_created(id, data_directory, options)
+}
+
+fn report_created(id: ControllerId, data_directory: &Path, options: &GlobalOptions) -> Result<()> {
+    note(&format!(
+        "created controller {id}; start it with `ceview controller run --data-dir {}`",
+        data_directory.display()
+    ));
+    print_result(options.json, &json!({ "id": id }), |_| id.to_string())
+}
