@@ -2,6 +2,7 @@
 //!
 //! [`provision`] creates a data directory, and [`run_controller`] runs it.
 
+mod api;
 pub mod config;
 mod credentials;
 mod mailbox;

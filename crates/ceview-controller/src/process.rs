@@ -92,12 +92,18 @@ pub fn run_controller(
         replica.clone(),
         addresses.node_address,
     ));
-    drop((api_listener, credentials.build_api_config()));
+    let api_task = api_runtime.spawn(crate::api::serve(
+        api_listener,
+        credentials.build_api_config(),
+        state,
+        replica.clone(),
+    ));
     raft_runtime.block_on(async {
         let result = tokio::select! {
             () = termination => Ok(()),
             result = raft_task => result?,
             result = node_task => result.context("the node server failed"),
+            result = api_task => result.context("the API server failed"),
         };
         replica.shut_down().await;
         tracing::info!(%id, "controller stopped");

@@ -3,6 +3,7 @@
 mod commands;
 mod exit;
 mod logging;
+mod operator;
 mod options;
 mod output;
 
@@ -27,6 +28,35 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Summarize the mesh: its range, nodes and open changes
+    Overview,
+    /// Apply, read, test and explain firewall rules
+    #[command(subcommand)]
+    Policy(commands::policy::Arguments),
+    /// Move the mesh to a new address range, or some nodes to new addresses
+    Renumber(commands::renumber::Arguments),
+    /// Rotate node keys
+    #[command(subcommand)]
+    Key(commands::key::Arguments),
+    /// Follow, abort and approve changes
+    #[command(subcommand)]
+    Change(commands::change::Arguments),
+    /// List, retag and expel nodes
+    #[command(subcommand)]
+    Node(commands::node::Arguments),
+    /// Import and export names, addresses and tags as CSV
+    #[command(subcommand)]
+    Inventory(commands::inventory::Arguments),
+    /// Create, list and revoke enrollment and operator tokens
+    #[command(subcommand)]
+    Token(commands::token::Arguments),
+    /// Read and change mesh-wide settings
+    #[command(subcommand)]
+    Settings(commands::settings::Arguments),
+    /// Print who changed what
+    Audit(commands::events::AuditArguments),
+    /// Print or follow what happens in the mesh
+    Events(commands::events::Arguments),
     /// Create, run and administer controllers
     Controller(commands::controller::Arguments),
     /// Print a shell completion script
@@ -37,6 +67,17 @@ fn main() -> ExitCode {
     let Cli { options, command } = Cli::parse();
     logging::initialize(options.log_format);
     exit::report(match command {
+        Command::Overview => commands::overview::run(&options),
+        Command::Policy(arguments) => commands::policy::run(arguments, &options),
+        Command::Renumber(arguments) => commands::renumber::run(arguments, &options),
+        Command::Key(arguments) => commands::key::run(arguments, &options),
+        Command::Change(arguments) => commands::change::run(arguments, &options),
+        Command::Node(arguments) => commands::node::run(arguments, &options),
+        Command::Inventory(arguments) => commands::inventory::run(arguments, &options),
+        Command::Token(arguments) => commands::token::run(arguments, &options),
+        Command::Settings(arguments) => commands::settings::run(arguments, &options),
+        Command::Audit(arguments) => commands::events::run_audit(arguments, &options),
+        Command::Events(arguments) => commands::events::run(arguments, &options),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Completions(arguments) => commands::completions::run(arguments),
     })

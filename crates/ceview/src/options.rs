@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ceview_api::{Client, Config};
+use serde::de::DeserializeOwned;
 
 use crate::exit::Failure;
 use crate::logging::LogFormat;
@@ -31,6 +32,11 @@ pub struct GlobalOptions {
 
 pub fn get_default_config_path() -> Option<PathBuf> {
     std::env::home_dir().map(|home| home.join(".config/ceview/config.toml"))
+}
+
+/// Parses the JSON name of an enum variant, in any letter case and with hyphens for underscores.
+pub fn parse_keyword<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())
 }
 
 impl GlobalOptions {

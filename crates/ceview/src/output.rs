@@ -9,10 +9,15 @@ use serde::Serialize;
 
 /// A reader that stops early, such as `head`, is not an error.
 pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
+    try_print_bytes(bytes).map(drop)
+}
+
+/// Returns whether stdout is still open.
+pub fn try_print_bytes(bytes: &[u8]) -> anyhow::Result<bool> {
     let mut stdout = io::stdout().lock();
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to stdout"),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true).context("cannot write to stdout"),
     }
 }
 

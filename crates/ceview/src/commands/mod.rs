@@ -1,4 +1,14 @@
 //! One module for each subcommand, with its `Arguments` and a synchronous `run`.
 
+pub mod change;
 pub mod completions;
 pub mod controller;
+pub mod events;
+pub mod inventory;
+pub mod key;
+pub mod node;
+pub mod overview;
+pub mod policy;
+pub mod renumber;
+pub mod settings;
+pub mod token;

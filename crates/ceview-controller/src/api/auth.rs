@@ -1,0 +1,96 @@
+//! Checks bearer tokens against the replicated state.
+
+use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use ceview_api::{ProblemCode, ReadQuery};
+use ceview_rollout::{Mesh, TokenHash, TokenScope};
+use smol_str::SmolStr;
+
+use super::error::ApiError;
+use super::extract::Query;
+use super::{Api, get_unix_ms};
+
+/// An operator token that is valid in this replica's state, which may be stale.
+#[derive(Clone, Debug)]
+pub struct Caller {
+    pub token_hash: TokenHash,
+    /// The token's name, for the audit log.
+    pub name: SmolStr,
+    is_read_only: bool,
+}
+
+impl Caller {
+    fn authenticate(mesh: &Mesh, token_hash: TokenHash) -> Result<Self, ApiError> {
+        let refuse = |message| {
+            ApiError::new(ProblemCode::Unauthenticated, message)
+                .with_help("an admin can create another with `ceview token create --operator NAME`")
+        };
+        let token =
+            mesh.authenticate(token_hash, get_unix_ms()).map_err(|it| refuse(it.message))?;
+        match &token.scope {
+            TokenScope::Operator { name, is_read_only } => {
+                Ok(Self { token_hash, name: name.clone(), is_read_only: *is_read_only })
+            }
+            _ => Err(refuse(format!("token {} only enrolls nodes", token_hash.to_id()))),
+        }
+    }
+
+    /// Fails if the token has expired or `mesh` has it revoked.
+    pub fn revalidate(&self, mesh: &Mesh) -> Result<(), ApiError> {
+        Self::authenticate(mesh, self.token_hash).map(drop)
+    }
+
+    /// Waits until this replica has every saved entry, and checks the token again.
+    pub async fn linearize(&self, api: &Api) -> Result<(), ApiError> {
+        api.replica.ensure_linearizable().await?;
+        self.revalidate(&api.state.read())
+    }
+
+    pub fn require_admin(&self) -> Result<(), ApiError> {
+        if !self.is_read_only {
+            return Ok(());
+        }
+        let message = format!("token {} of {} is read-only", self.token_hash.to_id(), self.name);
+        Err(ApiError::new(ProblemCode::Forbidden, message)
+            .with_help("use an admin token, or --dry-run"))
+    }
+}
+
+impl FromRequestParts<Api> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
+        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let (_, token) = header
+            .and_then(|header| header.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .ok_or_else(|| {
+                let message = "the request has no `Authorization: Bearer TOKEN` header";
+                ApiError::new(ProblemCode::Unauthenticated, message)
+            })?;
+        let token_hash = TokenHash::from_secret(token.trim().as_bytes());
+        if let Ok(caller) = Self::authenticate(&api.state.read(), token_hash) {
+            return Ok(caller);
+        }
+        // This replica may not have applied the entry that created the token.
+        api.replica.ensure_linearizable().await?;
+        Self::authenticate(&api.state.read(), token_hash)
+    }
+}
+
+/// Any operator token. Reads after this extractor are linearizable, unless the query has `stale=true`.
+pub struct Reader;
+
+impl FromRequestParts<Api> for Reader {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        let Query(ReadQuery { stale }) = Query::from_request_parts(parts, api).await?;
+        if !stale {
+            caller.linearize(api).await?;
+        }
+        Ok(Self)
+    }
+}

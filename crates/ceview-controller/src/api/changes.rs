@@ -1,0 +1,151 @@
+//! Lists, shows, awaits, aborts and approves changes.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use ceview_api::{
+    Change, ChangeDetail, ChangeFilter, ChangeKind, ChangeState, DetailQuery, Outcome, Page,
+    PageQuery, ReadQuery, WaitQuery, WriteQuery,
+};
+use ceview_model::ChangeId;
+use ceview_rollout::{self as rollout, Action, Mesh};
+use utoipa_axum::routes;
+
+use super::auth::{Caller, Reader};
+use super::extract::{Path, Query};
+use super::paging::{Order, build_page, resolve_limit};
+use super::progress::describe_progress;
+use super::submission::Submission;
+use super::{Api, JsonResult, Routes};
+
+const DEFAULT_WAIT_MS: u64 = 30_000;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_changes))
+        .routes(routes!(get_change))
+        .routes(routes!(wait_for_change))
+        .routes(routes!(abort_change))
+        .routes(routes!(approve_retire))
+        .routes(routes!(approve_cut_off))
+}
+
+pub fn to_change_kind(kind: rollout::ChangeKind) -> ChangeKind {
+    match kind {
+        rollout::ChangeKind::Policy => ChangeKind::Policy,
+        rollout::ChangeKind::Renumber => ChangeKind::Renumber,
+        rollout::ChangeKind::KeyRotation => ChangeKind::KeyRotation,
+        rollout::ChangeKind::Revocation => ChangeKind::Revocation,
+    }
+}
+
+pub fn to_change_state(state: rollout::ChangeState) -> ChangeState {
+    match state {
+        rollout::ChangeState::Queued => ChangeState::Queued,
+        rollout::ChangeState::Running => ChangeState::Running,
+        rollout::ChangeState::Enforced => ChangeState::Enforced,
+        rollout::ChangeState::Complete => ChangeState::Complete,
+        rollout::ChangeState::Aborted => ChangeState::Aborted,
+    }
+}
+
+pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
+    Change {
+        id: change.id.0,
+        kind: to_change_kind(change.kind),
+        state: to_change_state(change.state),
+        actor: change.actor.to_string(),
+        description: change.description.clone(),
+        generation: change.generation.map(|generation| generation.0),
+        audience_count: change.audience_count,
+        is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
+        saved_unix_ms: change.saved_unix_ms,
+        started_unix_ms: change.started_unix_ms,
+        enforced_unix_ms: change.enforced_unix_ms,
+        ended_unix_ms: change.ended_unix_ms,
+        deadline_unix_ms: mesh.to_unix_ms(change.deadline),
+    }
+}
+
+/// List changes, newest first
+#[utoipa::path(get, path = "/v1/changes", tag = "changes", params(ChangeFilter, PageQuery, ReadQuery),
+    responses((status = OK, body = Page<Change>)))]
+async fn list_changes(
+    _: Reader,
+    State(api): State<Api>,
+    Query(filter): Query<ChangeFilter>,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<Change>> {
+    api.scan_to_json(move |mesh| {
+        let changes = mesh.iter_changes().rev().filter(|change| {
+            (!filter.open || change.state < rollout::ChangeState::Complete)
+                && filter.kind.is_none_or(|kind| kind == to_change_kind(change.kind))
+        });
+        let changes = changes.map(|change| (change.id, change));
+        build_page(&paging, Order::Descending, changes, |change| to_change(mesh, change))
+    })
+    .await
+}
+
+/// Show a change's progress, and what it waits for
+#[utoipa::path(get, path = "/v1/changes/{id}", tag = "changes", params(("id" = u64, Path), DetailQuery, ReadQuery),
+    responses((status = OK, body = ChangeDetail)))]
+async fn get_change(
+    _: Reader,
+    State(api): State<Api>,
+    Path(id): Path<ChangeId>,
+    Query(query): Query<DetailQuery>,
+) -> JsonResult<ChangeDetail> {
+    api.scan_to_json(move |mesh| {
+        let change = to_change(mesh, mesh.get_change(id)?);
+        Ok(describe_progress(mesh, change, &mesh.get_progress(id), resolve_limit(query.limit)))
+    })
+    .await
+}
+
+/// Wait until a change reaches a state
+///
+/// Returns the change at once when it does, and otherwise after `timeout_ms`.
+#[utoipa::path(get, path = "/v1/changes/{id}/wait", tag = "changes", params(("id" = u64, Path), WaitQuery, ReadQuery),
+    responses((status = OK, body = Change)))]
+async fn wait_for_change(
+    caller: Caller,
+    State(api): State<Api>,
+    Path(id): Path<ChangeId>,
+    Query(query): Query<WaitQuery>,
+    Query(read): Query<ReadQuery>,
+) -> JsonResult<Change> {
+    let find_change = |mesh: &Mesh| mesh.get_change(id).map(|change| to_change(mesh, change));
+    if find_change(&api.state.read()).is_err() && !read.stale {
+        caller.linearize(&api).await?;
+    }
+    // States only advance, so one that was reached is true without asking a majority.
+    let until = query.until.min(ChangeState::Complete);
+    let has_reached =
+        |mesh: &Mesh| mesh.get_change(id).ok().is_none_or(|it| to_change_state(it.state) >= until);
+    let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
+    api.long_poll(&caller, timeout, read, has_reached).await?;
+    Ok(Json(find_change(&api.state.read())?))
+}
+
+/// Abort a queued rule change, a renumber or a rotation
+#[utoipa::path(post, path = "/v1/changes/{id}/abort", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::Abort(id)).await
+}
+
+/// Let a renumber with `manual_retire` retire its old addresses
+#[utoipa::path(post, path = "/v1/changes/{id}/approve-retire", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn approve_retire(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::ApproveRetire(id)).await
+}
+
+/// Let a change's deadline cut off more than 100 nodes and more than half the fleet
+#[utoipa::path(post, path = "/v1/changes/{id}/approve-cut-off", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn approve_cut_off(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::ApproveCutOff(id)).await
+}

@@ -1,0 +1,206 @@
+//! Prometheus metrics and the request log. No label has a value for each node.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use ceview_api::controllers::ReplicaStatus;
+use ceview_api::{Change, ChangeKind, ChangeState};
+use ceview_rollout::Mesh;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use utoipa_axum::routes;
+
+use super::auth::Caller;
+use super::changes::to_change_kind;
+use super::error::ApiError;
+use super::health::summarize_mesh;
+use super::{Api, Routes, get_unix_ms};
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const CHANGE_KINDS: [ChangeKind; 4] =
+    [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation, ChangeKind::Revocation];
+
+type Labels = Vec<(&'static str, String)>;
+
+#[derive(Clone)]
+pub struct RequestMetrics {
+    counts: Family<Labels, Counter>,
+    durations: Family<Labels, Histogram>,
+}
+
+impl Default for RequestMetrics {
+    fn default() -> Self {
+        let durations = Family::new_with_constructor(
+            (|| Histogram::new(exponential_buckets(0.001, 4.0, 8))) as fn() -> Histogram,
+        );
+        Self { counts: Family::default(), durations }
+    }
+}
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(get_metrics))
+}
+
+/// Counts, times and logs one request. Labels come from the route table, never from the client.
+pub async fn observe_request(
+    State(metrics): State<RequestMetrics>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
+    let (is_write, started_at) = (request.method() == Method::POST, Instant::now());
+    let response = next.run(request).await;
+    let (status, elapsed) = (response.status().as_u16(), started_at.elapsed());
+    let (access, duration_ms) =
+        (if is_write { "write" } else { "read" }, elapsed.as_millis() as u64);
+    match is_write || matches!(status, 401 | 403) {
+        true => tracing::info!(route, access, status, duration_ms, "API request"),
+        false => tracing::debug!(route, access, status, duration_ms, "API request"),
+    }
+    let mut labels = vec![("route", route), ("access", access.into())];
+    metrics.durations.get_or_create(&labels).observe(elapsed.as_secs_f64());
+    labels.push(("status", status.to_string()));
+    metrics.counts.get_or_create(&labels).inc();
+    response
+}
+
+/// Get this controller's metrics, also while it has no majority
+#[utoipa::path(get, path = "/metrics", tag = "monitoring",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
+    let mut registry = api.scan(|mesh| Ok(collect_mesh_metrics(&mesh))).await?;
+    add_replica_metrics(&mut registry, &api.replica.get_status());
+    registry.register("api_requests", "API requests", api.metrics.counts.clone());
+    registry.register(
+        "api_request_duration_seconds",
+        "API response time, long polls included",
+        api.metrics.durations.clone(),
+    );
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a string cannot fail");
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+}
+
+fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {
+    registry.register(name, help, ConstGauge::new(value));
+}
+
+fn add_gauges(
+    registry: &mut Registry,
+    (name, help): (&str, &str),
+    label: &'static str,
+    values: impl IntoIterator<Item = (impl ToString, f64)>,
+) {
+    let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+    for (label_value, value) in values {
+        family.get_or_create(&vec![(label, label_value.to_string())]).set(value);
+    }
+    registry.register(name, help, family);
+}
+
+fn add_replica_metrics(registry: &mut Registry, status: &ReplicaStatus) {
+    for (name, help, value) in [
+        (
+            "has_leader",
+            "Whether this controller follows a working leader",
+            status.leader.is_some().into(),
+        ),
+        (
+            "is_leader",
+            "Whether this controller is the leader",
+            (status.leader == Some(status.id)).into(),
+        ),
+        (
+            "is_blocked",
+            "Whether this controller cannot vote or save",
+            status.blocked_reason.is_some().into(),
+        ),
+        ("raft_term", "The Raft term", status.term),
+        ("raft_last_log_index", "The last index in the Raft log", status.last_log_index),
+        ("raft_applied_index", "The last applied Raft index", status.applied_index),
+        (
+            "authority_expiry_timestamp_seconds",
+            "When the certificate authority expires",
+            status.authority.expires_unix_ms / 1000,
+        ),
+    ] {
+        add_gauge(registry, name, help, value);
+    }
+}
+
+fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
+    let overview = summarize_mesh(mesh);
+    let mut registry = Registry::with_prefix("ceview");
+    let held_count =
+        mesh.iter_open_changes().filter(|it| it.is_cut_off_held && !it.is_cut_off_approved).count();
+    let queued_count =
+        overview.open_changes.iter().filter(|it| it.state == ChangeState::Queued).count();
+    for (name, help, value) in [
+        (
+            "generation",
+            "The newest generation that this controller has applied",
+            overview.generation,
+        ),
+        ("recovery_epoch", "The recovery epoch", overview.epoch),
+        ("rules", "Compiled rules in the newest saved policy", overview.rule_count),
+        ("peerings", "Pairs of peered nodes", overview.peering_count),
+        (
+            "lagging_nodes",
+            "Live nodes with unacknowledged generations",
+            overview.lagging_node_count,
+        ),
+        ("failing_nodes", "Nodes that cannot apply generations", overview.failing_node_count),
+        ("queued_changes", "Rule changes that wait for an earlier one", queued_count as u64),
+        ("held_cut_offs", "Changes whose deadline waits for an operator", held_count as u64),
+    ] {
+        add_gauge(&mut registry, name, help, value);
+    }
+    let node_counts = overview.node_counts.iter().map(|(state, &count)| (state, count as f64));
+    add_gauges(&mut registry, ("nodes", "Nodes by state"), "state", node_counts);
+    add_change_metrics(&mut registry, mesh, &overview.open_changes);
+    registry
+}
+
+fn add_change_metrics(registry: &mut Registry, mesh: &Mesh, open_changes: &[Change]) {
+    let iter_open = |kind| open_changes.iter().filter(move |change| change.kind == kind);
+    let get_age = |change: Option<&Change>| {
+        change.map_or(0.0, |it| get_unix_ms().saturating_sub(it.saved_unix_ms) as f64 / 1e3)
+    };
+    let mut add = |name, help, get_value: &dyn Fn(ChangeKind) -> f64| {
+        add_gauges(
+            registry,
+            (name, help),
+            "kind",
+            CHANGE_KINDS.map(|kind| (kind, get_value(kind))),
+        );
+    };
+    add("open_changes", "Changes that have not ended", &|kind| iter_open(kind).count() as f64);
+    add("oldest_open_change_age_seconds", "Time since the oldest open change was saved", &|kind| {
+        get_age(iter_open(kind).next())
+    });
+    add(
+        "oldest_unenforced_change_age_seconds",
+        "Time since the oldest change that is not enforced was saved",
+        &|kind| {
+            get_age(iter_open(kind).find(|it| it.state < ChangeState::Enforced && !it.is_aborting))
+        },
+    );
+    add(
+        "last_enforcement_seconds",
+        "Time from saved to enforced for the newest enforced change",
+        &|kind| {
+            let changes = mesh.iter_changes().rev().filter(|it| to_change_kind(it.kind) == kind);
+            let mut durations = changes
+                .filter_map(|it| Some(it.enforced_unix_ms?.saturating_sub(it.saved_unix_ms)));
+            durations.next().unwrap_or(0) as f64 / 1e3
+        },
+    );
+}

@@ -1,0 +1,188 @@
+//! Lists, shows, imports and expels nodes.
+
+use std::net::Ipv4Addr;
+
+use axum::extract::State;
+use ceview_api::{
+    DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
+    PageQuery, ReadQuery, WriteQuery,
+};
+use ceview_model::Identity;
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
+use smol_str::{SmolStr, format_smolstr};
+use utoipa_axum::routes;
+
+use super::auth::Reader;
+use super::extract::{Path, Query};
+use super::paging::{Order, build_page, resolve_limit};
+use super::progress::get_known_node;
+use super::submission::Submission;
+use super::{Api, JsonResult, Routes};
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(get_node))
+        .routes(routes!(confirm_down))
+        .routes(routes!(revoke_node))
+        .routes(routes!(remove_node))
+        .routes(routes!(import_inventory))
+}
+
+/// Adds the `tag:` prefix, which operators may leave out.
+pub fn qualify_tag(tag: &str) -> SmolStr {
+    if tag.contains(':') { tag.into() } else { format_smolstr!("tag:{tag}") }
+}
+
+pub fn to_identity(row: &InventoryRow) -> Identity {
+    let mut tags: Vec<_> = row.tags.iter().map(|tag| qualify_tag(tag)).collect();
+    tags.sort();
+    tags.dedup();
+    let user = row.user.as_deref().filter(|user| !user.is_empty()).map(SmolStr::from);
+    Identity { name: row.name.to_ascii_lowercase().into(), tags, user }
+}
+
+pub fn get_node_state(mesh: &Mesh, node: &rollout::Node) -> NodeState {
+    match node.get_state(mesh.now()) {
+        rollout::NodeState::Reserved => NodeState::Reserved,
+        rollout::NodeState::Live => NodeState::Live,
+        rollout::NodeState::Offline => NodeState::Offline,
+        rollout::NodeState::CutOff(_) => NodeState::CutOff,
+        rollout::NodeState::Revoked => NodeState::Revoked,
+    }
+}
+
+/// Looks a node up by its name or by one of its addresses.
+pub fn resolve_node<'a>(mesh: &'a Mesh, text: &str) -> Result<&'a rollout::Node, Refusal> {
+    let Ok(address) = text.parse::<Ipv4Addr>() else { return mesh.find_node(text) };
+    let node = mesh.iter_nodes().find(|node| node.record.addresses.contains(address));
+    node.ok_or_else(|| Refusal::not_found(format!("no node has the address {address}")))
+}
+
+fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
+    let (record, state) = (&node.record, get_node_state(mesh, node));
+    let keys = record.keys.iter().filter(|_| state != NodeState::Reserved);
+    Node {
+        name: node.name().to_string(),
+        id: record.id.0,
+        state,
+        addresses: record.addresses.iter().collect(),
+        public_keys: keys.map(|key| key.to_string()).collect(),
+        tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
+        user: record.identity.user.as_deref().map(String::from),
+        generation: node.acked.0,
+        lag: node.count_backlog() as u64,
+        error: node.status.error.as_deref().map(String::from),
+    }
+}
+
+/// `lowercase_text` is searched for in the name, tags, user and addresses of `node`.
+fn matches_search(node: &rollout::Node, lowercase_text: &str) -> bool {
+    let Identity { name, tags, user } = &*node.record.identity;
+    let is_numeric = lowercase_text.bytes().all(|byte| byte == b'.' || byte.is_ascii_digit());
+    let mut attributes = tags.iter().chain(user);
+    let mut addresses = node.record.addresses.iter();
+    name.contains(lowercase_text)
+        || attributes.any(|text| text.to_lowercase().contains(lowercase_text))
+        || is_numeric && addresses.any(|address| address.to_string().contains(lowercase_text))
+}
+
+/// List nodes in name order
+#[utoipa::path(get, path = "/v1/nodes", tag = "nodes", params(NodeFilter, PageQuery, ReadQuery),
+    responses((status = OK, body = Page<Node>)))]
+async fn list_nodes(
+    _: Reader,
+    State(api): State<Api>,
+    Query(filter): Query<NodeFilter>,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<Node>> {
+    let tag = filter.tag.as_deref().map(qualify_tag);
+    let search = filter.search.map(|text| text.trim().to_lowercase());
+    api.scan_to_json(move |mesh| {
+        let nodes = mesh.iter_nodes_by_name().filter(|node| {
+            tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
+                && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
+                && filter.min_lag.is_none_or(|lag| node.count_backlog() as u64 >= lag)
+                && search.as_ref().is_none_or(|text| matches_search(node, text))
+        });
+        let nodes = nodes.map(|node| (node.name().clone(), node));
+        build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node))
+    })
+    .await
+}
+
+/// Show the node with a name or address
+#[utoipa::path(get, path = "/v1/nodes/{name}", tag = "nodes", params(("name" = String, Path), DetailQuery, ReadQuery),
+    responses((status = OK, body = NodeDetail)))]
+async fn get_node(
+    _: Reader,
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(query): Query<DetailQuery>,
+) -> JsonResult<NodeDetail> {
+    let limit = resolve_limit(query.limit);
+    api.scan_to_json(move |mesh| Ok(describe_node(mesh, resolve_node(mesh, &name)?, limit))).await
+}
+
+fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {
+    let get_time_if = |condition: bool, time| condition.then(|| mesh.to_unix_ms(time));
+    let awaiting_changes = mesh.iter_open_changes().filter(|change| {
+        let debts = mesh.get_progress(change.id).debts;
+        debts.binary_search_by_key(&node.id(), |debt| debt.node_id).is_ok()
+    });
+    let mut peers: Vec<_> = node.iter_peers().map(|id| get_known_node(mesh, id).name()).collect();
+    peers.sort_unstable();
+    NodeDetail {
+        node: to_node(mesh, node),
+        cut_off_reason: match node.get_state(mesh.now()) {
+            rollout::NodeState::CutOff(reason) => Some(reason.to_string()),
+            _ => None,
+        },
+        incarnation: node.incarnation,
+        offline_since_unix_ms: get_time_if(
+            node.is_member() && node.replica.is_none(),
+            node.offline_since,
+        ),
+        lease_expires_unix_ms: get_time_if(node.is_leased(mesh.now()), node.lease.expires_at),
+        cut_off_unix_ms: get_time_if(node.is_active(), node.cut_off_at),
+        keys_created_unix_ms: get_time_if(node.is_member(), node.keys_created_at),
+        awaited_by: awaiting_changes.map(|change| change.id.0).collect(),
+        endpoints: node.endpoints.direct.clone(),
+        relay: node.endpoints.relay,
+        peer_count: peers.len() as u64,
+        peers: peers.into_iter().take(limit).map(SmolStr::to_string).collect(),
+    }
+}
+
+/// State that a node is powered off, which ends its lease and cuts it off
+#[utoipa::path(post, path = "/v1/nodes/{name}/confirm-down", tag = "nodes", params(("name" = String, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn confirm_down(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::ConfirmDown(name)).await
+}
+
+/// Expel a node for good. It keeps its name and address
+#[utoipa::path(post, path = "/v1/nodes/{name}/revoke", tag = "nodes", params(("name" = String, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn revoke_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::Revoke(name)).await
+}
+
+/// Revoke a node, free its name and quarantine its address
+#[utoipa::path(post, path = "/v1/nodes/{name}/remove", tag = "nodes", params(("name" = String, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::Remove(name)).await
+}
+
+/// Reserve names, addresses and tags for nodes that enroll later
+#[utoipa::path(post, path = "/v1/inventory", tag = "nodes", params(WriteQuery), request_body = Inventory,
+    responses((status = OK, body = Outcome)))]
+async fn import_inventory(submission: Submission) -> JsonResult<Outcome> {
+    let Inventory { nodes } = submission.parse_body()?;
+    let to_reservation =
+        |row: &InventoryRow| Reservation { identity: to_identity(row), address: row.address };
+    submission
+        .submit_action(Action::ImportInventory(nodes.iter().map(to_reservation).collect()))
+        .await
+}

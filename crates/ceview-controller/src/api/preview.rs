@@ -1,0 +1,102 @@
+//! Dry runs. The action is applied to a copy of the state, so the preview, and any refusal, come
+//! from the code that would run it.
+
+use std::collections::BTreeSet;
+
+use ceview_api::{NodeState, Preview};
+use ceview_model::{ChangeId, NodeId};
+use ceview_rollout::{
+    Action, ChangeKind, ChangeState, Command, Debt, DebtKind, Entry, Hold, Mesh, Progress, Refusal,
+    Reply, Request, Stamp,
+};
+
+use super::changes::{to_change, to_change_kind};
+use super::get_unix_ms;
+use super::nodes::get_node_state;
+use super::paging::resolve_limit;
+use super::policy_queries::{diff_flows, diff_texts};
+use super::progress::{describe_progress, get_known_node};
+use super::transitions::describe_address_plan;
+
+pub fn preview_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
+    let mut preview = Preview::default();
+    if let Action::ApplyPolicy(request) = &action {
+        let (_, saved) = before.get_saved_policy();
+        let rules = &request.policy.as_ref().unwrap_or(saved).rules;
+        preview.flows = Some(diff_flows(before, &saved.rules, rules, &request.retags)?);
+    }
+    let (mut after, change_id) = apply_to_copy(before, action.clone())?;
+    let mut events = after.iter_events_after(before.last_event_sequence());
+    preview.description = events.next().map_or("change nothing".into(), |it| it.message.clone());
+    drop(events);
+    let (old_text, new_text) =
+        (&before.get_saved_policy().1.text, &after.get_saved_policy().1.text);
+    preview.text_diff = (old_text != new_text).then(|| diff_texts(old_text, new_text));
+    let Some(id) = change_id else { return Ok(preview) };
+
+    if let (Action::ApplyPolicy(mut request), ChangeState::Queued) =
+        (action, after.get_change(id)?.state)
+    {
+        if let Some(Hold::EarlierChange(earlier)) = after.get_progress(id).hold {
+            preview.queued_behind = Some(earlier.0);
+        }
+        request.is_overlapping = true;
+        (after, _) = apply_to_copy(before, Action::ApplyPolicy(request))?;
+    }
+    let change = after.get_change(id)?;
+    let progress = predict_stragglers(&after, id, change.kind);
+    let detail =
+        describe_progress(&after, to_change(&after, change), &progress, resolve_limit(None));
+    Ok(Preview {
+        kind: Some(to_change_kind(change.kind)),
+        audience_count: change.audience_count,
+        address_map: after.get_address_plan(id).map(|plan| describe_address_plan(&after, plan)),
+        stragglers: detail.stragglers,
+        open_flows: detail.open_flows,
+        open_flow_count: detail.open_flow_count,
+        ..preview
+    })
+}
+
+fn apply_to_copy(mesh: &Mesh, action: Action) -> Result<(Mesh, Option<ChangeId>), Refusal> {
+    let request = Request { idempotency_key: rand::random(), actor: "dry run".into(), action };
+    let stamp = Stamp { clock_id: rand::random(), monotonic_ms: 0, unix_ms: get_unix_ms() };
+    let mut copy = mesh.clone();
+    match copy.apply(&Entry { stamp, command: Command::Operate(Box::new(request)) }, &mut ()) {
+        Reply::Operated(outcome) => Ok((copy, outcome?)),
+        Reply::Applied | Reply::Enrolled(_) => Ok((copy, None)),
+    }
+}
+
+/// Returns what change `id` would still wait for after every live node has done its part.
+fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
+    let is_absent =
+        |node_id| get_node_state(mesh, get_known_node(mesh, node_id)) != NodeState::Live;
+    let mut progress = mesh.get_progress(id);
+    progress.debts.retain(|debt| is_absent(debt.node_id));
+    progress.open_flows.retain(|flow| is_absent(flow.source) && is_absent(flow.destination));
+    match kind {
+        ChangeKind::Policy => {
+            let flows = progress.open_flows.iter();
+            let ends: BTreeSet<_> =
+                flows.flat_map(|flow| [flow.source, flow.destination]).collect();
+            progress.debts.retain(|debt| ends.contains(&debt.node_id));
+        }
+        // An old key is retired only once the owner's peers have confirmed the new one (R12).
+        ChangeKind::KeyRotation => {
+            let is_rotating = |node_id: NodeId| get_known_node(mesh, node_id).rotation == Some(id);
+            let peers = mesh.iter_nodes().filter(|node| {
+                node.is_active()
+                    && is_absent(node.id())
+                    && !is_rotating(node.id())
+                    && node.iter_peers().any(is_rotating)
+            });
+            let (kind, since) = (DebtKind::Confirmation, mesh.now());
+            let debts =
+                peers.map(|node| Debt { node_id: node.id(), kind, since, late_since: Some(since) });
+            progress.debts.extend(debts);
+        }
+        ChangeKind::Renumber | ChangeKind::Revocation => {}
+    }
+    progress
+}

@@ -1,0 +1,121 @@
+//! Describes what an open change waits for, with names, times and the commands that resolve it.
+
+use ceview_api::{
+    Change, ChangeDetail, Hold, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
+};
+use ceview_model::{ChangeId, NodeId};
+use ceview_rollout::{self as rollout, Debt, Mesh, Progress};
+
+use super::nodes::get_node_state;
+
+/// `limit` bounds the lists of stragglers and flows, but not their counts.
+pub fn describe_progress(
+    mesh: &Mesh,
+    change: Change,
+    progress: &Progress,
+    limit: usize,
+) -> ChangeDetail {
+    let id = ChangeId(change.id);
+    let steps = progress.steps.iter().map(|step| Step {
+        name: step.name.into(),
+        done_count: step.done_count,
+        total_count: step.total_count,
+    });
+    ChangeDetail {
+        change,
+        steps: steps.collect(),
+        hold: progress.hold.map(|hold| describe_hold(mesh, id, hold)),
+        stragglers: describe_debts(mesh, id, &progress.debts, limit),
+        open_flows: progress
+            .open_flows
+            .iter()
+            .take(limit)
+            .map(|it| describe_flow(mesh, it))
+            .collect(),
+        open_flow_count: progress.open_flows.len() as u64,
+    }
+}
+
+pub fn get_known_node(mesh: &Mesh, node_id: NodeId) -> &rollout::Node {
+    mesh.get_node(node_id).expect("the state refers only to its own nodes")
+}
+
+fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
+    let build = |kind, message: &str, command| Hold {
+        kind,
+        message: message.into(),
+        change: None,
+        until_unix_ms: None,
+        command,
+    };
+    match hold {
+        rollout::Hold::EarlierChange(earlier) => {
+            let debts = mesh.get_progress(earlier).debts;
+            let message = format!("rule change {earlier} is still open");
+            Hold {
+                change: Some(earlier.0),
+                until_unix_ms: describe_debts(mesh, earlier, &debts, 0).until_unix_ms,
+                ..build(
+                    HoldKind::EarlierChange,
+                    &message,
+                    Some(format!("ceview change show {earlier}")),
+                )
+            }
+        }
+        rollout::Hold::Drain { ends_at } => Hold {
+            until_unix_ms: Some(mesh.to_unix_ms(ends_at)),
+            ..build(HoldKind::Drain, "packets to old addresses are draining", None)
+        },
+        rollout::Hold::RetireApproval => build(
+            HoldKind::RetireApproval,
+            "an operator has to approve retiring the old addresses",
+            Some(format!("ceview change approve-retire {id}")),
+        ),
+        rollout::Hold::CutOffApproval => build(
+            HoldKind::CutOffApproval,
+            "the deadline would cut off most of the fleet, which an operator has to approve",
+            Some(format!("ceview change approve-cut-off {id}")),
+        ),
+    }
+}
+
+fn describe_debts(mesh: &Mesh, id: ChangeId, debts: &[Debt], limit: usize) -> Stragglers {
+    let mut stragglers = Stragglers { total_count: debts.len() as u64, ..Stragglers::default() };
+    let get_expiry = |debt: &Debt| mesh.to_unix_ms(mesh.get_debt_expiry(id, debt));
+    for debt in debts {
+        let node = get_known_node(mesh, debt.node_id);
+        stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
+        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(get_expiry(debt)));
+        for tag in &node.record.identity.tags {
+            match stragglers.count_by_tag.get_mut(tag.as_str()) {
+                Some(count) => *count += 1,
+                None => drop(stragglers.count_by_tag.insert(tag.to_string(), 1)),
+            }
+        }
+    }
+    let mut oldest_first: Vec<_> = debts.iter().collect();
+    oldest_first.sort_by_key(|debt| debt.since);
+    let to_straggler = |debt: &Debt| {
+        let node = get_known_node(mesh, debt.node_id);
+        Straggler {
+            name: node.name().to_string(),
+            state: get_node_state(mesh, node),
+            owes: debt.kind.to_string(),
+            since_unix_ms: mesh.to_unix_ms(debt.since),
+            until_unix_ms: get_expiry(debt),
+            error: node.status.error.as_deref().map(String::from),
+        }
+    };
+    stragglers.nodes = oldest_first.into_iter().take(limit).map(to_straggler).collect();
+    stragglers
+}
+
+fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
+    let [source, destination] = [flow.source, flow.destination].map(|id| get_known_node(mesh, id));
+    OpenFlow {
+        source: source.name().to_string(),
+        destination: destination.name().to_string(),
+        services: flow.services.iter().map(ToString::to_string).collect(),
+        until_unix_ms: mesh.to_unix_ms(source.lease.expires_at.min(destination.lease.expires_at)),
+    }
+}

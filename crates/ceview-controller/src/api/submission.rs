@@ -1,0 +1,229 @@
+//! The path that every write takes: authorize, validate on a copy of the state, and propose
+//! (`journal/api-submission.md`).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts};
+use axum::http::StatusCode;
+use ceview_api::{
+    FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, Outcome, ProblemCode, WriteQuery,
+};
+use ceview_model::ChangeId;
+use ceview_rollout::{Action, Command, Mesh, Refusal, RefusalKind, Reply, Request, Settings};
+use serde::de::DeserializeOwned;
+
+use super::auth::Caller;
+use super::changes::to_change;
+use super::error::ApiError;
+use super::extract::Query;
+use super::preview::preview_action;
+use super::{Api, JsonResult};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How often a write is prepared again because a concurrent one changed what it was based on.
+const MAX_ATTEMPT_COUNT: usize = 64;
+
+/// A validated action, and what the operator should know about it.
+pub struct Proposal {
+    pub action: Action,
+    pub warnings: Vec<String>,
+}
+
+impl From<Action> for Proposal {
+    fn from(action: Action) -> Self {
+        Self { action, warnings: Vec::new() }
+    }
+}
+
+/// The parts of the state that an action can be conditional on.
+#[derive(PartialEq)]
+struct Basis {
+    policy_id: ChangeId,
+    address_version: u64,
+    settings: Settings,
+}
+
+impl Basis {
+    fn from_mesh(mesh: &Mesh) -> Self {
+        let (policy_id, policy) = mesh.get_saved_policy();
+        let address_version = policy.address_version;
+        Self { policy_id, address_version, settings: mesh.settings().clone() }
+    }
+}
+
+struct Prepared {
+    /// Every entry that can change the result of validation logs an event.
+    event_sequence: u64,
+    basis: Basis,
+    result: Result<Proposal, Refusal>,
+}
+
+/// An authorized write request with its body.
+pub struct Submission {
+    api: Api,
+    caller: Caller,
+    idempotency_key: u128,
+    is_final_attempt: bool,
+    is_dry_run: bool,
+    body: Bytes,
+}
+
+impl FromRequest<Api> for Submission {
+    type Rejection = ApiError;
+
+    async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut parts, api).await?;
+        let Query(WriteQuery { dry_run }) = Query::from_request_parts(&mut parts, api).await?;
+        let client_key = parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned();
+        let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
+        let uri = parts.uri.clone();
+        // The body is read first, because a client that is still sending misses the refusal.
+        let body = read_body(axum::extract::Request::from_parts(parts, body)).await?;
+        if !dry_run {
+            caller.require_admin()?;
+        }
+        let idempotency_key = client_key.map_or_else(rand::random, |key| {
+            hash_parts([&caller.token_hash.0, key.as_bytes(), uri.path().as_bytes(), &body])
+        });
+        Ok(Self {
+            api: api.clone(),
+            caller,
+            idempotency_key,
+            is_final_attempt,
+            is_dry_run: dry_run,
+            body,
+        })
+    }
+}
+
+async fn read_body(request: axum::extract::Request) -> Result<Bytes, ApiError> {
+    match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, &())).await {
+        Ok(Ok(body)) => Ok(body),
+        Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
+            let message = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
+            Err(ApiError::new(ProblemCode::TooLarge, message))
+        }
+        Ok(Err(rejection)) => Err(ApiError::invalid(rejection.body_text())),
+        Err(_) => Err(ApiError::invalid(format!("the request body took over {BODY_TIMEOUT:?}"))),
+    }
+}
+
+fn hash_parts(parts: [&[u8]; 4]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl Submission {
+    pub fn is_dry_run(&self) -> bool {
+        self.is_dry_run
+    }
+
+    pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
+        let mut deserializer = serde_json::Deserializer::from_slice(&self.body);
+        let to_error = |cause: String| ApiError::invalid(format!("invalid request body: {cause}"));
+        let body = serde_path_to_error::deserialize(&mut deserializer)
+            .map_err(|error| to_error(error.to_string()))?;
+        deserializer.end().map_err(|error| to_error(error.to_string()))?;
+        Ok(body)
+    }
+
+    /// Submits an action that does not depend on the state.
+    pub async fn submit_action(self, action: Action) -> JsonResult<Outcome> {
+        self.submit(move |_| Ok(action.clone().into())).await
+    }
+
+    /// Submits or previews the action that `prepare` builds from an up-to-date copy of the state.
+    pub async fn submit(
+        self,
+        prepare: impl Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync + 'static,
+    ) -> JsonResult<Outcome> {
+        if self.is_dry_run {
+            self.caller.linearize(&self.api).await?;
+            let preview = move |mesh: &Mesh| {
+                let Proposal { action, warnings } = prepare(mesh)?;
+                Ok(Outcome { change: None, preview: Some(preview_action(mesh, action)?), warnings })
+            };
+            return self.api.scan_to_json(preview).await;
+        }
+        let (change_id, warnings) = self.commit(Arc::new(prepare)).await?;
+        let mesh = self.api.state.read();
+        let change = change_id.and_then(|id| mesh.get_change(id).ok());
+        Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
+    }
+
+    async fn commit(
+        &self,
+        prepare: Arc<Prepare>,
+    ) -> Result<(Option<ChangeId>, Vec<String>), ApiError> {
+        // Validation overlaps the round trip to the majority, and is repeated if it was stale.
+        let (mut prepared, ()) =
+            tokio::try_join!(self.run_prepare(&prepare), self.caller.linearize(&self.api))?;
+        let (outcome, event_sequence) = {
+            let mesh = self.api.state.read();
+            (mesh.get_request_outcome(self.idempotency_key), mesh.last_event_sequence())
+        };
+        if let Some(outcome) = outcome {
+            return Ok((outcome?, Vec::new()));
+        }
+        if event_sequence != prepared.event_sequence {
+            prepared = self.run_prepare(&prepare).await?;
+        }
+        let mut attempt_count = 1;
+        let refusal = loop {
+            let Proposal { action, warnings } = match prepared.result {
+                Ok(proposal) => proposal,
+                Err(refusal) => break refusal,
+            };
+            let refusal = match self.propose(action).await? {
+                Ok(change_id) => return Ok((change_id, warnings)),
+                Err(refusal) => refusal,
+            };
+            let is_outdated = refusal.kind == RefusalKind::Conflict
+                && Basis::from_mesh(&self.api.state.read()) != prepared.basis;
+            if !is_outdated || attempt_count == MAX_ATTEMPT_COUNT {
+                break refusal;
+            }
+            attempt_count += 1;
+            prepared = self.run_prepare(&prepare).await?;
+        };
+        if self.is_final_attempt
+            && let Ok(change_id) = self.propose(Action::Refuse(refusal.to_summary())).await?
+        {
+            return Ok((change_id, Vec::new()));
+        }
+        Err(refusal.into())
+    }
+
+    /// Unlike [`Api::scan`], this does not queue behind reads.
+    async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {
+        let (state, prepare) = (self.api.state.clone(), prepare.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let mesh = state.clone_mesh();
+            let (event_sequence, basis) = (mesh.last_event_sequence(), Basis::from_mesh(&mesh));
+            Prepared { event_sequence, basis, result: prepare(&mesh) }
+        });
+        Ok(task.await?)
+    }
+
+    async fn propose(&self, action: Action) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
+        let actor = self.caller.name.clone();
+        let request = Request { idempotency_key: self.idempotency_key, actor, action };
+        match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
+            Reply::Operated(outcome) => Ok(outcome),
+            reply => Err(ApiError::new(
+                ProblemCode::OutcomeUnknown,
+                format!("unexpected reply {reply:?}"),
+            )),
+        }
+    }
+}
+
+type Prepare = dyn Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync;

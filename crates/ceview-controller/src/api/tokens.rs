@@ -1,0 +1,140 @@
+//! Creates, lists and revokes tokens. Only the hash of a secret is replicated.
+
+use axum::Json;
+use axum::extract::State;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use ceview_api::{
+    CreatedToken, Outcome, Page, PageQuery, ProblemCode, ReadQuery, Token, TokenRequest,
+    TokenScope, TokenState, WriteQuery, format_operator_token,
+};
+use ceview_proto::EnrollmentToken;
+use ceview_rollout::{self as rollout, Action, TokenHash};
+use smol_str::SmolStr;
+use utoipa_axum::routes;
+
+use super::auth::Reader;
+use super::error::ApiError;
+use super::extract::{Path, Query};
+use super::nodes::qualify_tag;
+use super::paging::{Order, build_page};
+use super::submission::Submission;
+use super::{Api, JsonResult, Routes, get_unix_ms};
+
+const MAX_OPERATOR_NAME_BYTES: usize = 128;
+
+pub fn build_routes() -> Routes {
+    Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
+}
+
+/// List tokens, without their secrets
+#[utoipa::path(get, path = "/v1/tokens", tag = "tokens", params(PageQuery, ReadQuery),
+    responses((status = OK, body = Page<Token>)))]
+async fn list_tokens(
+    _: Reader,
+    State(api): State<Api>,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<Token>> {
+    api.scan_to_json(move |mesh| {
+        let tokens = mesh.iter_tokens().map(|(hash, token)| (hash.to_id(), (hash, token)));
+        build_page(&paging, Order::Ascending, tokens, |(hash, token)| describe_token(hash, token))
+    })
+    .await
+}
+
+/// Create an enrollment token or an operator token
+#[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = TokenRequest,
+    responses((status = OK, body = CreatedToken)))]
+async fn create_token(State(api): State<Api>, submission: Submission) -> JsonResult<CreatedToken> {
+    if submission.is_dry_run() {
+        return Err(ApiError::invalid("dry_run=true does not apply to creating a token"));
+    }
+    let request: TokenRequest = submission.parse_body()?;
+    let secret = request.secret.as_deref().map_or_else(|| Ok(rand::random()), parse_secret)?;
+    let scope = to_stored_scope(request.scope)?;
+    let operator_text = matches!(scope, rollout::TokenScope::Operator { .. })
+        .then(|| format_operator_token(&secret));
+    let hash = TokenHash::from_secret(operator_text.as_ref().map_or(&secret, String::as_bytes));
+    let expires_unix_ms = request.expires_in.map(|duration| {
+        get_unix_ms().saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
+    });
+    let token = rollout::Token { scope, expires_unix_ms, is_revoked: false };
+    let Json(_) = submission.submit_action(Action::CreateToken { hash, token }).await?;
+
+    let mesh = api.state.read();
+    let Some((_, token)) = mesh.iter_tokens().find(|&(stored_hash, _)| stored_hash == hash) else {
+        let message = "an earlier request with this Idempotency-Key created the token, and its secret is not stored";
+        return Err(ApiError::new(ProblemCode::Conflict, message)
+            .with_help("revoke that token; a request with its own `secret` can be repeated"));
+    };
+    let text = operator_text.unwrap_or_else(|| {
+        let cluster = mesh.cluster();
+        let (controllers, trust_anchors) =
+            (cluster.controllers.clone(), cluster.trust_anchors.clone());
+        EnrollmentToken { controllers, trust_anchors, secret }.to_string()
+    });
+    Ok(Json(CreatedToken { token: text, details: describe_token(hash, token) }))
+}
+
+/// Revoke a token. Nodes that it enrolled stay
+#[utoipa::path(post, path = "/v1/tokens/{id}/revoke", tag = "tokens", params(("id" = String, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+async fn revoke_token(Path(id): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
+    submission.submit_action(Action::RevokeToken(id)).await
+}
+
+fn parse_secret(text: &str) -> Result<[u8; 32], ApiError> {
+    let secret = STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
+    secret.ok_or_else(|| ApiError::invalid("`secret` must be 32 bytes in base64"))
+}
+
+fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
+    Ok(match scope {
+        TokenScope::Enroll { remaining_uses: Some(0), .. } => {
+            return Err(ApiError::invalid("remaining_uses=0 must be at least 1"));
+        }
+        TokenScope::Enroll { tags, user, reusable, remaining_uses } => {
+            rollout::TokenScope::Enroll {
+                tags: tags.iter().map(|tag| qualify_tag(tag)).collect(),
+                user: user.map(SmolStr::from),
+                remaining_uses: remaining_uses.or((!reusable).then_some(1)),
+            }
+        }
+        TokenScope::Replace { name } => rollout::TokenScope::Replace { name: name.into() },
+        TokenScope::Operator { name, read_only } => {
+            let is_valid_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"@._+-".contains(&byte);
+            if !(1..=MAX_OPERATOR_NAME_BYTES).contains(&name.len())
+                || !name.bytes().all(is_valid_byte)
+            {
+                return Err(ApiError::invalid(format!(
+                    "operator name {name:?} must be 1 to {MAX_OPERATOR_NAME_BYTES} letters, digits or characters of \"@._+-\""
+                )));
+            }
+            rollout::TokenScope::Operator { name: name.into(), is_read_only: read_only }
+        }
+    })
+}
+
+fn describe_token(hash: TokenHash, token: &rollout::Token) -> Token {
+    let scope = match &token.scope {
+        rollout::TokenScope::Enroll { tags, user, remaining_uses } => TokenScope::Enroll {
+            tags: tags.iter().map(SmolStr::to_string).collect(),
+            user: user.as_deref().map(String::from),
+            reusable: remaining_uses.is_none_or(|count| count > 1),
+            remaining_uses: *remaining_uses,
+        },
+        rollout::TokenScope::Replace { name } => TokenScope::Replace { name: name.to_string() },
+        rollout::TokenScope::Operator { name, is_read_only } => {
+            TokenScope::Operator { name: name.to_string(), read_only: *is_read_only }
+        }
+    };
+    let state = match scope {
+        _ if token.is_revoked => TokenState::Revoked,
+        TokenScope::Enroll { remaining_uses: Some(0), .. } => TokenState::UsedUp,
+        _ if token.expires_unix_ms.is_some_and(|expiry| get_unix_ms() >= expiry) => {
+            TokenState::Expired
+        }
+        _ => TokenState::Valid,
+    };
+    Token { id: hash.to_id().into(), scope, state, expires_unix_ms: token.expires_unix_ms }
+}

@@ -1,0 +1,90 @@
+//! Starts renumbers and key rotations, and reports on a renumber's addresses.
+
+use std::collections::HashMap;
+
+use axum::extract::State;
+use ceview_api::{
+    AddressMap, AddressMove, NodeSelection, Outcome, ReadQuery, RenumberRequest, RotationRequest,
+    WriteQuery,
+};
+use ceview_model::ChangeId;
+use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
+use utoipa_axum::routes;
+
+use super::auth::Reader;
+use super::extract::Path;
+use super::nodes::qualify_tag;
+use super::submission::Submission;
+use super::{Api, JsonResult, Routes};
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(start_renumber))
+        .routes(routes!(rotate_keys))
+        .routes(routes!(get_address_map))
+}
+
+/// Move the mesh to a new range, or some nodes to new addresses
+#[utoipa::path(post, path = "/v1/renumber", tag = "changes", params(WriteQuery), request_body = RenumberRequest,
+    responses((status = OK, body = Outcome)))]
+async fn start_renumber(submission: Submission) -> JsonResult<Outcome> {
+    let request: RenumberRequest = submission.parse_body()?;
+    let prepare = move |mesh: &Mesh| {
+        let range = request.range.or(mesh.get_range());
+        let addresses = request.addresses.iter().map(|(name, &address)| (name.into(), address));
+        let request = rollout::RenumberRequest {
+            range: range.ok_or_else(|| Refusal::conflict("the mesh has no address range yet"))?,
+            explicit_addresses: addresses.collect(),
+            is_retire_manual: request.manual_retire,
+            deadline: request.deadline,
+        };
+        Ok(Action::Renumber(request).into())
+    };
+    submission.submit(prepare).await
+}
+
+/// Rotate the WireGuard and identity keys of some or all nodes
+#[utoipa::path(post, path = "/v1/keys/rotate", tag = "changes", params(WriteQuery), request_body = RotationRequest,
+    responses((status = OK, body = Outcome)))]
+async fn rotate_keys(submission: Submission) -> JsonResult<Outcome> {
+    let RotationRequest { nodes, deadline } = submission.parse_body()?;
+    let selection = match nodes {
+        NodeSelection::All => rollout::NodeSelection::All,
+        NodeSelection::Tag(tag) => rollout::NodeSelection::Tag(qualify_tag(&tag)),
+        NodeSelection::Node(name) => rollout::NodeSelection::Node(name.into()),
+    };
+    submission.submit_action(Action::RotateKeys { selection, deadline }).await
+}
+
+/// Get the old and new addresses of an open or recent renumber
+#[utoipa::path(get, path = "/v1/changes/{id}/address-map", tag = "changes", params(("id" = u64, Path), ReadQuery),
+    responses((status = OK, body = AddressMap)))]
+async fn get_address_map(
+    _: Reader,
+    State(api): State<Api>,
+    Path(id): Path<ChangeId>,
+) -> JsonResult<AddressMap> {
+    api.scan_to_json(move |mesh| Ok(describe_address_plan(mesh, find_address_plan(mesh, id)?)))
+        .await
+}
+
+fn find_address_plan(mesh: &Mesh, id: ChangeId) -> Result<&AddressPlan, Refusal> {
+    mesh.get_change(id)?;
+    mesh.get_address_plan(id).ok_or_else(|| {
+        Refusal::not_found(format!("change {id} is not an open or recent renumber"))
+            .with_help("`ceview change list --kind renumber` prints the IDs")
+    })
+}
+
+pub fn describe_address_plan(mesh: &Mesh, plan: &AddressPlan) -> AddressMap {
+    let mut names = HashMap::new();
+    for node in mesh.iter_nodes() {
+        names.extend(node.record.addresses.iter().map(|address| (address, node.name())));
+    }
+    let moves = plan.iter_moves().map(|(old, new)| AddressMove {
+        name: names.get(&new).map(|name| name.to_string()),
+        old,
+        new,
+    });
+    AddressMap { old_range: plan.old_range, new_range: plan.new_range, moves: moves.collect() }
+}

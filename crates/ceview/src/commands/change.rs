@@ -1,0 +1,163 @@
+//! `ceview change`.
+
+use std::time::Duration;
+
+use ceview_api::{AddressMap, Change, ChangeFilter, ChangeKind, OldAddressUse, Operation};
+
+use crate::operator::change_text::{format_state, render_detail};
+use crate::operator::format::{format_count, format_relative, format_table};
+use crate::operator::submit::{SubmitArguments, submit_change};
+use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
+use crate::options::{GlobalOptions, parse_keyword};
+use crate::output::{note, print_result};
+
+const DEFAULT_LIST_LIMIT: usize = 50;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// List changes, oldest first
+    List {
+        /// Only changes that have not ended
+        #[arg(long)]
+        open: bool,
+        /// policy, renumber, key_rotation or revocation
+        #[arg(long, value_parser = parse_keyword::<ChangeKind>)]
+        kind: Option<ChangeKind>,
+        /// Only this many of the newest [default: 50, or all with --json or --open]
+        #[arg(long)]
+        limit: Option<usize>,
+    },
+    /// Show a change's progress, what it waits for, and how to resolve that
+    Show {
+        id: u64,
+        /// The most nodes and flows to list [default: 20, or all with --json]
+        #[arg(long)]
+        limit: Option<usize>,
+    },
+    /// Wait until a change reaches a state
+    Wait {
+        id: u64,
+        #[arg(long, value_enum, default_value_t = Milestone::Complete, value_name = "STATE")]
+        until: Milestone,
+        /// Stop waiting after this time and exit with status 3 [default: --timeout, if given]
+        #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+        wait_timeout: Option<Duration>,
+    },
+    /// Drop a queued rule change, undo an unfinished renumber, or stop a rotation
+    Abort {
+        id: u64,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Let a renumber with --manual-retire retire its old addresses
+    ApproveRetire {
+        id: u64,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Let a deadline cut off more than 100 nodes and more than half the fleet
+    ApproveCutOff {
+        id: u64,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Print a renumber's old and new addresses as CSV
+    AddressMap { id: u64 },
+    /// List the nodes that still open flows to an open renumber's old addresses
+    OldAddresses { id: u64 },
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::List { open, kind, limit } => {
+            list_changes(options, &ChangeFilter { open, kind }, limit)
+        }
+        Arguments::Show { id, limit } => options.run_with_client(async |client| {
+            let limit = limit.unwrap_or(if options.json { ceview_api::MAX_PAGE_SIZE } else { 20 });
+            print_result(options.json, &client.get_change(id, limit).await?, render_detail)
+        }),
+        Arguments::Wait { id, until, wait_timeout } => options.run_with_client(async |client| {
+            let change = client.get_change(id, 0).await?.change;
+            wait_and_print(options, client, change, until, wait_timeout.or(options.timeout)).await
+        }),
+        Arguments::Abort { id, submit } if submit.preview.dry_run => {
+            submit_change(options, &Operation::AbortChange(id), submit)
+        }
+        Arguments::Abort { id, submit } => options.run_with_client(async |client| {
+            let change = client.submit_change(&Operation::AbortChange(id)).await?;
+            wait_for_abort_and_print(options, client, change, submit.wait, submit.wait_timeout)
+                .await
+        }),
+        Arguments::ApproveRetire { id, submit } => {
+            submit_change(options, &Operation::ApproveRetire(id), submit)
+        }
+        Arguments::ApproveCutOff { id, submit } => {
+            submit_change(options, &Operation::ApproveCutOff(id), submit)
+        }
+        Arguments::AddressMap { id } => options.run_with_client(async |client| {
+            print_result(options.json, &client.get_address_map(id).await?, format_address_map)
+        }),
+        Arguments::OldAddresses { id } => options.run_with_client(async |client| {
+            let uses = client.list_old_address_uses(id).await?;
+            print_result(options.json, &uses, |uses| render_old_address_uses(uses))
+        }),
+    }
+}
+
+fn list_changes(
+    options: &GlobalOptions,
+    filter: &ChangeFilter,
+    limit: Option<usize>,
+) -> anyhow::Result<()> {
+    let limit =
+        limit.unwrap_or(if options.json || filter.open { usize::MAX } else { DEFAULT_LIST_LIMIT });
+    let mut changes =
+        options.run_with_client(async |client| Ok(client.list_changes(filter, limit).await?))?;
+    if changes.len() == limit && !options.json {
+        note(&format!("the newest {limit} changes; --limit shows more"));
+    }
+    changes.reverse();
+    let to_row = |change: &Change| {
+        [
+            change.id.to_string(),
+            change.kind.to_string(),
+            format_state(change),
+            format_relative(change.saved_unix_ms),
+            change.actor.clone(),
+            format_count(change.audience_count),
+            change.description.clone(),
+        ]
+    };
+    print_result(options.json, &changes, |changes| {
+        format_table(
+            ["ID", "KIND", "STATE", "SAVED", "BY", "NODES", "DESCRIPTION"],
+            changes.iter().map(to_row),
+        )
+    })
+}
+
+/// Returns the CSV that `renumber --map` reads. Addresses that no node has any more are left out.
+pub fn format_address_map(map: &AddressMap) -> String {
+    let moves = map.moves.iter().filter_map(|it| Some((it.name.as_deref()?, it.old, it.new)));
+    ceview_policy::write_address_map(moves)
+}
+
+fn render_old_address_uses(uses: &[OldAddressUse]) -> String {
+    if uses.is_empty() {
+        return "No node has reported a new flow to an old address.".into();
+    }
+    let to_row = |it: &OldAddressUse| {
+        let last_seen = format_relative(it.last_reported_unix_ms);
+        [
+            it.source.clone(),
+            it.destination.clone(),
+            it.old_address.to_string(),
+            it.service.clone(),
+            last_seen,
+        ]
+    };
+    format_table(
+        ["SOURCE", "DESTINATION", "OLD ADDRESS", "SERVICE", "LAST REPORTED"],
+        uses.iter().map(to_row),
+    )
+}

@@ -1,0 +1,82 @@
+//! `ceview events` and `ceview audit`.
+
+use ceview_api::{Client, Event};
+
+use crate::operator::format::{format_list, format_table, format_timestamp};
+use crate::options::GlobalOptions;
+use crate::output::{escape_lines, print_result, try_print_bytes, warn};
+
+#[derive(clap::Args)]
+pub struct AuditArguments {
+    /// How many of the newest entries to print
+    #[arg(long, default_value_t = 50)]
+    limit: usize,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many of the newest events to print
+    #[arg(long, default_value_t = 50)]
+    limit: usize,
+    /// Keep printing new events; with --json, one object on each line
+    #[arg(long, short)]
+    follow: bool,
+}
+
+pub fn run_audit(arguments: AuditArguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let mut entries =
+        options.run_with_client(async |client| Ok(client.list_audit(arguments.limit).await?))?;
+    entries.reverse();
+    let to_row = |entry: &Event| {
+        [
+            format_timestamp(entry.unix_ms),
+            format_list(&entry.actor),
+            format_list(entry.change),
+            entry.message.clone(),
+        ]
+    };
+    print_result(options.json, &entries, |entries| {
+        format_table(["TIME", "BY", "CHANGE", "REQUEST"], entries.iter().map(to_row))
+    })
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    options.run_with_client(async |client| {
+        if arguments.follow {
+            return follow_events(options, client, arguments.limit).await;
+        }
+        let events = client.list_events(arguments.limit).await?;
+        print_result(options.json, &events, |events| events.iter().map(render_event).collect())
+    })
+}
+
+async fn follow_events(
+    options: &GlobalOptions,
+    client: &Client,
+    limit: usize,
+) -> anyhow::Result<()> {
+    let mut sequence =
+        client.get_overview().await?.last_event_sequence.saturating_sub(limit as u64);
+    loop {
+        let mut text = String::new();
+        for event in client.wait_for_events(sequence).await? {
+            if event.sequence > sequence + 1 {
+                warn(&format!("{} events are no longer retained", event.sequence - sequence - 1));
+            }
+            sequence = event.sequence;
+            match options.json {
+                true => text += &(serde_json::to_string(&event)? + "\n"),
+                false => text += &escape_lines(&render_event(&event)),
+            }
+        }
+        if !try_print_bytes(text.as_bytes())? {
+            return Ok(());
+        }
+    }
+}
+
+fn render_event(event: &Event) -> String {
+    let actor = event.actor.as_ref().map(|actor| format!("{actor}: ")).unwrap_or_default();
+    let (kind, message) = (event.kind.to_string(), event.message.replace('\n', "\\n"));
+    format!("{}  {kind:<13}  {actor}{message}\n", format_timestamp(event.unix_ms))
+}

@@ -1,0 +1,61 @@
+//! `ceview inventory`.
+
+use std::path::PathBuf;
+
+use ceview_api::{Inventory, InventoryRow, Node, NodeFilter, NodeState, Operation};
+use ceview_policy::write_table;
+
+use crate::operator::format::format_quantity;
+use crate::operator::input::read_inventory_rows;
+use crate::operator::submit::{DryRunArguments, submit_action};
+use crate::options::GlobalOptions;
+use crate::output::print_result;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Reserve names, addresses and tags, which nodes get when they enroll under those names
+    Import {
+        /// The columns name, address, tags and user; or - for standard input
+        #[arg(value_name = "CSV")]
+        file: PathBuf,
+        #[command(flatten)]
+        preview: DryRunArguments,
+    },
+    /// Print every node that is not revoked, as CSV that `import` reads
+    Export,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::Import { file, preview } => {
+            let nodes = read_inventory_rows(&file)?;
+            let confirmation = format!("imported {}", format_quantity(nodes.len() as u64, "row"));
+            submit_action(
+                options,
+                &Operation::ImportInventory(Inventory { nodes }),
+                preview,
+                confirmation,
+            )
+        }
+        Arguments::Export => options.run_with_client(async |client| {
+            let nodes = client.list_nodes(&NodeFilter::default()).await?.into_iter();
+            let to_row = |Node { name, addresses, tags, user, .. }| InventoryRow {
+                name,
+                address: addresses.first().copied(),
+                tags,
+                user,
+            };
+            let rows: Vec<_> =
+                nodes.filter(|node| node.state != NodeState::Revoked).map(to_row).collect();
+            print_result(options.json, &rows, |rows| format_inventory(rows))
+        }),
+    }
+}
+
+fn format_inventory(rows: &[InventoryRow]) -> String {
+    let to_cells = |row: &InventoryRow| {
+        let address = row.address.map(|address| address.to_string()).unwrap_or_default();
+        [row.name.clone(), address, row.tags.join(" "), row.user.clone().unwrap_or_default()]
+    };
+    write_table(["name", "address", "tags", "user"], rows.iter().map(to_cells))
+}

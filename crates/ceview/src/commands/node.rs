@@ -1,0 +1,171 @@
+//! `ceview node`.
+
+use ceview_api::{Node, NodeDetail, NodeFilter, NodeState, Operation, TagRequest};
+
+use crate::operator::format::{
+    format_count, format_fields, format_list, format_table, format_time, indent,
+};
+use crate::operator::submit::{RuleChangeArguments, SubmitArguments, submit_action, submit_change};
+use crate::options::{GlobalOptions, parse_keyword};
+use crate::output::print_result;
+
+const SHOWN_PEER_COUNT: usize = 10;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// List nodes in name order
+    List {
+        /// Only nodes with this tag
+        #[arg(long)]
+        tag: Option<String>,
+        /// live, offline, cut_off, reserved or revoked
+        #[arg(long, value_parser = parse_keyword::<NodeState>)]
+        state: Option<NodeState>,
+        /// Only nodes with at least this many unacknowledged generations
+        #[arg(long, value_name = "COUNT", num_args = 0..=1, default_missing_value = "1")]
+        lag: Option<u64>,
+        /// Only nodes with this text in their name, tags, user or address
+        #[arg(long, value_name = "TEXT")]
+        search: Option<String>,
+    },
+    /// Show a node's state, lease, keys and peers
+    Show {
+        /// A node name or address
+        name: String,
+    },
+    /// Change a node's tags or user, as a rule change
+    Tag {
+        name: String,
+        #[command(flatten)]
+        edit: TagEdit,
+        #[command(flatten)]
+        change: RuleChangeArguments,
+    },
+    /// State that a node is powered off, so that no change waits for it; it resyncs if it returns
+    ConfirmDown {
+        name: String,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Expel a lost or compromised node; it keeps its name and address
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Revoke a node, free its name and quarantine its address
+    Remove {
+        name: String,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct TagEdit {
+    /// The complete new set of tags
+    #[arg(value_name = "TAG", value_delimiter = ',')]
+    tags: Vec<String>,
+    /// The same as the positional tags
+    #[arg(long, visible_alias = "tag", value_name = "TAG", value_delimiter = ',', num_args = 1..)]
+    set: Vec<String>,
+    /// Add a tag, and keep the others
+    #[arg(long, value_name = "TAG", value_delimiter = ',')]
+    add: Vec<String>,
+    /// Remove a tag, and keep the others
+    #[arg(long, value_name = "TAG", value_delimiter = ',')]
+    remove: Vec<String>,
+    /// Remove every tag
+    #[arg(long, conflicts_with_all = ["tags", "set", "remove"])]
+    clear: bool,
+    /// The new owner, which rules see while the node has no tags; "" for none
+    #[arg(long)]
+    user: Option<String>,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::List { tag, state, lag, search } => options.run_with_client(async |client| {
+            let nodes = client.list_nodes(&NodeFilter { tag, state, min_lag: lag, search }).await?;
+            print_result(options.json, &nodes, |nodes| render_list(nodes))
+        }),
+        Arguments::Show { name } => options.run_with_client(async |client| {
+            let limit = if options.json { ceview_api::MAX_PAGE_SIZE } else { SHOWN_PEER_COUNT };
+            print_result(options.json, &client.get_node(&name, limit).await?, render_detail)
+        }),
+        Arguments::Tag { name, edit, change } => {
+            let TagEdit { tags, set, add, remove, clear, user } = edit;
+            let set = Some([tags, set].concat()).filter(|tags| clear || !tags.is_empty());
+            let request = TagRequest { set, add, remove, user, options: change.to_options() };
+            submit_change(options, &Operation::TagNode(name, request), change.submit)
+        }
+        Arguments::ConfirmDown { name, submit } => {
+            let confirmation = format!("{name} is cut off, and no change waits for it");
+            submit_action(options, &Operation::ConfirmDown(name), submit.preview, confirmation)
+        }
+        Arguments::Revoke { name, submit } => {
+            submit_change(options, &Operation::RevokeNode(name), submit)
+        }
+        Arguments::Remove { name, submit } => {
+            submit_change(options, &Operation::RemoveNode(name), submit)
+        }
+    }
+}
+
+fn render_list(nodes: &[Node]) -> String {
+    let to_row = |node: &Node| {
+        [
+            node.name.clone(),
+            if node.error.is_some() {
+                format!("{}, failing", node.state)
+            } else {
+                node.state.to_string()
+            },
+            format_list(&node.addresses),
+            node.generation.to_string(),
+            node.lag.to_string(),
+            format_list(node.tags.iter().chain(&node.user)),
+        ]
+    };
+    format_table(
+        ["NAME", "STATE", "ADDRESSES", "GENERATION", "LAG", "TAGS"],
+        nodes.iter().map(to_row),
+    )
+}
+
+fn render_detail(detail: &NodeDetail) -> String {
+    let node = &detail.node;
+    let state = match (&detail.cut_off_reason, detail.offline_since_unix_ms) {
+        (Some(reason), _) => format!("{}, because {reason}", node.state),
+        (None, Some(since)) => format!("{} since {}", node.state, format_time(since)),
+        (None, None) => node.state.to_string(),
+    };
+    let ellipsis = if detail.peers.len() as u64 == detail.peer_count { "" } else { " ..." };
+    let peers =
+        format!("{}: {}{ellipsis}", format_count(detail.peer_count), format_list(&detail.peers));
+    let fields = format_fields([
+        ("state", Some(state)),
+        ("error", node.error.clone()),
+        ("addresses", Some(format_list(&node.addresses))),
+        ("tags", Some(format_list(&node.tags))),
+        ("user", node.user.clone()),
+        ("generation", Some(format!("{}, with {} unacknowledged", node.generation, node.lag))),
+        (
+            "awaited by",
+            (!detail.awaited_by.is_empty())
+                .then(|| format!("change {}", format_list(&detail.awaited_by))),
+        ),
+        ("lease ends", detail.lease_expires_unix_ms.map(format_time)),
+        (
+            "cut-off",
+            detail.cut_off_unix_ms.map(|it| format!("{}, unless it renews", format_time(it))),
+        ),
+        ("public keys", Some(format_list(&node.public_keys))),
+        ("keys created", detail.keys_created_unix_ms.map(format_time)),
+        ("endpoints", Some(format_list(&detail.endpoints))),
+        ("relay", detail.relay.map(|relay| relay.to_string())),
+        ("peers", Some(if detail.peer_count == 0 { "-".into() } else { peers })),
+    ]);
+    format!("Node {}\n{}", node.name, indent(&fields))
+}

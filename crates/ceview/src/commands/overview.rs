@@ -1,0 +1,46 @@
+//! `ceview overview`.
+
+use ceview_api::Overview;
+
+use crate::operator::change_text::render_headline;
+use crate::operator::format::{format_count, format_fields, format_list, format_quantity, indent};
+use crate::options::GlobalOptions;
+use crate::output::print_result;
+
+pub fn run(options: &GlobalOptions) -> anyhow::Result<()> {
+    options.run_with_client(async |client| {
+        print_result(options.json, &client.get_overview().await?, render)
+    })
+}
+
+fn render(overview: &Overview) -> String {
+    let counts = overview.node_counts.iter().filter(|&(_, &count)| count > 0);
+    let counts: Vec<_> =
+        counts.map(|(state, &count)| format!("{} {state}", format_count(count))).collect();
+    let describe_if_any =
+        |count, remark| (count > 0).then(|| format!("{} {remark}", format_quantity(count, "node")));
+    let fields = format_fields([
+        ("range", Some(format_list(overview.range))),
+        ("nodes", Some(if counts.is_empty() { "none".into() } else { counts.join(", ") })),
+        (
+            "lagging",
+            describe_if_any(overview.lagging_node_count, "(`ceview node list --state live --lag`)"),
+        ),
+        ("failing", describe_if_any(overview.failing_node_count, "(marked in `ceview node list`)")),
+        ("peerings", Some(format_count(overview.peering_count))),
+        (
+            "policy",
+            Some(format!(
+                "{} from change {}",
+                format_quantity(overview.rule_count, "rule"),
+                overview.policy_id
+            )),
+        ),
+        ("generation", Some(format!("{} in epoch {}", overview.generation, overview.epoch))),
+    ]);
+    let changes: Vec<_> = overview.open_changes.iter().map(render_headline).collect();
+    match changes.is_empty() {
+        true => format!("{fields}\nNo change is open."),
+        false => format!("{fields}\nOpen changes\n{}", indent(&changes.join("\n"))),
+    }
+}

@@ -1,0 +1,224 @@
+//! `ceview policy`.
+
+use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use ceview_api::{
+    DiffQuery, ExplainQuery, Explanation, FlowDiff, Operation, PolicyRequest, PolicyVersion,
+    RollbackRequest,
+};
+use ceview_policy::Policy;
+use serde_json::json;
+
+use crate::exit::Failure;
+use crate::operator::change_text::{format_state, join_sections};
+use crate::operator::format::{
+    format_columns, format_list, format_quantity, format_table, format_time, indent,
+};
+use crate::operator::input::{read_csv, read_inventory_rows, read_policy};
+use crate::operator::preview_text::render_flow_diff;
+use crate::operator::submit::{RuleChangeArguments, fetch_preview, submit_change};
+use crate::options::GlobalOptions;
+use crate::output::{note, print_bytes, print_result, warn};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Submit a policy file as a rule change
+    Apply {
+        /// The HuJSON policy, or - for standard input
+        file: PathBuf,
+        /// Also give nodes the tags and users in this CSV, in the same generation
+        #[arg(long, value_name = "CSV")]
+        inventory: Option<PathBuf>,
+        #[command(flatten)]
+        change: RuleChangeArguments,
+    },
+    /// Print the newest saved policy, or an earlier one
+    Get {
+        /// The rule change that saved it
+        id: Option<u64>,
+    },
+    /// Submit an earlier policy again; tags stay as they are
+    Rollback {
+        /// The rule change that saved it
+        id: u64,
+        #[command(flatten)]
+        change: RuleChangeArguments,
+    },
+    /// Validate a policy file and run its tests
+    Check {
+        file: PathBuf,
+        /// Test against the nodes in this CSV, without a cluster
+        #[arg(long, value_name = "CSV")]
+        inventory: Option<PathBuf>,
+    },
+    /// Name the rule that allows a flow, or say that none does
+    Explain {
+        /// A node name or address
+        source: String,
+        /// A node name or address
+        destination: String,
+        /// 443 (TCP), udp:53 or icmp
+        port: String,
+    },
+    /// Compare a file with the newest saved policy, or two saved policies
+    Diff {
+        #[arg(conflicts_with_all = ["from", "to"])]
+        file: Option<PathBuf>,
+        /// The older rule change [default: the one before --to]
+        #[arg(long, value_name = "ID")]
+        from: Option<u64>,
+        /// The newer rule change [default: the newest]
+        #[arg(long, value_name = "ID")]
+        to: Option<u64>,
+    },
+    /// List the policies that can be rolled back to, newest first
+    History {
+        #[arg(long, default_value_t = 50)]
+        limit: usize,
+    },
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::Apply { file, inventory, change } => {
+            let inventory =
+                inventory.as_deref().map(read_inventory_rows).transpose()?.unwrap_or_default();
+            let request = PolicyRequest {
+                text: read_policy(&file)?,
+                inventory,
+                options: change.to_options(),
+            };
+            submit_change(options, &Operation::ApplyPolicy(request), change.submit)
+        }
+        Arguments::Get { id } => print_policy(options, id),
+        Arguments::Rollback { id, change } => {
+            let request = RollbackRequest { id, options: change.to_options() };
+            submit_change(options, &Operation::RollBackPolicy(request), change.submit)
+        }
+        Arguments::Check { file, inventory } => check_policy(options, &file, inventory.as_deref()),
+        Arguments::Explain { source, destination, port } => {
+            options.run_with_client(async |client| {
+                let query = ExplainQuery { source, destination, service: port };
+                print_result(options.json, &client.explain_flow(&query).await?, render_explanation)
+            })
+        }
+        Arguments::Diff { file: Some(file), .. } => {
+            let preview = preview_text(options, read_policy(&file)?)?;
+            let (text_diff, flows) =
+                (preview.text_diff.unwrap_or_default(), preview.flows.unwrap_or_default());
+            let value = json!({ "text_diff": text_diff, "flows": flows });
+            print_result(options.json, &value, |_| {
+                render_diff("saved", &file.to_string_lossy(), &text_diff, &flows)
+            })
+        }
+        Arguments::Diff { file: None, from, to } => options.run_with_client(async |client| {
+            print_result(
+                options.json,
+                &client.diff_policies(DiffQuery { from, to }).await?,
+                |diff| {
+                    let [from, to] = [diff.from, diff.to].map(|id| format!("change {id}"));
+                    render_diff(&from, &to, &diff.text_diff, &diff.flows)
+                },
+            )
+        }),
+        Arguments::History { limit } => options.run_with_client(async |client| {
+            let versions = client.list_policy_versions(limit).await?;
+            print_result(options.json, &versions, |versions| render_history(versions))
+        }),
+    }
+}
+
+fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> {
+    let policy = options.run_with_client(async |client| match id {
+        Some(id) => Ok(client.get_policy_version(id).await?),
+        None => Ok(client.get_policy().await?),
+    })?;
+    if !options.json && !std::io::stdout().is_terminal() {
+        return print_bytes(policy.text.as_bytes());
+    }
+    print_result(options.json, &policy, |policy| {
+        note(&format!("the policy of change {}:", policy.id));
+        policy.text.clone()
+    })
+}
+
+fn preview_text(options: &GlobalOptions, text: String) -> anyhow::Result<ceview_api::Preview> {
+    let operation = Operation::ApplyPolicy(PolicyRequest { text, ..PolicyRequest::default() });
+    options.run_with_client(async |client| fetch_preview(client, &operation).await)
+}
+
+fn check_policy(
+    options: &GlobalOptions,
+    file: &Path,
+    inventory: Option<&Path>,
+) -> anyhow::Result<()> {
+    let text = read_policy(file)?;
+    let name_file = || format!("{file:?}");
+    let policy = Policy::parse(&text).with_context(name_file)?;
+    let print_warnings = || policy.warnings().iter().for_each(|warning| warn(&warning.to_string()));
+    let checked_against = match (inventory, options.get_config_path()) {
+        (Some(path), _) => {
+            let inventory = read_csv(path, ceview_policy::read_inventory)?;
+            print_warnings();
+            policy.check(&inventory.list_subjects()).with_context(name_file)?;
+            "the inventory"
+        }
+        (None, Ok(_)) => {
+            preview_text(options, text).with_context(name_file)?;
+            "the cluster's nodes"
+        }
+        (None, Err(_)) if policy.needs_subjects() => {
+            let message =
+                format!("{file:?} has tests or node names, which need nodes to be checked against");
+            return Err(Failure::usage(message)
+                .with_help("give --inventory CSV, or --config")
+                .into());
+        }
+        (None, Err(_)) => {
+            print_warnings();
+            "no nodes"
+        }
+    };
+    let rule_count = policy.rules().as_slice().len() as u64;
+    let warnings: Vec<_> = policy.warnings().iter().map(ToString::to_string).collect();
+    print_result(options.json, &json!({ "rule_count": rule_count, "warnings": warnings }), |_| {
+        format!("valid: {}, checked against {checked_against}", format_quantity(rule_count, "rule"))
+    })
+}
+
+fn render_explanation(explanation: &Explanation) -> String {
+    let Explanation { is_allowed, source, destination, service, rules, notes } = explanation;
+    let (verdict, reason) = match (is_allowed, rules.is_empty()) {
+        (true, _) => ("allowed", "by this rule:"),
+        (false, true) => ("denied", "because no rule leads from one node to the other"),
+        (false, false) => ("denied", "because the rules between these nodes allow only:"),
+    };
+    let rules =
+        format_columns(rules.iter().map(|rule| [format!("line {}", rule.line), rule.text.clone()]));
+    let notes: String = notes.iter().flat_map(|note| ["note: ", note, "\n"]).collect();
+    format!("{verdict}: {source} -> {destination} {service}, {reason}\n{}{notes}", indent(&rules))
+}
+
+fn render_diff(from: &str, to: &str, text_diff: &str, flows: &FlowDiff) -> String {
+    let text = match text_diff {
+        "" => "The texts are the same.\n".into(),
+        _ => format!("--- {from}\n+++ {to}\n{text_diff}"),
+    };
+    join_sections([text, render_flow_diff(flows)])
+}
+
+fn render_history(versions: &[PolicyVersion]) -> String {
+    let to_row = |PolicyVersion { id, change, .. }: &PolicyVersion| {
+        let change = change.as_ref();
+        [
+            id.to_string(),
+            format_list(change.map(format_state)),
+            format_list(change.map(|change| format_time(change.saved_unix_ms))),
+            format_list(change.map(|change| &change.actor)),
+            format_list(change.map(|change| &change.description)),
+        ]
+    };
+    format_table(["ID", "STATE", "SAVED", "BY", "DESCRIPTION"], versions.iter().map(to_row))
+}

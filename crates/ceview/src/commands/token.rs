@@ -1,0 +1,164 @@
+//! `ceview token`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use ceview_api::{Operation, Token, TokenScope, TokenState};
+
+use crate::operator::format::{format_quantity, format_relative, format_table};
+use crate::operator::submit::{DryRunArguments, submit_action};
+use crate::options::GlobalOptions;
+use crate::output::{note, print_result};
+
+/// A forgotten enrollment token must not admit machines for ever.
+const DEFAULT_ENROLLMENT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Print a new token: by default one that enrolls one node
+    Create(CreateArguments),
+    /// List tokens, without their secrets
+    List {
+        /// Also list expired, used-up and revoked tokens
+        #[arg(long)]
+        all: bool,
+    },
+    /// Revoke a token; nodes that it enrolled stay
+    Revoke {
+        id: String,
+        #[command(flatten)]
+        preview: DryRunArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// The tags of the nodes that enroll with the token
+    #[arg(long = "tag", value_name = "TAG", value_delimiter = ',', num_args = 1..)]
+    tags: Vec<String>,
+    /// The owner of those nodes
+    #[arg(long)]
+    user: Option<String>,
+    /// Enroll any number of nodes
+    #[arg(long)]
+    reusable: bool,
+    /// Enroll at most this many nodes
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    uses: Option<u32>,
+    /// A duration, or never [default: 30d to enroll, never for an operator]
+    #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
+    expires: Option<Lifetime>,
+    /// Enroll a new machine with the name, address and tags of this node, which is then revoked
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["tags", "user", "reusable", "uses"])]
+    replace: Option<String>,
+    /// Create a token for this API instead; the name appears in the audit log
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
+    operator: Option<String>,
+    /// Allow the operator only reads and dry runs
+    #[arg(long, requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
+    read_only: bool,
+    /// Write the operator a configuration file with the token, instead of printing it
+    #[arg(long, value_name = "FILE", requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
+    write_config: Option<PathBuf>,
+}
+
+/// `None` never expires.
+#[derive(Clone, Copy)]
+struct Lifetime(Option<Duration>);
+
+fn parse_lifetime(text: &str) -> Result<Lifetime, humantime::DurationError> {
+    Ok(Lifetime(if text == "never" { None } else { Some(humantime::parse_duration(text)?) }))
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::Create(arguments) => create_token(options, arguments),
+        Arguments::List { all } => options.run_with_client(async |client| {
+            let mut tokens = client.list_tokens().await?;
+            tokens.retain(|token| all || token.state == TokenState::Valid);
+            let to_row = |token: &Token| {
+                [
+                    token.id.clone(),
+                    token.state.to_string(),
+                    format_expiry(token),
+                    describe_scope(&token.scope),
+                ]
+            };
+            print_result(options.json, &tokens, |tokens| {
+                format_table(["ID", "STATE", "EXPIRES", "SCOPE"], tokens.iter().map(to_row))
+            })
+        }),
+        Arguments::Revoke { id, preview } => {
+            let confirmation = format!("token {id} is revoked");
+            submit_action(options, &Operation::RevokeToken(id), preview, confirmation)
+        }
+    }
+}
+
+fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::Result<()> {
+    let CreateArguments {
+        tags,
+        user,
+        reusable,
+        uses,
+        expires,
+        replace,
+        operator,
+        read_only,
+        write_config,
+    } = arguments;
+    if let Some(path) = write_config.as_ref().filter(|path| path.exists()) {
+        anyhow::bail!(
+            "{path:?} exists, and its token would be lost; choose another --write-config"
+        );
+    }
+    let default_lifetime = Lifetime(operator.is_none().then_some(DEFAULT_ENROLLMENT_LIFETIME));
+    let scope = match (operator, replace) {
+        (Some(name), _) => TokenScope::Operator { name, read_only },
+        (None, Some(name)) => TokenScope::Replace { name },
+        (None, None) => TokenScope::Enroll { tags, user, reusable, remaining_uses: uses },
+    };
+    let Lifetime(lifetime) = expires.unwrap_or(default_lifetime);
+    let created =
+        options.run_with_client(async |client| Ok(client.create_token(scope, lifetime).await?))?;
+    let details = &created.details;
+    note(&format!(
+        "token {}: {}; expires {}",
+        details.id,
+        describe_scope(&details.scope),
+        format_expiry(details)
+    ));
+    let Some(path) = write_config else {
+        return print_result(options.json, &created, |created| created.token.clone());
+    };
+    let mut config = options.load_config()?;
+    config.token = created.token.clone();
+    config
+        .save(&path)
+        .with_context(|| format!("cannot write {path:?}; revoke token {}", details.id))?;
+    print_result(options.json, details, |_| format!("wrote {path:?}"))
+}
+
+fn format_expiry(token: &Token) -> String {
+    token.expires_unix_ms.map_or("never".into(), format_relative)
+}
+
+fn describe_scope(scope: &TokenScope) -> String {
+    match scope {
+        TokenScope::Enroll { tags, user, remaining_uses, .. } => {
+            let nodes = remaining_uses
+                .map_or("any number of nodes".into(), |it| format_quantity(it.into(), "node"));
+            let attributes: Vec<_> = tags.iter().chain(user).map(String::as_str).collect();
+            let attributes = if attributes.is_empty() {
+                "any imported name, or untagged".into()
+            } else {
+                attributes.join(" ")
+            };
+            format!("enrolls {nodes} as {attributes}")
+        }
+        TokenScope::Replace { name } => format!("replaces {name}"),
+        TokenScope::Operator { name, read_only: true } => format!("read-only operator {name}"),
+        TokenScope::Operator { name, read_only: false } => format!("admin operator {name}"),
+    }
+}

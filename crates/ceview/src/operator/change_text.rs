@@ -1,0 +1,201 @@
+//! Renders a change: its state, its steps, and what it waits for.
+
+use ceview_api::{
+    Change, ChangeDetail, ChangeKind, ChangeState, HoldKind, NodeState, OpenFlow, Step, Straggler,
+    Stragglers,
+};
+
+use super::format::{
+    format_columns, format_count, format_fields, format_list, format_ms, format_omitted,
+    format_quantity, format_relative, format_table, format_time, indent,
+};
+
+const BAR_WIDTH: u64 = 30;
+const MAX_TAG_COUNT: usize = 6;
+
+pub fn format_state(change: &Change) -> String {
+    if change.is_aborting { "aborting".into() } else { change.state.to_string() }
+}
+
+/// Returns how long after saving the change reached its state, if that is recorded.
+fn format_latency(change: &Change, unix_ms: Option<u64>) -> Option<String> {
+    unix_ms.map(|unix_ms| format_ms(unix_ms.saturating_sub(change.saved_unix_ms)))
+}
+
+pub fn render_headline(change: &Change) -> String {
+    let reached_at =
+        change.ended_unix_ms.or(change.enforced_unix_ms).filter(|_| !change.is_aborting);
+    let latency =
+        format_latency(change, reached_at).map(|it| format!(" after {it}")).unwrap_or_default();
+    let audience = match change.generation {
+        Some(_) => format!(" ({} affected)", format_quantity(change.audience_count, "node")),
+        None => String::new(),
+    };
+    format!(
+        "change {} {}{latency}: {}{audience}",
+        change.id,
+        format_state(change),
+        change.description
+    )
+}
+
+pub fn render_detail(detail: &ChangeDetail) -> String {
+    let change = &detail.change;
+    let after_saving =
+        |unix_ms| format_latency(change, unix_ms).map(|it| format!("{it} after saving"));
+    let is_open = change.state < ChangeState::Complete;
+    let fields = format_fields([
+        ("kind", Some(change.kind.to_string())),
+        ("state", Some(format_state(change))),
+        ("saved", Some(format!("{} by {}", format_time(change.saved_unix_ms), change.actor))),
+        ("generation", change.generation.map(|generation| generation.to_string())),
+        ("affects", change.generation.map(|_| format_quantity(change.audience_count, "node"))),
+        ("enforced", after_saving(change.enforced_unix_ms)),
+        ("ended", after_saving(change.ended_unix_ms)),
+        ("deadline", is_open.then(|| format_time(change.deadline_unix_ms))),
+    ]);
+    let sections = [
+        format!("Change {}: {}\n{}", change.id, change.description, indent(&fields)),
+        indent(&render_steps(detail)),
+        render_hold(detail),
+        render_stragglers("Waits for", &detail.stragglers),
+        render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
+        render_next_steps(detail),
+    ];
+    join_sections(sections)
+}
+
+/// Separates the sections that are not empty with blank lines.
+pub fn join_sections(sections: impl IntoIterator<Item = String>) -> String {
+    sections.into_iter().filter(|section| !section.is_empty()).collect::<Vec<_>>().join("\n")
+}
+
+pub fn render_steps(detail: &ChangeDetail) -> String {
+    let render_step = |Step { name, done_count, total_count }: &Step| {
+        // Rounding down keeps the bar short of full while one node is missing.
+        let filled =
+            (done_count * BAR_WIDTH).checked_div(*total_count).unwrap_or(BAR_WIDTH).min(BAR_WIDTH);
+        let bar = "█".repeat(filled as usize) + &"░".repeat((BAR_WIDTH - filled) as usize);
+        [
+            name.clone(),
+            bar,
+            format!("{} / {}", format_count(*done_count), format_count(*total_count)),
+        ]
+    };
+    let has_started = detail.change.state != ChangeState::Queued;
+    format_columns(detail.steps.iter().filter(|_| has_started).map(render_step))
+}
+
+/// Says in a line or two what the change waits for.
+pub fn summarize_wait(detail: &ChangeDetail) -> String {
+    let hold = detail.hold.as_ref().map(|hold| match &hold.command {
+        Some(command) => format!("waiting: {} (`{command}`)", hold.message),
+        None => format!("waiting: {}", hold.message),
+    });
+    let Stragglers { total_count, nodes, .. } = &detail.stragglers;
+    let stragglers = (*total_count > 0).then(|| {
+        let ellipsis = if nodes.len() as u64 == *total_count { "" } else { " ..." };
+        let names = format_list(nodes.iter().map(|node| &node.name));
+        format!("waiting for {}: {names}{ellipsis}", count_stragglers(&detail.stragglers))
+    });
+    hold.into_iter().chain(stragglers).collect::<Vec<_>>().join("\n")
+}
+
+fn count_stragglers(stragglers: &Stragglers) -> String {
+    let nodes = format_quantity(stragglers.total_count, "node");
+    match stragglers.total_count - stragglers.live_count {
+        0 => nodes,
+        count if count == stragglers.total_count => format_quantity(count, "offline node"),
+        count => format!("{nodes} ({} offline)", format_count(count)),
+    }
+}
+
+fn render_hold(detail: &ChangeDetail) -> String {
+    let Some(hold) = &detail.hold else { return String::new() };
+    let until = hold.until_unix_ms.map(|it| format!(", until {} at the latest", format_time(it)));
+    format!("Waits because {}{}\n", hold.message, until.unwrap_or_default())
+}
+
+pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
+    let Some(until_unix_ms) = stragglers.until_unix_ms else { return String::new() };
+    let mut tags: Vec<_> = stragglers.count_by_tag.iter().collect();
+    tags.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    let tags = tags
+        .iter()
+        .take(MAX_TAG_COUNT)
+        .map(|(tag, count)| format!("{} {tag}", format_count(**count)));
+    let by_tag = match stragglers.nodes.len() as u64 == stragglers.total_count
+        || stragglers.count_by_tag.is_empty()
+    {
+        true => String::new(),
+        false => format!("  by tag: {}\n", tags.collect::<Vec<_>>().join(", ")),
+    };
+    let to_row = |node: &Straggler| {
+        let state =
+            node.error.as_ref().map_or(node.state.to_string(), |error| format!("failing: {error}"));
+        let (since, until) =
+            (format_relative(node.since_unix_ms), format_relative(node.until_unix_ms));
+        [node.name.clone(), node.owes.clone(), since, until, state]
+    };
+    format!(
+        "{heading} {}, until {} at the latest\n{}{}{by_tag}",
+        count_stragglers(stragglers),
+        format_time(until_unix_ms),
+        indent(&format_table(
+            ["NODE", "OWES", "SINCE", "WAIT ENDS", "STATE"],
+            stragglers.nodes.iter().map(to_row)
+        )),
+        format_omitted(stragglers.nodes.len(), stragglers.total_count),
+    )
+}
+
+pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) -> String {
+    if total_count == 0 {
+        return String::new();
+    }
+    let to_row = |flow: &OpenFlow| {
+        let (services, until) = (format_list(&flow.services), format_relative(flow.until_unix_ms));
+        [flow.source.clone(), flow.destination.clone(), services, until]
+    };
+    let table =
+        format_table(["SOURCE", "DESTINATION", "SERVICES", "LEASE ENDS"], flows.iter().map(to_row));
+    let omitted = format_omitted(flows.len(), total_count);
+    format!("{heading}, because neither end has the change\n{}{omitted}", indent(&table))
+}
+
+fn render_next_steps(detail: &ChangeDetail) -> String {
+    let ChangeDetail { change, hold, stragglers, .. } = detail;
+    let (id, mut steps) = (change.id, Vec::new());
+    let mut add = |command: String, purpose: &str| steps.push([command, format!("# {purpose}")]);
+    if let Some((kind, Some(command))) = hold.as_ref().map(|hold| (hold.kind, hold.command.clone()))
+    {
+        if kind == HoldKind::RetireApproval {
+            add(format!("ceview change old-addresses {id}"), "see who still uses old addresses");
+        }
+        add(
+            command,
+            if kind == HoldKind::EarlierChange {
+                "see what that one waits for"
+            } else {
+                "let it go on"
+            },
+        );
+    }
+    if let Some(node) = stragglers.nodes.iter().find(|node| node.state != NodeState::Live) {
+        add(
+            format!("ceview node confirm-down {}", node.name),
+            "only if it is certainly powered off",
+        );
+    }
+    if let Some(node) = stragglers.nodes.iter().find(|node| node.error.is_some()) {
+        add(format!("ceview node show {}", node.name), "see why it cannot apply changes");
+    }
+    if change.kind == ChangeKind::Policy && detail.open_flow_count > 0 {
+        add("ceview policy apply FILE --overlap".into(), "start the next rule change anyway");
+    }
+    if steps.is_empty() {
+        String::new()
+    } else {
+        format!("Next\n{}", indent(&format_columns(steps)))
+    }
+}

@@ -1,0 +1,52 @@
+//! Reads the operator's policy and CSV files. `-` stands for standard input.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use anyhow::Context;
+use ceview_api::InventoryRow;
+use ceview_policy::{Inventory, MAX_CSV_BYTES, MAX_POLICY_BYTES};
+
+use crate::exit::Failure;
+
+fn read_text(path: &Path, max_bytes: usize) -> anyhow::Result<String> {
+    let read_bytes = || -> io::Result<_> {
+        let source: Box<dyn Read> =
+            if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+        let mut bytes = Vec::new();
+        source.take(max_bytes as u64 + 1).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    };
+    let bytes = read_bytes().with_context(|| format!("cannot read {path:?}"))?;
+    anyhow::ensure!(
+        bytes.len() <= max_bytes,
+        "{path:?} exceeds the size limit of {max_bytes} bytes"
+    );
+    String::from_utf8(bytes).map_err(|error| {
+        let message = format!("{path:?} is not UTF-8 text: {}", error.utf8_error());
+        Failure::failed(message).with_help("save it with the encoding UTF-8").into()
+    })
+}
+
+pub fn read_policy(path: &Path) -> anyhow::Result<String> {
+    read_text(path, MAX_POLICY_BYTES)
+}
+
+pub fn read_csv<T>(
+    path: &Path,
+    parse: fn(&str) -> Result<T, ceview_policy::CsvError>,
+) -> anyhow::Result<T> {
+    parse(&read_text(path, MAX_CSV_BYTES)?).with_context(|| format!("{path:?}"))
+}
+
+pub fn read_inventory_rows(path: &Path) -> anyhow::Result<Vec<InventoryRow>> {
+    let Inventory { rows, has_user_column } = read_csv(path, ceview_policy::read_inventory)?;
+    let to_row = |ceview_policy::InventoryRow { identity, address }| InventoryRow {
+        name: identity.name.into(),
+        address,
+        tags: identity.tags.into_iter().map(String::from).collect(),
+        user: has_user_column.then(|| identity.user.unwrap_or_default().into()),
+    };
+    Ok(rows.into_iter().map(to_row).collect())
+}

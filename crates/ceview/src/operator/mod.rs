@@ -1,0 +1,8 @@
+//! What the operator subcommands share: reading input files, submitting, waiting and rendering.
+
+pub mod change_text;
+pub mod format;
+pub mod input;
+pub mod preview_text;
+pub mod submit;
+pub mod wait;

@@ -1,0 +1,83 @@
+//! Renders a dry run, and the difference between two policies.
+
+use ceview_api::{AddressMap, AddressMove, ChangeKind, FlowChange, FlowDiff, Preview};
+
+use super::change_text::{join_sections, render_open_flows, render_stragglers};
+use super::format::{
+    format_count, format_list, format_omitted, format_quantity, format_table, indent,
+};
+
+/// `--json` prints the longer lists.
+const MAX_ROW_COUNT: usize = 20;
+const MAX_DIFF_LINE_COUNT: usize = 200;
+
+pub fn render_preview(preview: &Preview) -> String {
+    let mut headline =
+        format!("Dry run, nothing was changed. This would {}.\n", preview.description);
+    if preview.kind.is_some() {
+        headline += &format!("It affects {}.\n", format_quantity(preview.audience_count, "node"));
+    }
+    if let Some(id) = preview.queued_behind {
+        headline += &format!("It would queue behind change {id}, unless --overlap is given.\n");
+    }
+    let text_diff =
+        preview.text_diff.as_deref().filter(|_| preview.kind == Some(ChangeKind::Renumber));
+    let mut stragglers = preview.stragglers.clone();
+    stragglers.nodes.truncate(MAX_ROW_COUNT);
+    let open_flows = &preview.open_flows[..preview.open_flows.len().min(MAX_ROW_COUNT)];
+    join_sections([
+        headline,
+        preview.flows.as_ref().map(render_flow_diff).unwrap_or_default(),
+        preview.address_map.as_ref().map(render_address_map).unwrap_or_default(),
+        text_diff.map(render_rewritten_literals).unwrap_or_default(),
+        match preview.kind {
+            Some(_) if stragglers.total_count == 0 => "No offline node would hold it up.\n".into(),
+            _ => render_stragglers("Completion would wait for", &stragglers),
+        },
+        render_open_flows("Could still flow", open_flows, preview.open_flow_count),
+    ])
+}
+
+pub fn render_flow_diff(diff: &FlowDiff) -> String {
+    if diff.opened_count + diff.closed_count == 0 {
+        return "No flow between today's nodes opens or closes.\n".into();
+    }
+    join_sections([
+        render_flow_changes("Opens", &diff.opened, diff.opened_count),
+        render_flow_changes("Closes", &diff.closed, diff.closed_count),
+    ])
+}
+
+fn render_flow_changes(heading: &str, changes: &[FlowChange], total_count: u64) -> String {
+    if total_count == 0 {
+        return String::new();
+    }
+    let to_row = |change: &FlowChange| {
+        [
+            format!("{} ({})", change.source, format_count(change.source_count)),
+            format!("{} ({})", change.destination, format_count(change.destination_count)),
+            format_list(&change.services),
+            format_count(change.pair_count),
+        ]
+    };
+    let header = ["FROM (NODES)", "TO (NODES)", "SERVICES", "NODE PAIRS"];
+    let table = format_table(header, changes.iter().take(MAX_ROW_COUNT).map(to_row));
+    format!("{heading}\n{}{}", indent(&table), format_omitted(MAX_ROW_COUNT, total_count))
+}
+
+fn render_address_map(map: &AddressMap) -> String {
+    let to_row = |AddressMove { name, old, new }: &AddressMove| {
+        [format_list(name), old.to_string(), new.to_string()]
+    };
+    let table =
+        format_table(["NODE", "OLD", "NEW"], map.moves.iter().take(MAX_ROW_COUNT).map(to_row));
+    let move_count = map.moves.len() as u64;
+    let omitted = format_omitted(MAX_ROW_COUNT, move_count);
+    format!("Moves {}\n{}{omitted}", format_quantity(move_count, "node"), indent(&table))
+}
+
+fn render_rewritten_literals(text_diff: &str) -> String {
+    let lines: Vec<_> = text_diff.lines().take(MAX_DIFF_LINE_COUNT).collect();
+    let omitted = format_omitted(lines.len(), text_diff.lines().count() as u64);
+    format!("Rewrites the policy's literals\n{}{omitted}", indent(&lines.join("\n")))
+}

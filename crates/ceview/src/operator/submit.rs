@@ -1,0 +1,122 @@
+//! Submits or previews one operation, and waits for the change that it creates.
+
+use std::time::Duration;
+
+use ceview_api::{Client, ClientError, Operation, Outcome, RuleChangeOptions};
+
+use super::change_text::render_headline;
+use super::preview_text::render_preview;
+use super::wait::{Milestone, wait_and_print};
+use crate::options::GlobalOptions;
+use crate::output::{note, print_result, warn};
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct DryRunArguments {
+    /// Show what would happen, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct SubmitArguments {
+    #[command(flatten)]
+    pub preview: DryRunArguments,
+    /// Return once the change is in this state or a later one
+    #[arg(long, value_enum, default_value_t = Milestone::Enforced, value_name = "STATE")]
+    pub wait: Milestone,
+    /// Stop waiting after this time and exit with status 3; the change goes on
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub wait_timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct DeadlineArguments {
+    /// Cut off the nodes that still hold the change up after this time [default: the offline_deadline setting]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct RuleChangeArguments {
+    /// Refuse unless this is the newest saved rule change; 0 stands for none
+    #[arg(long, value_name = "ID")]
+    if_match: Option<u64>,
+    /// Start without waiting for earlier rule changes, whose removed flows may then still pass
+    #[arg(long)]
+    overlap: bool,
+    #[command(flatten)]
+    deadline: DeadlineArguments,
+    #[command(flatten)]
+    pub submit: SubmitArguments,
+}
+
+impl RuleChangeArguments {
+    pub fn to_options(self) -> RuleChangeOptions {
+        RuleChangeOptions {
+            if_match: self.if_match,
+            overlap: self.overlap,
+            deadline: self.deadline.deadline,
+        }
+    }
+}
+
+/// Runs an operation that creates or affects a change, and prints the change.
+pub fn submit_change(
+    options: &GlobalOptions,
+    operation: &Operation,
+    arguments: SubmitArguments,
+) -> anyhow::Result<()> {
+    options.run_with_client(async |client| {
+        if arguments.preview.dry_run {
+            return print_preview(options, client, operation).await;
+        }
+        let outcome = report_warnings(client.submit(operation).await?);
+        let change =
+            outcome.change.ok_or_else(|| ClientError::Response("it names no change".into()))?;
+        if arguments.wait == Milestone::Saved {
+            return print_result(options.json, &change, render_headline);
+        }
+        note(&format!("change {} saved: {}", change.id, change.description));
+        wait_and_print(options, client, change, arguments.wait, arguments.wait_timeout).await
+    })
+}
+
+/// Runs an operation that is finished once it is saved, and prints `confirmation`.
+pub fn submit_action(
+    options: &GlobalOptions,
+    operation: &Operation,
+    arguments: DryRunArguments,
+    confirmation: String,
+) -> anyhow::Result<()> {
+    options.run_with_client(async |client| {
+        if arguments.dry_run {
+            return print_preview(options, client, operation).await;
+        }
+        report_warnings(client.submit(operation).await?);
+        print_result(options.json, &serde_json::json!({ "message": confirmation }), |_| {
+            confirmation
+        })
+    })
+}
+
+async fn print_preview(
+    options: &GlobalOptions,
+    client: &Client,
+    operation: &Operation,
+) -> anyhow::Result<()> {
+    let preview = fetch_preview(client, operation).await?;
+    print_result(options.json, &preview, render_preview)
+}
+
+pub async fn fetch_preview(
+    client: &Client,
+    operation: &Operation,
+) -> anyhow::Result<ceview_api::Preview> {
+    let preview = report_warnings(client.preview(operation).await?).preview;
+    preview.ok_or_else(|| anyhow::anyhow!("the controller's response to a dry run has no preview"))
+}
+
+fn report_warnings(outcome: Outcome) -> Outcome {
+    outcome.warnings.iter().for_each(|warning| warn(warning));
+    outcome
+}

@@ -1,0 +1,155 @@
+//! Waits for a change, and shows its progress on stderr meanwhile.
+
+use std::convert::Infallible;
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use ceview_api::{Change, ChangeDetail, ChangeState, Client, ClientError, HoldKind};
+use derive_more::Display;
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::time::sleep;
+
+use super::change_text::{render_headline, render_steps, summarize_wait};
+use crate::exit::Failure;
+use crate::options::GlobalOptions;
+use crate::output::{escape_lines, note, print_result};
+
+/// Also the delay before the first frame, so that a quick change costs no progress query.
+const FRAME_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Without a terminal, a line is printed at most this often, and only if it differs from the last.
+const LINE_INTERVAL: Duration = Duration::from_secs(3);
+const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, clap::ValueEnum)]
+#[display(rename_all = "snake_case")]
+pub enum Milestone {
+    /// A controller majority has recorded the change
+    #[value(alias = "queued")]
+    Saved,
+    /// The change has started
+    Running,
+    /// Every live node has applied the change
+    Enforced,
+    /// The change is final everywhere
+    Complete,
+    /// An abort has finished
+    Aborted,
+}
+
+impl Milestone {
+    fn to_state(self) -> ChangeState {
+        match self {
+            Self::Saved => ChangeState::Queued,
+            Self::Running => ChangeState::Running,
+            Self::Enforced => ChangeState::Enforced,
+            Self::Complete => ChangeState::Complete,
+            Self::Aborted => ChangeState::Aborted,
+        }
+    }
+}
+
+/// Waits until `change` reaches `milestone`, and prints it even if the wait fails, so that a
+/// script always gets the ID.
+pub async fn wait_and_print(
+    options: &GlobalOptions,
+    client: &Client,
+    change: Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let (id, mut latest) = (change.id, change);
+    let result = match latest.state >= milestone.to_state().min(ChangeState::Complete) {
+        true => Ok(()),
+        false => {
+            let wait = client.wait_for_change(id, milestone.to_state());
+            wait_with_progress(client, &mut latest, wait, timeout).await
+        }
+    };
+    print_result(options.json, &latest, render_headline)?;
+    result?;
+    let is_unexpected_end = match latest.state {
+        ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
+        ChangeState::Complete => milestone == Milestone::Aborted,
+        _ => false,
+    };
+    anyhow::ensure!(!is_unexpected_end, "change {id} ended as {}, not {milestone}", latest.state);
+    Ok(())
+}
+
+/// Waits for the abort of `change`. An abort counts as enforced once it waits for no live node.
+pub async fn wait_for_abort_and_print(
+    options: &GlobalOptions,
+    client: &Client,
+    mut change: Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let id = change.id;
+    let wait = async {
+        if matches!(milestone, Milestone::Complete | Milestone::Aborted) {
+            return client.wait_for_change(id, ChangeState::Complete).await;
+        }
+        loop {
+            let ChangeDetail { change, stragglers, hold, .. } = client.get_change(id, 0).await?;
+            let is_draining = hold.is_some_and(|hold| hold.kind == HoldKind::Drain);
+            let is_held_by_absent =
+                stragglers.total_count > 0 && stragglers.live_count == 0 && !is_draining;
+            if milestone != Milestone::Enforced
+                || change.state >= ChangeState::Complete
+                || is_held_by_absent
+            {
+                return Ok(change);
+            }
+            sleep(ABORT_POLL_INTERVAL).await;
+        }
+    };
+    let result = wait_with_progress(client, &mut change, wait, timeout).await;
+    print_result(options.json, &change, render_headline)?;
+    Ok(result?)
+}
+
+/// Runs `wait`, and keeps `latest` up to date.
+async fn wait_with_progress(
+    client: &Client,
+    latest: &mut Change,
+    wait: impl Future<Output = Result<Change, ClientError>>,
+    timeout: Option<Duration>,
+) -> Result<(), Failure> {
+    let id = latest.id;
+    let result = tokio::select! {
+        biased;
+        result = wait => result.map_err(|error| format!("change {id} is saved, but its state is unknown: {error}")),
+        () = sleep(timeout.unwrap_or(Duration::MAX)) => Err(format!("timed out waiting for change {id}, which goes on")),
+        never = show_progress(client, latest) => match never {},
+    };
+    let to_failure = |message| {
+        Failure::unknown(message)
+            .with_help(format!("`ceview change show {id}` says what it waits for"))
+    };
+    *latest = result.map_err(to_failure)?;
+    Ok(())
+}
+
+async fn show_progress(client: &Client, latest: &mut Change) -> Infallible {
+    let is_terminal = std::io::stderr().is_terminal();
+    let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
+    // Dropping the bar clears its lines.
+    let frame = ProgressBar::no_length().with_style(style);
+    let mut last_summary = String::new();
+    loop {
+        sleep(if is_terminal { FRAME_INTERVAL } else { LINE_INTERVAL }).await;
+        // The wait itself reports a cluster that cannot be reached.
+        let Ok(detail) = client.get_change(latest.id, 3).await else { continue };
+        let summary = summarize_wait(&detail);
+        if is_terminal {
+            frame.set_message(
+                escape_lines(&format!("{}{summary}", render_steps(&detail))).into_owned(),
+            );
+        } else if summary != last_summary && !summary.is_empty() {
+            note(&summary);
+            last_summary = summary;
+        }
+        *latest = detail.change;
+    }
+}
