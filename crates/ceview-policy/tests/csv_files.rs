@@ -1,0 +1,80 @@
+//! Inventories and address maps, as spreadsheets save them.
+
+use ceview_policy::{
+    read_address_map, read_inventory, write_address_map, write_inventory, write_table,
+};
+
+const CLEAN: &str = "name,address,tags,user\ndb,10.0.0.1,tag:a tag:b,\nlaptop,10.0.0.2,,a@x\n";
+
+#[test]
+fn spreadsheet_variants_equal_the_clean_file() {
+    let variants = [
+        format!("\u{feff}{}", CLEAN.replace('\n', "\r\n")),
+        CLEAN.replace('\n', "\r"),
+        format!("sep=;\n{}", CLEAN.replace(',', ";")),
+        CLEAN.replace(',', "\t"),
+        CLEAN.replace(',', " , "),
+        CLEAN.to_uppercase(),
+        CLEAN.replace('\n', ",,\n,,,\n\n"),
+        format!("Fleet inventory,,,\nname\n\n{CLEAN}"),
+        CLEAN.replace("tag:a tag:b", "\"b, a;\nb\""),
+        CLEAN.replace("laptop", "name,address,tags,user\nlaptop"),
+        CLEAN.replace("tag:b,", "tag:b").replace(".1,", ".1/32,"),
+        "User,Site,Tags,IP Address,Hostname\n,x,a b,10.0.0.1,db\na@x,y,,10.0.0.2,laptop".into(),
+    ];
+    for text in variants {
+        assert_eq!(read_inventory(&text), Ok(read_inventory(CLEAN).unwrap()), "text={text:?}");
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_value() {
+    let test_cases = [
+        ("laptop", "DB", "line 3: db is also on line 2"),
+        (".2", ".1", "line 3: 10.0.0.1 is also on line 2"),
+        ("laptop", "\n\nmy laptop", "line 5: invalid node name \"my laptop\""),
+        ("laptop", "=1+1", "line 3: invalid node name \"=1+1\""),
+        ("10.0.0.2", "10.0.0.02", "line 3: invalid address \"10.0.0.02\""),
+        ("a@x", "a", "line 3: invalid user \"a\""),
+        ("tag:a tag:b,", "a,b,c", "line 2: cell \"c\" is beyond the header's 4 columns"),
+        ("address", "adress", "line 1: unknown column \"adress\": did you mean \"address\"?"),
+        ("tags", "roles", "line 1: missing column \"tags\""),
+        ("user\n", "user,IP\n", "line 1: columns \"address\" and \"IP\" both mean \"address\""),
+        (CLEAN, "", "line 1: missing column \"name\""),
+    ];
+    for (original, replacement, expected) in test_cases {
+        for line_ending in ["\n", "\r\n", "\r"] {
+            let text = CLEAN.replace(original, replacement).replace('\n', line_ending);
+            let error = read_inventory(&text).unwrap_err().to_string();
+            assert!(error.starts_with(expected), "text={text:?}: {error}");
+        }
+    }
+}
+
+#[test]
+fn address_and_user_columns_are_optional() {
+    let inventory = read_inventory("name,tags\ndb,a\n").unwrap();
+    assert_eq!((inventory.rows[0].address, inventory.has_user_column), (None, false));
+}
+
+#[test]
+fn exports_can_be_read_back() {
+    assert_eq!(write_inventory(read_inventory(CLEAN).unwrap().list_subjects()), CLEAN);
+    let example = include_str!("../../../examples/address-map.csv");
+    let addresses = read_address_map(example).unwrap();
+    let old_addresses = [[10, 10, 0, 10].into(), [10, 10, 0, 11].into()];
+    let moves = addresses.iter().zip(old_addresses).map(|((name, &new), old)| (&**name, old, new));
+    assert_eq!(write_address_map(moves), example);
+}
+
+#[test]
+fn address_map_refuses_two_owners_of_one_address() {
+    let error = read_address_map("name,New Address\na,10.0.0.1\nb,10.0.0.1\n").unwrap_err();
+    assert_eq!(error.line, 3);
+}
+
+#[test]
+fn exported_cells_are_never_formulas() {
+    let rows = ["=1+1", " @SUM(A1)", "-2", "+2", "\tx", "a,=b"].map(|cell| [cell.to_owned()]);
+    assert_eq!(write_table(["c"], rows), "c\n'=1+1\n' @SUM(A1)\n'-2\n'+2\n'\tx\n\"a,=b\"\n");
+}
