@@ -86,7 +86,7 @@ pub struct SourceGroup {
 
 /// What some blocks allow between two sets of nodes.
 pub struct Coverage<'a> {
-    destinations: &'a RoaringBitmap,
+    pub destinations: &'a RoaringBitmap,
     /// By source set: the destinations that each service is allowed to.
     allowed: HashMap<SetId, Vec<(Service, RoaringBitmap)>>,
     /// A partition of the source nodes.

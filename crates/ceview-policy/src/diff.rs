@@ -137,8 +137,27 @@ fn measure_change(
     if services.is_empty() || sources.is_empty() || destinations.is_empty() {
         return None;
     }
-    let coverage = Coverage::new(sets, source, destination, blocks);
-    let mut ranges = coverage.split_services(&services);
+    let change = FlowChange {
+        source: rule.source.clone(),
+        destination: rule.destination.clone(),
+        services,
+        source_count: 0,
+        destination_count: 0,
+        pair_count: 0,
+    };
+    let change = if blocks.is_empty() && sources.len() > 1 {
+        let pair_count =
+            sources.len() * destinations.len() - sources.intersection_len(destinations);
+        let source_count = sources.len().min(pair_count);
+        FlowChange { source_count, destination_count: destinations.len(), pair_count, ..change }
+    } else {
+        count_denied(sets, &Coverage::new(sets, source, destination, blocks), change)
+    };
+    (change.pair_count > 0).then_some(change)
+}
+
+/// Narrows the services of `change` to those that `coverage` denies, and fills in its counts.
+fn count_denied(sets: &NodeSets, coverage: &Coverage<'_>, mut change: FlowChange) -> FlowChange {
     let find_denied = |group: &SourceGroup, range: &Service| {
         let mut denied = coverage.find_denied(group, range.protocol, range.first_port);
         if group.node_count == 1 {
@@ -146,10 +165,11 @@ fn measure_change(
         }
         denied
     };
+    let mut ranges = coverage.split_services(&change.services);
     ranges
         .retain(|range| coverage.groups.iter().any(|group| !find_denied(group, range).is_empty()));
 
-    let (mut source_count, mut pair_count) = (0, 0);
+    let destinations = coverage.destinations;
     let mut changed_destinations = RoaringBitmap::new();
     for group in &coverage.groups {
         let is_excluded = group.node_count == 1 && destinations.contains(group.representatives[0]);
@@ -162,19 +182,14 @@ fn measure_change(
         }
         let own_classes = group.representatives.iter().filter(|&&node| denied.contains(node));
         let self_pair_count: u64 = own_classes.map(|&node| sets.get_class_size(node)).sum();
-        let group_pair_count = group.node_count * denied.len() - self_pair_count;
-        pair_count += group_pair_count;
-        source_count += group.node_count.min(group_pair_count);
+        let pair_count = group.node_count * denied.len() - self_pair_count;
+        change.pair_count += pair_count;
+        // A source has no pair only if it is the group's one denied destination.
+        change.source_count += group.node_count.min(pair_count);
         changed_destinations |= denied;
     }
-    (pair_count > 0).then(|| FlowChange {
-        source: rule.source.clone(),
-        destination: rule.destination.clone(),
-        services: merge_services(ranges),
-        source_count,
-        destination_count: changed_destinations.len(),
-        pair_count,
-    })
+    change.destination_count = changed_destinations.len();
+    FlowChange { services: merge_services(ranges), ..change }
 }
 
 /// Sorts `services`, and joins those that overlap or are adjacent.

@@ -83,7 +83,9 @@ impl<'a> Rows<'a> {
                 // The reader's own line number is that of the end of the previous row.
                 let tail = self.text[previous_end..].trim_start_matches(['\r', '\n']);
                 let start = self.text.len() - tail.len();
-                self.line += self.text[self.offset..start].matches('\n').count();
+                let skipped = &self.text[self.offset..start];
+                self.line +=
+                    skipped.matches(['\r', '\n']).count() - skipped.matches("\r\n").count();
                 self.offset = start;
                 return true;
             }

@@ -1,9 +1,11 @@
 //! Runs the `tests` of a policy against the nodes of a mesh.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use ipnet::Ipv4Net;
 use smallvec::SmallVec;
 
 use crate::coverage::{BlockIndex, Coverage};
@@ -40,13 +42,14 @@ pub fn run_assertions(
         return Ok(());
     }
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
-    let mut members = select_members(selectors, subjects);
+    let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
+    let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends), subjects);
+    let mut members = select_members(selectors, &subjects);
     let mut placeholders = Vec::new();
     for (selector, nodes) in members.iter_mut().filter(|(_, nodes)| nodes.is_empty()) {
         nodes.push((subjects.len() + placeholders.len()) as u32);
         placeholders.push(build_placeholder(selector));
     }
-    let mut subjects = subjects.to_vec();
     subjects.extend(
         placeholders.iter().map(|(identity, address)| Subject { identity, address: *address }),
     );
@@ -64,6 +67,33 @@ pub fn run_assertions(
     let Some((assertion, (source, destination))) = failures.next() else { return Ok(()) };
     let pair = [source, destination].map(|node| subjects[node as usize]);
     Err(describe_failure(assertion, pair, rules, failures.count()))
+}
+
+/// Drops each subject that has the tags and user of an earlier one, unless one of `selectors`
+/// tells them apart by name or address.
+fn deduplicate_subjects<'a, 's>(
+    selectors: impl Iterator<Item = &'a Selector>,
+    subjects: &[Subject<'s>],
+) -> Vec<Subject<'s>> {
+    let (mut names, mut networks) = (HashSet::default(), HashSet::default());
+    for selector in selectors {
+        match selector {
+            Selector::Node(name) => _ = names.insert(name),
+            Selector::Network(network) => _ = networks.insert(*network),
+            _ => {}
+        }
+    }
+    let prefix_lengths: BTreeSet<_> = networks.iter().map(Ipv4Net::prefix_len).collect();
+    let mut seen_keys = HashSet::default();
+    let is_distinct = |&Subject { identity, address }: &Subject<'s>| {
+        // Networks nest, so the longest match determines all others.
+        let enclosing =
+            prefix_lengths.iter().map(|&length| Ipv4Net::new_assert(address, length).trunc());
+        let network = enclosing.rev().find(|network| networks.contains(network));
+        names.contains(&identity.name)
+            || seen_keys.insert((&identity.tags, &identity.user, network))
+    };
+    subjects.iter().copied().filter(is_distinct).collect()
 }
 
 /// Returns a node that has only the attribute that `selector` names. It is tested when no real

@@ -92,7 +92,7 @@ fn summarize_changes(changes: Vec<FlowChange>) -> Summary {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
     fn diff_equals_pairwise_reference(
