@@ -16,7 +16,9 @@ use crate::key_ring::KeyRing;
 use crate::lease::LeaseState;
 use crate::outbox::{Confirmations, PeeringRequests};
 use crate::persistence::Persistence;
-use crate::{Checkpoint, ClockReading, Header, KeyPair, Millis, StopReason, StoredNode, Write};
+use crate::{
+    Checkpoint, ClockReading, Header, KeyPair, LogRecord, Millis, StopReason, StoredNode, Write,
+};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ClientConfig {
@@ -46,8 +48,8 @@ enum Phase {
     PreparingResync {
         key_request: Option<Generation>,
     },
-    AwaitingResyncWelcome,
-    AwaitingSnapshot,
+    /// Welcomed, and waiting for the backlog or a snapshot.
+    AwaitingView,
     Established(Sent),
 }
 
@@ -92,7 +94,6 @@ pub struct ControlClient {
     /// Why the last update or snapshot was refused, until one is applied.
     apply_error: Option<SmolStr>,
     listen_port: u16,
-    max_unix_ms: u64,
     has_listeners: bool,
     is_shutting_down: bool,
 }
@@ -125,7 +126,6 @@ impl ControlClient {
             last_edit: Generation(0),
             apply_error: None,
             listen_port: stored.header.listen_port,
-            max_unix_ms: stored.header.max_unix_ms,
             has_listeners: true,
             is_shutting_down: false,
             config,
@@ -220,7 +220,6 @@ impl ControlClient {
             cluster: self.cluster.clone(),
             lease: self.lease.to_stored(now),
             listen_port: self.listen_port,
-            max_unix_ms: self.max_unix_ms.max(now.unix_ms),
         }))
     }
 
@@ -254,6 +253,18 @@ impl ControlClient {
     pub fn set_listen_port(&mut self, listen_port: u16) {
         if std::mem::replace(&mut self.listen_port, listen_port) != listen_port {
             self.persistence.mark_header_dirty();
+        }
+    }
+
+    pub fn get_handshake_unix_ms(&self) -> u64 {
+        self.state.as_ref().map_or(0, |state| state.handshake_unix_ms)
+    }
+
+    /// Stores the timestamp of the newest handshake for the next run.
+    pub fn set_handshake_unix_ms(&mut self, unix_ms: u64) {
+        if let Some(state) = self.state.as_mut().filter(|state| state.handshake_unix_ms < unix_ms) {
+            state.handshake_unix_ms = unix_ms;
+            self.persistence.append_record(LogRecord::Handshake { unix_ms }, &state.view);
         }
     }
 

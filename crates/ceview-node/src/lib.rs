@@ -1,10 +1,12 @@
 //! The protocol logic of one node, without I/O.
 //!
 //! [`ControlClient`] is the node's side of the control protocol: its view, key ring and lease.
+//! [`Node`] joins it to a data plane.
 
 mod client;
 mod key_ring;
 mod lease;
+mod node;
 mod outbox;
 mod persistence;
 mod refusal;
@@ -12,6 +14,7 @@ mod refusal;
 pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};
 pub use key_ring::{KeyPair, SecretKeys};
 pub use lease::{ClockReading, StoredLease};
+pub use node::{Node, Now};
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};
 pub use refusal::{FlowRefusal, Refusal, StopReason};
 

@@ -71,8 +71,12 @@ pub(crate) struct PeeringRequests {
 }
 
 impl PeeringRequests {
+    /// Further requests are dropped, and time out in the application.
+    const MAX_OPEN_COUNT: usize = 1 << 16;
+
     pub fn add_target(&mut self, target: PeerTarget) {
-        if self.open.insert(target.clone()) {
+        if self.open.len() < Self::MAX_OPEN_COUNT {
+            self.open.insert(target.clone());
             self.unsent.insert(target);
         }
     }

@@ -27,9 +27,6 @@ pub struct Header {
     pub lease: Option<StoredLease>,
     /// The UDP port of the last run, or 0.
     pub listen_port: u16,
-    /// The newest wall-clock time of any run. WireGuard peers ignore a handshake whose timestamp
-    /// is older than one that they have seen.
-    pub max_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,12 +34,16 @@ pub struct Checkpoint {
     pub view: NodeView,
     /// The version of the last `Endpoints` message that `view` includes.
     pub endpoints_version: u64,
+    /// The timestamp of a recent handshake. Peers ignore a handshake that is older than one they
+    /// have seen, so the next run starts from here if the wall clock went backwards.
+    pub handshake_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LogRecord {
     Update(Update),
     Endpoints { version: u64, peers: Vec<(NodeId, Arc<Endpoints>)> },
+    Handshake { unix_ms: u64 },
 }
 
 impl LogRecord {
@@ -58,6 +59,7 @@ impl LogRecord {
                 operations.map(get_operation_weight).sum()
             }
             Self::Endpoints { peers, .. } => peers.len(),
+            Self::Handshake { .. } => 0,
         }
     }
 }
@@ -99,6 +101,7 @@ impl StoredNode {
         for record in std::mem::take(&mut self.log) {
             match record {
                 LogRecord::Update(update) => drop(checkpoint.view.apply_update(&update)?),
+                LogRecord::Handshake { unix_ms } => checkpoint.handshake_unix_ms = unix_ms,
                 LogRecord::Endpoints { version, peers } => {
                     checkpoint.endpoints_version = version;
                     for (node_id, endpoints) in peers {

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 
 use ceview_model::control::PeeringRefusal;
+use ceview_tunnel::RefusalReason;
 use serde::{Deserialize, Serialize};
 
 /// Why a node forwards nothing.
@@ -57,4 +58,16 @@ pub struct FlowRefusal {
     pub local: SocketAddrV4,
     pub remote: SocketAddrV4,
     pub reason: Refusal,
+}
+
+impl From<ceview_tunnel::FlowRefusal> for FlowRefusal {
+    fn from(refusal: ceview_tunnel::FlowRefusal) -> Self {
+        let reason = match refusal.reason {
+            RefusalReason::DeniedByPolicy => Refusal::DeniedByPolicy,
+            RefusalReason::AddressRetired => Refusal::AddressRetired,
+            RefusalReason::PeerCutOff => Refusal::PeerCutOff,
+            RefusalReason::LocalCutOff => StopReason::CutOff.into(),
+        };
+        Self { protocol: refusal.protocol, local: refusal.local, remote: refusal.remote, reason }
+    }
 }

@@ -68,10 +68,11 @@ impl ControlClient {
                 return Err(ClientError::Rejected(rejection));
             }
             (
-                Phase::AwaitingWelcome | Phase::AwaitingResyncWelcome,
+                Phase::AwaitingWelcome,
                 Message::Welcome { node_id, incarnation, peering_idle_timeout },
             ) => {
-                self.handle_welcome(node_id)?;
+                self.validate_node_id(node_id)?;
+                self.phase = Phase::AwaitingView;
                 ClientEvent::Welcomed { incarnation, peering_idle_timeout }
             }
             (Phase::AwaitingWelcome, Message::ResyncRequired { reason, key_request }) => {
@@ -84,10 +85,12 @@ impl ControlClient {
                 self.phase = Phase::PreparingResync { key_request };
                 ClientEvent::ResyncRequired(reason)
             }
-            (Phase::AwaitingSnapshot | Phase::Established(_), Message::Snapshot(snapshot)) => {
+            (Phase::AwaitingView | Phase::Established(_), Message::Snapshot(snapshot)) => {
                 ClientEvent::SnapshotApplied(self.apply_snapshot(*snapshot)?)
             }
-            (Phase::Established(_), Message::Update(update)) => self.apply_update(update)?,
+            (Phase::AwaitingView | Phase::Established(_), Message::Update(update)) => {
+                self.apply_update(update)?
+            }
             (Phase::Established(_), Message::Endpoints { version, peers }) => {
                 ClientEvent::EndpointsChanged(self.apply_endpoints(version, peers))
             }
@@ -117,16 +120,6 @@ impl ControlClient {
         Ok(Some(event))
     }
 
-    fn handle_welcome(&mut self, node_id: NodeId) -> Result<(), ClientError> {
-        self.validate_node_id(node_id)?;
-        if self.phase == Phase::AwaitingResyncWelcome || self.state.is_none() {
-            self.phase = Phase::AwaitingSnapshot;
-        } else {
-            self.establish_connection();
-        }
-        Ok(())
-    }
-
     fn validate_node_id(&self, announced: NodeId) -> Result<(), ClientError> {
         match self.view().map(|view| view.local.id) {
             Some(local) if local != announced => {
@@ -152,6 +145,9 @@ impl ControlClient {
             self.last_edit = generation;
         }
         self.handle_view_change(&change);
+        if self.phase == Phase::AwaitingView {
+            self.establish_connection();
+        }
         Ok(ClientEvent::Applied { update, change })
     }
 
@@ -168,7 +164,8 @@ impl ControlClient {
         } else {
             let node_ids = snapshot.peers.keys().chain([&snapshot.local.id]);
             let previous_records = node_ids.map(|&node_id| (node_id, None)).collect();
-            self.state = Some(Checkpoint { view: snapshot, endpoints_version: 0 });
+            self.state =
+                Some(Checkpoint { view: snapshot, endpoints_version: 0, handshake_unix_ms: 0 });
             ViewChange { has_rule_changes: true, previous_records }
         };
         self.persistence.request_checkpoint();

@@ -69,7 +69,7 @@ impl ControlClient {
                     Some(request) => Some(build_offer(&self.key_ring, request, prove)?),
                     None => None,
                 };
-                self.phase = Phase::AwaitingResyncWelcome;
+                self.phase = Phase::AwaitingWelcome;
                 Some(NodeMessage::Resync(offer))
             }
             Phase::Established(sent) => {

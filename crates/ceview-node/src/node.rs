@@ -1,0 +1,342 @@
+//! Keeps a data plane in step with a control client.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use ceview_model::control::{ControllerMessage, PeerTarget};
+use ceview_model::{NodeId, NodeView, ViewChange, WireguardKey};
+use ceview_tunnel::{Config, Context, DataPlane, Event, Output, PrivateKey};
+use smol_str::SmolStr;
+
+use crate::{ClientError, ClientEvent, ControlClient, Millis, Refusal, StopReason, to_millis};
+
+/// The longest time for which a handshake's timestamp stays unsaved.
+const TIMESTAMP_SAVE_DELAY: Duration = Duration::from_secs(5);
+
+/// One moment on the data plane's clock and on the lease clock. Only the latter includes suspend.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub instant: Instant,
+    pub boot_ms: Millis,
+}
+
+/// A [`ControlClient`] and the [`DataPlane`] that enforces its view.
+///
+/// After each input or batch of inputs, the caller:
+///
+/// 1. calls [`Self::reconcile`], and sends and delivers what is in the [`Output`];
+/// 2. drives [`Self::client_mut`] as [`ControlClient`] describes, but passes controller messages to
+///    [`Self::handle_message`];
+/// 3. calls [`Self::step_handshake`] while [`Self::has_handshake_work`];
+/// 4. calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
+pub struct Node {
+    client: ControlClient,
+    /// Created with the first view.
+    data_plane: Option<DataPlane>,
+    entropy: [u8; 32],
+    /// A moment, and its time since the Unix epoch.
+    wall_clock: (Instant, Duration),
+    /// The keys and the forwarding state that the data plane was last given.
+    installed_keys: Vec<WireguardKey>,
+    is_forwarding: bool,
+    idle_timeout: Option<Duration>,
+    /// The socket's addresses and the relay, until the data plane has them.
+    pending_network: Option<(Vec<SocketAddr>, Option<SocketAddr>)>,
+    saves_timestamp_at: Option<Instant>,
+    /// Built on the first lookup by name. Entries of former peers are removed.
+    peers_by_name: Option<HashMap<SmolStr, NodeId>>,
+}
+
+impl Node {
+    /// `entropy` must be fresh for each run. `unix_ms` is the wall clock at `now`.
+    pub fn new(client: ControlClient, entropy: [u8; 32], now: Now, unix_ms: u64) -> Self {
+        let unix_time = Duration::from_millis(unix_ms.max(client.get_handshake_unix_ms()));
+        let mut node = Self {
+            client,
+            data_plane: None,
+            entropy,
+            wall_clock: (now.instant, unix_time),
+            installed_keys: Vec::new(),
+            is_forwarding: false,
+            idle_timeout: None,
+            pending_network: None,
+            saves_timestamp_at: None,
+            peers_by_name: None,
+        };
+        node.create_data_plane(now);
+        node
+    }
+
+    pub fn client(&self) -> &ControlClient {
+        &self.client
+    }
+
+    pub fn client_mut(&mut self) -> &mut ControlClient {
+        &mut self.client
+    }
+
+    pub fn data_plane(&self) -> Option<&DataPlane> {
+        self.data_plane.as_ref()
+    }
+
+    /// Handles a controller's message. When it returns, the packet path uses the new view.
+    /// `output` must not hold packets from before the call (R4).
+    pub fn handle_message(
+        &mut self,
+        message: ControllerMessage,
+        now: Now,
+        output: &mut Output,
+    ) -> Result<Option<ClientEvent>, ClientError> {
+        self.update_forwarding(now, output);
+        let was_established = self.client.is_established();
+        let result = self.client.handle_message(message);
+        if let Ok(Some(event)) = &result {
+            self.handle_client_event(event, now, output);
+        }
+        if !was_established && self.client.is_established() {
+            self.repeat_reports(now);
+        }
+        self.reconcile(now, output);
+        result
+    }
+
+    /// Sets the addresses of the node's socket and of its relay. Call it after each `Welcome`.
+    pub fn set_network(&mut self, local_addresses: Vec<SocketAddr>, relay: Option<SocketAddr>) {
+        self.pending_network = Some((local_addresses, relay));
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        source: SocketAddr,
+        bytes: &[u8],
+        now: Now,
+        output: &mut Output,
+    ) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.handle_datagram(context, source, bytes)
+        });
+    }
+
+    /// Handles an IP packet from a local application.
+    pub fn handle_packet(&mut self, packet: &[u8], now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, |plane, context| plane.handle_packet(context, packet));
+    }
+
+    /// Test hook: sends packets that the rules deny, as a compromised node would.
+    pub fn set_egress_check_skipped(&mut self, is_skipped: bool) {
+        if let Some(data_plane) = &mut self.data_plane {
+            data_plane.set_egress_check_skipped(is_skipped);
+        }
+    }
+
+    pub fn has_handshake_work(&self) -> bool {
+        self.data_plane.as_ref().is_some_and(DataPlane::has_handshake_work)
+    }
+
+    /// Runs one handshake operation, which takes up to about 0.4 ms.
+    pub fn step_handshake(&mut self, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, DataPlane::step_handshake);
+        self.saves_timestamp_at.get_or_insert(now.instant + TIMESTAMP_SAVE_DELAY);
+    }
+
+    /// Runs the timers that are due. An early call is harmless.
+    pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, DataPlane::handle_timeout);
+        if self.saves_timestamp_at.is_some_and(|deadline| deadline <= now.instant) {
+            self.save_timestamp();
+        }
+    }
+
+    pub fn poll_timeout(&self, now: Now) -> Option<Instant> {
+        let client_deadline = self.client.poll_timeout(now.boot_ms).and_then(|deadline| {
+            now.instant.checked_add(Duration::from_millis(deadline - now.boot_ms))
+        });
+        let data_plane_deadline = self.data_plane.as_ref().and_then(DataPlane::poll_timeout);
+        [client_deadline, data_plane_deadline, self.saves_timestamp_at].into_iter().flatten().min()
+    }
+
+    /// Stops forwarding for good. See [`ControlClient::shut_down`].
+    pub fn shut_down(&mut self) {
+        self.client.shut_down();
+        self.save_timestamp();
+    }
+
+    /// Gives the data plane the client's keys and forwarding state, and the client the data plane's
+    /// reports. Only `FlowRefused` and `CutOffNotice` are left in `output.events`.
+    pub fn reconcile(&mut self, now: Now, output: &mut Output) {
+        let public_keys = self.client.keys().iter().map(|pair| pair.wireguard_key);
+        if self.data_plane.is_some() && !public_keys.clone().eq(self.installed_keys.iter().copied())
+        {
+            self.installed_keys = public_keys.collect();
+            let secrets = self.client.keys().iter().map(|pair| pair.secrets.wireguard);
+            let keys: Vec<_> = secrets.map(PrivateKey::from_bytes).collect();
+            self.run_unchecked(now, output, |plane, context| {
+                plane.set_private_keys(context, &keys)
+            });
+        }
+        self.update_forwarding(now, output);
+        if self.client.is_established()
+            && let Some((local_addresses, relay)) = self.pending_network.take()
+        {
+            self.run_unchecked(now, output, |plane, context| {
+                plane.set_network(context, &local_addresses, relay)
+            });
+        }
+        for event in output.events.extract_if(.., |event| is_for_client(event)) {
+            match event {
+                Event::PeeringNeeded(address) => {
+                    self.client.request_peering(PeerTarget::Address(address))
+                }
+                Event::KeysConfirmed(owners) => {
+                    owners.into_iter().for_each(|owner| self.client.confirm_keys(owner))
+                }
+                Event::PeersIdle(peers) => {
+                    peers.into_iter().for_each(|peer| self.client.report_idle(peer))
+                }
+                Event::EndpointsChanged(endpoints) => self.client.set_endpoints(endpoints),
+                Event::FlowRefused(_) | Event::CutOffNotice(_) => {}
+            }
+        }
+    }
+
+    /// Returns the address to use for `target`, or `None` if that takes a peering first.
+    pub fn find_address(
+        &mut self,
+        target: &PeerTarget,
+        now: Now,
+    ) -> Result<Option<Ipv4Addr>, Refusal> {
+        self.client.check_forwarding(now.boot_ms)?;
+        let (view, data_plane) =
+            self.client.view().zip(self.data_plane.as_ref()).ok_or(StopReason::NoLease)?;
+        let node_id = match target {
+            PeerTarget::Address(address) if view.local.addresses.contains(*address) => {
+                Some(view.local.id)
+            }
+            PeerTarget::Address(address) => data_plane.find_peer(*address),
+            PeerTarget::Name(name) if *name == view.local.identity.name => Some(view.local.id),
+            PeerTarget::Name(name) => self
+                .peers_by_name
+                .get_or_insert_with(|| index_peers_by_name(view))
+                .get(name)
+                .copied(),
+        };
+        match (node_id.and_then(|node_id| view.get_record(node_id)), target) {
+            (None, _) => Ok(None),
+            (Some(record), _) if record.is_cut_off => Err(Refusal::PeerCutOff),
+            (Some(_), PeerTarget::Address(address)) => Ok(Some(*address)),
+            (Some(record), PeerTarget::Name(_)) => Ok(Some(record.addresses.active())),
+        }
+    }
+
+    fn handle_client_event(&mut self, event: &ClientEvent, now: Now, output: &mut Output) {
+        match *event {
+            ClientEvent::Welcomed { peering_idle_timeout, .. } => {
+                self.idle_timeout = Some(peering_idle_timeout)
+            }
+            ClientEvent::SnapshotApplied(_) if self.data_plane.is_none() => {
+                self.create_data_plane(now)
+            }
+            ClientEvent::Applied { ref change, .. } | ClientEvent::SnapshotApplied(ref change) => {
+                self.run_unchecked(now, output, |plane, context| {
+                    plane.handle_view_change(context, change)
+                });
+                self.update_name_index(change);
+            }
+            ClientEvent::EndpointsChanged(ref peer_ids) => {
+                self.run_data_plane(now, output, |plane, context| {
+                    peer_ids
+                        .iter()
+                        .for_each(|&peer_id| plane.handle_endpoints_change(context, peer_id));
+                })
+            }
+            ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
+                self.run_data_plane(now, output, |plane, context| {
+                    plane.handle_peering_refusal(context, address, reason)
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn create_data_plane(&mut self, now: Now) {
+        let (instant, unix_time) = self.wall_clock;
+        let config = Config { seed: self.entropy, unix_time: unix_time + (now.instant - instant) };
+        self.data_plane = self.client.view().map(|view| DataPlane::new(config, view, now.instant));
+    }
+
+    /// Gives a new connection the reports that only the data plane can list.
+    fn repeat_reports(&mut self, now: Now) {
+        let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
+            return;
+        };
+        if let Some(idle_timeout) = self.idle_timeout.take() {
+            data_plane.set_idle_timeout(idle_timeout);
+        }
+        let owners = data_plane.list_confirmed_owners(view);
+        let idle_peers = data_plane.list_idle_peers(view, now.instant);
+        owners.into_iter().for_each(|owner| self.client.confirm_keys(owner));
+        idle_peers.into_iter().for_each(|peer| self.client.report_idle(peer));
+    }
+
+    fn update_name_index(&mut self, change: &ViewChange) {
+        let (Some(index), Some(view)) = (&mut self.peers_by_name, self.client.view()) else {
+            return;
+        };
+        // All removals come first, because one update can give a name to another node.
+        for previous in change.previous_records.values().flatten() {
+            if index.get(&previous.identity.name) == Some(&previous.id) {
+                index.remove(&previous.identity.name);
+            }
+        }
+        let peers = change.previous_records.keys().filter_map(|node_id| view.peers.get(node_id));
+        index.extend(peers.map(|peer| (peer.record.identity.name.clone(), peer.record.id)));
+    }
+
+    fn save_timestamp(&mut self) {
+        self.saves_timestamp_at = None;
+        let high_water = self.data_plane.as_ref().map(DataPlane::get_timestamp_high_water);
+        if let Some(high_water) = high_water.filter(|high_water| !high_water.is_zero()) {
+            self.client.set_handshake_unix_ms(to_millis(high_water) + 1);
+        }
+    }
+
+    fn update_forwarding(&mut self, now: Now, output: &mut Output) {
+        let is_forwarding = self.client.check_forwarding(now.boot_ms).is_ok();
+        if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
+            self.run_unchecked(now, output, |plane, context| {
+                plane.set_forwarding(context, is_forwarding)
+            });
+        }
+    }
+
+    /// Checks the lease first, so that a process that was paused past its expiry sends nothing.
+    fn run_data_plane(
+        &mut self,
+        now: Now,
+        output: &mut Output,
+        run: impl FnOnce(&mut DataPlane, &mut Context<'_>),
+    ) {
+        self.update_forwarding(now, output);
+        self.run_unchecked(now, output, run);
+    }
+
+    fn run_unchecked(
+        &mut self,
+        now: Now,
+        output: &mut Output,
+        run: impl FnOnce(&mut DataPlane, &mut Context<'_>),
+    ) {
+        if let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) {
+            run(data_plane, &mut Context { view, now: now.instant, output });
+        }
+    }
+}
+
+fn is_for_client(event: &Event) -> bool {
+    !matches!(event, Event::FlowRefused(_) | Event::CutOffNotice(_))
+}
+
+fn index_peers_by_name(view: &NodeView) -> HashMap<SmolStr, NodeId> {
+    view.peers.iter().map(|(&node_id, peer)| (peer.record.identity.name.clone(), node_id)).collect()
+}
