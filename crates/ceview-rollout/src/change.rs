@@ -26,7 +26,8 @@ pub enum ChangeKind {
 }
 
 /// States only advance, in this order. `Complete` and `Aborted` are final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Display, Serialize, Deserialize)]
 pub enum ChangeState {
     #[display("queued")]
     Queued,

@@ -123,17 +123,19 @@ impl Mesh {
     /// Drops closed flows, and advances the state of each running change.
     fn settle_rule_changes(&mut self) {
         let mut changes = std::mem::take(&mut self.rule_changes);
-        let mut is_oldest = true;
+        let (mut is_oldest, mut is_enforced) = (true, true);
         changes.retain_mut(|change| {
             if let Exposure::Flows(flows) = &mut change.exposure {
                 while flows.last().is_some_and(|flow| !self.is_flow_open(flow, change.generation)) {
                     Arc::make_mut(flows).pop();
                 }
             }
-            if self.is_enforced(change.generation) {
+            // Applying the same policy again affects no node, and must not pass for its enforcement.
+            let has_audience = self.changes.get(change.id).audience_count > 0;
+            if self.is_enforced(change.generation) && (has_audience || is_enforced) {
                 self.mark_enforced(change.id);
             }
-            let is_enforced = self.changes.get(change.id).enforced_unix_ms.is_some();
+            is_enforced = self.changes.get(change.id).enforced_unix_ms.is_some();
             is_oldest &= is_enforced && change.is_sealed();
             if is_oldest {
                 self.mark_ended(change.id);

@@ -1,0 +1,117 @@
+//! One node of the model: its production client, its disk and its connection.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ceview_model::control::{ControllerMessage, IdentityProof};
+use ceview_model::{Head, IdentityKey, WireguardKey};
+use ceview_node::{ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, StoredNode};
+use ceview_rollout::{Notice, Report, Session, SessionOutput};
+
+use crate::Slot;
+use crate::operation::get_token_secret;
+use crate::policy::{format_name, get_initial_tag};
+
+#[derive(Clone, Hash)]
+pub(super) struct Agent {
+    slot: Slot,
+    start_count: u8,
+    pub client: ControlClient,
+    pub disk: StoredNode,
+    pub session: Option<Session>,
+    /// What the session has sent and the client has not received.
+    pub inbox: VecDeque<ControllerMessage>,
+}
+
+/// Signatures are verified by the I/O layer, so they are empty here.
+pub(crate) fn create_proof(pair: &KeyPair) -> IdentityProof {
+    IdentityProof { key: pair.identity_key, signature: Vec::new() }
+}
+
+fn read_clock(now_ms: u64) -> ClockReading {
+    ClockReading { boot_id: 0, boot_ms: now_ms, unix_ms: now_ms }
+}
+
+impl Agent {
+    pub fn start(slot: Slot, start_count: u8, disk: StoredNode, now_ms: u64) -> Result<Self> {
+        let config = ClientConfig {
+            name: format_name(slot),
+            token_secret: Some(get_token_secret(get_initial_tag(slot))),
+            heartbeat_timeout: Duration::from_secs(10),
+            defers_empty_acks: false,
+            seed: u64::from(start_count) * 1000,
+        };
+        let client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;
+        Ok(Self { slot, start_count, client, disk, session: None, inbox: VecDeque::new() })
+    }
+
+    pub fn restart(&mut self, disk: StoredNode, now_ms: u64) -> Result<()> {
+        *self = Self::start(self.slot, self.start_count + 1, disk, now_ms)?;
+        Ok(())
+    }
+
+    pub fn disconnect(&mut self) {
+        self.client.handle_disconnect();
+        self.session = None;
+        self.inbox.clear();
+    }
+
+    /// Generates the keys that are asked for, and writes everything to disk.
+    pub fn persist(&mut self, now_ms: u64) -> Result<()> {
+        if let Some(request) = self.client.get_key_request() {
+            let mut bytes = [0; 32];
+            bytes[..3].copy_from_slice(&[self.slot as u8 + 1, request.0 as u8, self.start_count]);
+            let (wireguard_key, identity_key) = (WireguardKey(bytes), IdentityKey(bytes));
+            self.client.add_keys(KeyPair {
+                request,
+                wireguard_key,
+                identity_key,
+                secrets: Default::default(),
+            });
+        }
+        while let Some(write) = self.client.poll_write(read_clock(now_ms)) {
+            self.disk.apply_write(write);
+            self.client.handle_write_result(Ok(()), now_ms);
+        }
+        // Folding the log makes disks with the same content the same state.
+        Ok(self.disk.replay_log()?)
+    }
+
+    /// Confirms each switched key at once, which is the earliest that a data plane could.
+    pub fn receive(&mut self, message: ControllerMessage) -> Result<()> {
+        match self.client.handle_message(message) {
+            Ok(_) if !self.client.needs_reconnect() => {}
+            Ok(_) | Err(ClientError::Rejected(_)) => self.disconnect(),
+            Err(error) => bail!("P1: slot={} refused a message: {error}", self.slot),
+        }
+        let owners =
+            self.client.view().map(|view| view.peers.keys().copied().chain([view.local.id]));
+        for owner in Vec::from_iter(owners.into_iter().flatten()) {
+            self.client.confirm_keys(owner);
+        }
+        Ok(())
+    }
+
+    /// Passes everything that the client has to say through its session, and returns the reports.
+    pub fn send_messages(&mut self, head: Head, now_ms: u64) -> Result<Vec<Report>> {
+        let Some(session) = &mut self.session else { return Ok(Vec::new()) };
+        let mut output = SessionOutput::default();
+        while let Some(message) = self.client.poll_message(now_ms, create_proof) {
+            session.handle_message(message, head, &mut output)?;
+        }
+        self.inbox
+            .extend(output.messages.into_iter().filter(|it| *it != ControllerMessage::Heartbeat));
+        Ok(output.reports)
+    }
+
+    pub fn handle_notice(&mut self, notice: Notice) {
+        let Some(session) = &mut self.session else { return };
+        let mut output = SessionOutput::default();
+        match session.handle_notice(notice, &mut output) {
+            Ok(()) => self.inbox.extend(output.messages),
+            // What was sent before the connection closed can still arrive.
+            Err(_) => self.session = None,
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The configurations that the model checker searches.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use ceview_rollout::{ChangeKind, Settings};
+use ipnet::Ipv4Net;
+
+use crate::{Grant, Operation, RuleChange, Selector, Slot};
+
+/// How often each kind of optional step can occur in one schedule.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub struct Budget {
+    pub ticks: u8,
+    pub heartbeats: u8,
+    pub disconnects: u8,
+    pub crashes: u8,
+    pub rollbacks: u8,
+    pub shutdowns: u8,
+    pub delays: u8,
+    pub failovers: u8,
+    pub peering_drops: u8,
+    pub peering_requests: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    pub name: &'static str,
+    pub node_count: usize,
+    /// The nodes from slot 0 on that can disconnect, crash or fail over. Any node can lag.
+    pub faulty_node_count: usize,
+    pub settings: Settings,
+    /// The first policy.
+    pub grants: Vec<Grant>,
+    /// The first peerings, which are also the ones that can be dropped and requested.
+    pub peerings: Vec<(Slot, Slot)>,
+    /// Submitted in this order, at any time.
+    pub script: Vec<Operation>,
+    /// The deadline of each change.
+    pub deadline: Option<Duration>,
+    /// A session sends a grant after the generations that it requires, so the node's own check of
+    /// that (R19) matters only if this is set.
+    pub reorders_grants: bool,
+    pub budget: Budget,
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEW_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10);
+
+impl Configuration {
+    /// Two peered nodes, of which slot 0 may reach both ports of slot 1.
+    fn new(name: &'static str, script: impl Into<Vec<Operation>>, budget: Budget) -> Self {
+        let settings = Settings {
+            step_timeout: SECOND,
+            drain: Duration::ZERO,
+            grace: SECOND,
+            replica_timeout: 1000 * SECOND,
+            prepeer_small_group_size: 0,
+            ..Settings::default()
+        };
+        Self {
+            name,
+            node_count: 2,
+            faulty_node_count: 1,
+            settings,
+            grants: vec![Grant::between(0, 1, 1), Grant::between(0, 1, 2)],
+            peerings: vec![(0, 1)],
+            script: script.into(),
+            deadline: None,
+            reorders_grants: false,
+            budget,
+        }
+    }
+
+    /// Adds slot 2, so that slot 1 is a hub with two peers.
+    fn with_third_node(mut self) -> Self {
+        self.node_count = 3;
+        self.grants.push(Grant::between(2, 1, 1));
+        self.peerings.push((2, 1));
+        self
+    }
+
+    fn with_two_faulty_nodes(self) -> Self {
+        Self { faulty_node_count: 2, ..self }
+    }
+
+    fn with_deadline(self) -> Self {
+        Self { deadline: Some(SECOND), ..self }
+    }
+
+    /// A lease expires after one tick on the node, and after two on the controller.
+    fn with_short_leases(mut self) -> Self {
+        self.settings.offline_deadline = SECOND;
+        self
+    }
+
+    fn with_reordered_grants(self) -> Self {
+        Self { reorders_grants: true, ..self }
+    }
+}
+
+fn allow_ports(ports: &[u16]) -> Operation {
+    Operation::ChangeRules(RuleChange::from_grants(Vec::from_iter(
+        ports.iter().map(|&port| Grant::between(0, 1, port)),
+    )))
+}
+
+fn overlap_ports(ports: &[u16]) -> Operation {
+    let change = allow_ports(ports).get_rule_change().cloned().unwrap_or_default();
+    Operation::ChangeRules(RuleChange { is_overlapping: true, ..change })
+}
+
+/// Swaps the tags of slots 0 and 1 along with the rule's, so only a mixture allows 1 to reach 0.
+fn swap_tags() -> [Operation; 2] {
+    [(0, 1), (1, 0)].map(|(first, second)| {
+        let grant =
+            Grant { source: Selector::Tag(first), destination: Selector::Tag(second), port: 1 };
+        Operation::ChangeRules(RuleChange {
+            retags: vec![(0, first), (1, second)],
+            ..RuleChange::from_grants([grant])
+        })
+    })
+}
+
+macro_rules! budget {
+    ($($field:ident: $count:expr),*) => { Budget { $($field: $count,)* ..Budget::default() } };
+}
+
+/// The configurations that the tests search. Together they need every gate.
+pub fn list_quick_configurations() -> Vec<Configuration> {
+    use Operation::*;
+    let new = |name, script: &[Operation], budget| Configuration::new(name, script, budget);
+    let close_and_reopen = [allow_ports(&[1]), allow_ports(&[2]), allow_ports(&[])];
+    let (close, renumber) = ([allow_ports(&[1])], [Renumber(NEW_RANGE)]);
+    let abort_renumber = [Renumber(NEW_RANGE), Abort(ChangeKind::Renumber)];
+    vec![
+        new("rules", &close_and_reopen, budget!(disconnects: 2)).with_two_faulty_nodes(),
+        new(
+            "rules-overlap",
+            &[allow_ports(&[1]), overlap_ports(&[2]), allow_ports(&[])],
+            budget!(disconnects: 2),
+        )
+        .with_two_faulty_nodes(),
+        new("rules-retag", &swap_tags(), budget!(crashes: 1)),
+        new("rules-peering", &close, budget!(ticks: 1, disconnects: 2, peering_drops: 1))
+            .with_two_faulty_nodes(),
+        new("rules-deadline", &close, budget!(ticks: 2)).with_deadline(),
+        new("rules-lease", &close, budget!(ticks: 2)).with_short_leases(),
+        new("rules-restart", &close, budget!(shutdowns: 1, disconnects: 1, delays: 1))
+            .with_two_faulty_nodes()
+            .with_reordered_grants(),
+        new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
+        new("revoke", &[Revoke(1)], budget!(ticks: 1, disconnects: 1, shutdowns: 1)),
+        new("keys", &[Rotate(None)], budget!(ticks: 2)),
+        new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
+        new(
+            "keys-peering",
+            &[Rotate(Some(0))],
+            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
+        ),
+        new("keys-deadline", &[Rotate(Some(1))], budget!(ticks: 2)).with_deadline(),
+        new("addresses", &renumber, budget!(ticks: 2, disconnects: 1)),
+        new("addresses-abort", &abort_renumber, budget!(ticks: 1, disconnects: 1)),
+        new(
+            "addresses-move",
+            &[Move(0, Ipv4Addr::new(10, 10, 9, 9))],
+            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
+        ),
+        new("addresses-deadline", &renumber, budget!(ticks: 2)).with_deadline(),
+    ]
+}
+
+/// Larger configurations, for the `model-check` example.
+pub fn list_full_configurations() -> Vec<Configuration> {
+    use Operation::*;
+    let new = |name, script: &[Operation], budget| Configuration::new(name, script, budget);
+    let close_twice = [allow_ports(&[1]), allow_ports(&[2])];
+    let (rotate, renumber) = (Rotate(Some(0)), Renumber(NEW_RANGE));
+    let renumber_twice = [renumber.clone(), Renumber(crate::operation::INITIAL_RANGE)];
+    let peering = budget!(ticks: 2, peering_drops: 1, peering_requests: 1);
+    vec![
+        new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
+            .with_third_node()
+            .with_two_faulty_nodes(),
+        new("rules-leases-failover", &close_twice, budget!(ticks: 2, failovers: 1))
+            .with_short_leases(),
+        new(
+            "rules-restarts",
+            &close_twice,
+            budget!(shutdowns: 1, failovers: 1, disconnects: 1, heartbeats: 1),
+        )
+        .with_two_faulty_nodes(),
+        new("keys-three-nodes", &[Rotate(Some(1))], budget!(ticks: 2, disconnects: 1))
+            .with_third_node(),
+        new("keys-twice", &[rotate.clone(), rotate.clone()], budget!(ticks: 2, failovers: 1))
+            .with_two_faulty_nodes(),
+        new(
+            "keys-abort",
+            &[Rotate(None), Abort(ChangeKind::KeyRotation)],
+            budget!(ticks: 2, crashes: 1),
+        ),
+        new(
+            "keys-failover-rollback",
+            std::slice::from_ref(&rotate),
+            budget!(ticks: 1, failovers: 1, rollbacks: 1),
+        ),
+        new("keys-peering-deadline", std::slice::from_ref(&rotate), peering).with_deadline(),
+        new("keys-leases", std::slice::from_ref(&rotate), budget!(ticks: 2)).with_short_leases(),
+        new(
+            "addresses-three-nodes",
+            std::slice::from_ref(&renumber),
+            budget!(ticks: 2, disconnects: 1),
+        )
+        .with_third_node(),
+        new("addresses-twice", &renumber_twice, budget!(ticks: 2, disconnects: 1)),
+        new("addresses-peering", &[renumber.clone(), Abort(ChangeKind::Renumber)], peering),
+        new(
+            "addresses-rollback-deadline",
+            std::slice::from_ref(&renumber),
+            budget!(ticks: 2, rollbacks: 1),
+        )
+        .with_deadline(),
+        new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
+    ]
+}

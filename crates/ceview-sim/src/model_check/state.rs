@@ -1,0 +1,238 @@
+//! One state of the model, and how an entry commits in it.
+
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::ops::Deref;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, bail, ensure};
+use ceview_model::NodeId;
+use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget};
+use ceview_node::StoredNode;
+use ceview_rollout::{
+    Admission, Applicant, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report, SessionOutput,
+    Stamp,
+};
+use foldhash::quality::FixedState;
+
+use super::agent::{Agent, create_proof};
+use super::{Budget, Configuration, Step};
+use crate::oracle::{Oracle, RunningNode, check_projection};
+use crate::policy::format_name;
+use crate::{Operation, RuleChange, Slot};
+
+pub(super) const REPLICA: ReplicaId = ReplicaId(1);
+
+/// A part of the state that successors share until they edit it, with its hash.
+#[derive(Clone)]
+pub(super) struct Shared<T> {
+    value: Rc<T>,
+    hash: std::cell::Cell<Option<u64>>,
+}
+
+impl<T: Clone> Shared<T> {
+    fn new(value: T) -> Self {
+        Self { value: Rc::new(value), hash: None.into() }
+    }
+
+    pub fn get_mut(&mut self) -> &mut T {
+        self.hash.set(None);
+        Rc::make_mut(&mut self.value)
+    }
+}
+
+impl<T> Deref for Shared<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Hash> Hash for Shared<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let hash = self.hash.get().unwrap_or_else(|| FixedState::default().hash_one(&self.value));
+        self.hash.set(Some(hash));
+        hasher.write_u64(hash);
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Controller {
+    pub mesh: Mesh,
+    oracle: Oracle,
+}
+
+impl Hash for Controller {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.mesh.encode(), &self.oracle).hash(hasher);
+    }
+}
+
+#[derive(Clone, Hash)]
+pub(super) struct State {
+    pub controller: Shared<Controller>,
+    pub agents: Vec<Shared<Agent>>,
+    /// Each node's disk at the end of the set-up.
+    pub backups: Shared<Vec<StoredNode>>,
+    pub now_ms: u64,
+    pub clock_id: u64,
+    pub operation_count: usize,
+    pub budget: Budget,
+    /// A proposal that can commit at any later time, or never.
+    pub stalled: Option<StalledReports>,
+}
+
+#[derive(Clone)]
+pub(super) struct StalledReports(pub Rc<[(NodeId, Report)]>);
+
+impl Hash for StalledReports {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        format!("{:?}", self.0).hash(hasher);
+    }
+}
+
+impl State {
+    /// Returns the state in which every node is enrolled, peered and current.
+    pub fn set_up(configuration: &Configuration) -> Result<Self> {
+        let start_agent = |slot| Agent::start(slot, 0, StoredNode::default(), 0).map(Shared::new);
+        let mut state = Self {
+            controller: Shared::new(Controller::default()),
+            agents: (0..configuration.node_count).map(start_agent).collect::<Result<_>>()?,
+            backups: Shared::new(Vec::new()),
+            now_ms: 0,
+            clock_id: 1,
+            operation_count: 0,
+            budget: configuration.budget,
+            stalled: None,
+        };
+        let mut keys = 1000..;
+        for operation in Operation::list_setup(&configuration.settings) {
+            ensure!(
+                state.operate(configuration, &operation, keys.next().unwrap_or(0))?,
+                "{operation:?} was refused"
+            );
+        }
+        (0..configuration.node_count).try_for_each(|slot| state.connect(slot))?;
+        let policy = Operation::ChangeRules(RuleChange::from_grants(configuration.grants.clone()));
+        ensure!(state.operate(configuration, &policy, 2000)?, "the first policy was refused");
+        for &(slot, peer) in &configuration.peerings {
+            state.agents[slot]
+                .get_mut()
+                .client
+                .request_peering(PeerTarget::Name(format_name(peer)));
+        }
+        let is_routine = |step: &Step| matches!(step, Step::Receive(_) | Step::Report(_));
+        while let Some(step) = state.list_steps(configuration).into_iter().find(is_routine) {
+            state.take_step(configuration, step)?;
+        }
+        state.backups = Shared::new(state.agents.iter().map(|agent| agent.disk.clone()).collect());
+        Ok(state)
+    }
+
+    pub fn get_fingerprint(&self) -> u64 {
+        FixedState::default().hash_one(self)
+    }
+
+    pub fn is_finished(&self, configuration: &Configuration) -> bool {
+        self.operation_count == configuration.script.len()
+            && self.controller.mesh.iter_open_changes().next().is_none()
+    }
+
+    /// Returns whether the operation was saved.
+    pub fn operate(
+        &mut self,
+        configuration: &Configuration,
+        operation: &Operation,
+        key: u128,
+    ) -> Result<bool> {
+        let Some(command) =
+            operation.to_command(&self.controller.mesh, key, configuration.deadline)
+        else {
+            return Ok(false);
+        };
+        Ok(matches!(self.commit(command, Some(operation))?, Reply::Operated(Ok(_))))
+    }
+
+    pub fn commit_reports(&mut self, reports: Vec<(NodeId, Report)>) -> Result<()> {
+        if !reports.is_empty() {
+            self.commit(Command::Reports { replica: REPLICA, reports }, None)?;
+        }
+        Ok(())
+    }
+
+    pub fn commit(&mut self, command: Command, operation: Option<&Operation>) -> Result<Reply> {
+        let stamp = Stamp { clock_id: self.clock_id, monotonic_ms: self.now_ms, unix_ms: 0 };
+        let Controller { mesh, oracle } = self.controller.get_mut();
+        let mut notices: Vec<(NodeId, Notice)> = Vec::new();
+        let reply = oracle.apply_entry(mesh, &Entry { stamp, command }, operation, &mut notices)?;
+        // Nodes enroll in the order of their slots.
+        for (node_id, notice) in notices {
+            self.agents[node_id.0 as usize].get_mut().handle_notice(notice);
+        }
+        self.check_invariants()?;
+        Ok(reply)
+    }
+
+    /// Runs a whole admission, with any enrollment or resync, and leaves its messages in the inbox.
+    pub fn connect(&mut self, slot: Slot) -> Result<()> {
+        let (now_ms, agent) = (self.now_ms, self.agents[slot].get_mut());
+        agent.disconnect();
+        agent.persist(now_ms)?;
+        let tls_key = agent.client.get_tls_keys().context("a node has keys")?.identity_key;
+        let NodeMessage::Hello(hello) = agent.client.handle_connect(tls_key, create_proof) else {
+            bail!("the first message is not Hello");
+        };
+        let mut applicant = Applicant::new(*hello, tls_key);
+        for _ in 0..2 {
+            let agent = self.agents[slot].get_mut();
+            match applicant.admit(&self.controller.mesh, REPLICA) {
+                Admission::Accept(session, SessionOutput { mut messages, reports }) => {
+                    let reports =
+                        reports.into_iter().map(|report| (session.node_id(), report)).collect();
+                    messages.retain(|it| !matches!(it, ControllerMessage::Endpoints { .. }));
+                    agent.session = Some(session);
+                    agent.inbox = messages.split_off(1).into();
+                    messages.into_iter().try_for_each(|welcome| agent.receive(welcome))?;
+                    return self.commit_reports(reports);
+                }
+                Admission::Reject(rejection) => {
+                    return agent.receive(ControllerMessage::Reject(rejection));
+                }
+                Admission::Enroll(enrollment) => {
+                    drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
+                }
+                Admission::Resync { node_id, incarnation, message } => {
+                    agent.receive(message)?;
+                    agent.persist(now_ms)?;
+                    let Some(NodeMessage::Resync(offer)) =
+                        agent.client.poll_message(now_ms, create_proof)
+                    else {
+                        bail!("P4: slot={slot} did not answer ResyncRequired");
+                    };
+                    self.commit_reports(vec![(
+                        node_id,
+                        applicant.handle_resync(incarnation, offer.as_deref()),
+                    )])?;
+                }
+            }
+        }
+        // The resync's own entry can cut the node off again. It then connects anew.
+        self.agents[slot].get_mut().disconnect();
+        Ok(())
+    }
+
+    pub fn check_invariants(&self) -> Result<()> {
+        let Controller { mesh, oracle } = &*self.controller;
+        let nodes: Vec<_> = self
+            .agents
+            .iter()
+            .filter_map(|agent| RunningNode::new(&agent.client, self.now_ms))
+            .collect();
+        for node in nodes.iter().filter(|node| node.view.head == mesh.head()) {
+            if mesh.get_node(node.view.local.id).is_some_and(|node| node.is_active()) {
+                check_projection(node.view, &mesh.project(node.view.local.id))?;
+            }
+        }
+        oracle.check_nodes(mesh, &nodes)
+    }
+}

@@ -1,0 +1,219 @@
+//! The transitions of the model.
+
+use anyhow::Result;
+use ceview_model::NodeId;
+use ceview_model::control::{ControllerMessage, PeerTarget};
+use ceview_rollout::{Command, Report};
+
+use super::Configuration;
+use super::agent::create_proof;
+use super::state::{StalledReports, State};
+use crate::Slot;
+use crate::policy::format_name;
+
+/// The most that the replicated clock advances with one entry.
+const TICK_MS: u64 = 1000;
+
+/// A node that takes no step is a straggler, so delay and silent partitions need no step.
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// The operator submits the next operation of the script.
+    Operate,
+    /// One second passes on every clock.
+    Tick,
+    /// The node applies the next message.
+    Receive(Slot),
+    /// The node gets a lease grant ahead of the updates before it.
+    ReceiveGrantEarly(Slot),
+    /// The node persists its state and sends its messages, and their reports commit.
+    Report(Slot),
+    /// The node's heartbeat fetches the generations that are empty for it.
+    Heartbeat(Slot),
+    Connect(Slot),
+    /// The connection ends, and the node is reported offline.
+    Disconnect(Slot),
+    /// The node loses what it has not persisted, and starts again.
+    Crash(Slot),
+    /// The node starts again from its disk as it was before the script.
+    RollBackDisk(Slot),
+    /// The node releases its lease, and starts again.
+    ShutDown(Slot),
+    /// Both ends of a peering, by its index in the configuration, report it idle.
+    DropPeering(usize),
+    RequestPeering(usize),
+    /// As `Report`, but the reports commit only with `CommitStalled`.
+    DelayReports(Slot),
+    /// As `DelayReports`, but the leader fails, and the node loses its connection before the commit.
+    FailOver(Slot),
+    /// Stalled reports commit, possibly after later ones.
+    CommitStalled,
+}
+
+impl State {
+    pub fn list_steps(&self, configuration: &Configuration) -> Vec<Step> {
+        let (budget, mesh) = (self.budget, &self.controller.mesh);
+        let mut steps = vec![
+            (Step::Operate, self.operation_count < configuration.script.len()),
+            (Step::Tick, budget.ticks > 0),
+            (Step::CommitStalled, self.stalled.is_some()),
+        ];
+        for (slot, agent) in self.agents.iter().enumerate() {
+            let has_reports = agent.client.get_key_request().is_some()
+                || agent.client.is_write_due(self.now_ms)
+                || (agent.session.is_some()
+                    && agent.client.clone().poll_message(self.now_ms, create_proof).is_some());
+            let is_behind = agent.client.view().is_some_and(|view| view.head != mesh.head());
+            let has_later_grant =
+                agent.client.is_established() && agent.inbox.iter().skip(1).any(is_grant);
+            let is_connected = agent.session.is_some();
+            let can_stall = is_connected && has_reports && self.stalled.is_none();
+            steps.extend([
+                (Step::Receive(slot), !agent.inbox.is_empty()),
+                (Step::ReceiveGrantEarly(slot), configuration.reorders_grants && has_later_grant),
+                (Step::Report(slot), has_reports),
+                (
+                    Step::Heartbeat(slot),
+                    budget.heartbeats > 0 && is_connected && is_behind && agent.inbox.is_empty(),
+                ),
+                (Step::Connect(slot), !is_connected),
+            ]);
+            if slot < configuration.faulty_node_count {
+                steps.extend([
+                    (Step::Disconnect(slot), budget.disconnects > 0 && is_connected),
+                    (Step::Crash(slot), budget.crashes > 0),
+                    (Step::RollBackDisk(slot), budget.rollbacks > 0),
+                    (Step::ShutDown(slot), budget.shutdowns > 0 && is_connected),
+                    (Step::DelayReports(slot), budget.delays > 0 && can_stall),
+                    (Step::FailOver(slot), budget.failovers > 0 && can_stall),
+                ]);
+            }
+        }
+        for (index, &(slot, peer)) in configuration.peerings.iter().enumerate() {
+            let is_peered =
+                mesh.get_node(to_id(slot)).is_some_and(|node| node.is_peered_with(to_id(peer)));
+            steps.push((Step::DropPeering(index), budget.peering_drops > 0 && is_peered));
+            steps.push((Step::RequestPeering(index), budget.peering_requests > 0 && !is_peered));
+        }
+        steps.into_iter().filter(|(_, is_enabled)| *is_enabled).map(|(step, _)| step).collect()
+    }
+
+    pub fn take_step(&mut self, configuration: &Configuration, step: Step) -> Result<()> {
+        self.spend_budget(step);
+        match step {
+            Step::Operate => {
+                self.operation_count += 1;
+                let operation = &configuration.script[self.operation_count - 1];
+                self.operate(configuration, operation, self.operation_count as u128)?;
+            }
+            Step::Tick => {
+                self.now_ms += TICK_MS;
+                self.commit(Command::Tick, None)?;
+            }
+            Step::Connect(slot) => self.connect(slot)?,
+            Step::CommitStalled => {
+                let reports = self.stalled.take().map(|stalled| stalled.0.to_vec());
+                self.commit_reports(reports.unwrap_or_default())?;
+            }
+            Step::DropPeering(index) => {
+                let [first, second] = <[_; 2]>::from(configuration.peerings[index]).map(to_id);
+                self.commit_reports(vec![
+                    (first, Report::Idle(vec![second])),
+                    (second, Report::Idle(vec![first])),
+                ])?;
+            }
+            Step::RequestPeering(index) => {
+                let (slot, peer) = configuration.peerings[index];
+                self.commit_reports(vec![(
+                    to_id(slot),
+                    Report::RequestPeering(PeerTarget::Name(format_name(peer))),
+                )])?;
+            }
+            Step::Receive(slot)
+            | Step::ReceiveGrantEarly(slot)
+            | Step::Report(slot)
+            | Step::Heartbeat(slot)
+            | Step::Disconnect(slot)
+            | Step::Crash(slot)
+            | Step::RollBackDisk(slot)
+            | Step::ShutDown(slot)
+            | Step::DelayReports(slot)
+            | Step::FailOver(slot) => self.take_node_step(slot, step)?,
+        }
+        self.check_invariants()
+    }
+
+    fn take_node_step(&mut self, slot: Slot, step: Step) -> Result<()> {
+        let (now_ms, agent) = (self.now_ms, self.agents[slot].get_mut());
+        match step {
+            Step::Receive(_) | Step::ReceiveGrantEarly(_) => {
+                let is_next = |message| matches!(step, Step::Receive(_)) || is_grant(message);
+                let index = agent.inbox.iter().position(is_next);
+                index
+                    .and_then(|index| agent.inbox.remove(index))
+                    .map_or(Ok(()), |message| agent.receive(message))
+            }
+            Step::Disconnect(_) => {
+                agent.disconnect();
+                self.commit_reports(vec![(to_id(slot), Report::Offline)])
+            }
+            Step::Crash(_) => agent.restart(agent.disk.clone(), now_ms),
+            Step::RollBackDisk(_) => agent.restart(self.backups[slot].clone(), now_ms),
+            Step::DelayReports(_) => {
+                self.stalled = Some(StalledReports(self.collect_reports(slot)?.into()));
+                Ok(())
+            }
+            Step::FailOver(_) => {
+                self.take_node_step(slot, Step::DelayReports(slot))?;
+                self.clock_id += 1;
+                self.agents[slot].get_mut().disconnect();
+                Ok(())
+            }
+            _ => {
+                match step {
+                    Step::Heartbeat(_) => agent.client.request_heartbeat(),
+                    Step::ShutDown(_) => agent.client.shut_down(),
+                    _ => {}
+                }
+                let reports = self.collect_reports(slot)?;
+                self.commit_reports(reports)?;
+                match step {
+                    Step::ShutDown(_) => self.take_node_step(slot, Step::Crash(slot)),
+                    _ => Ok(()),
+                }
+            }
+        }
+    }
+
+    fn collect_reports(&mut self, slot: Slot) -> Result<Vec<(NodeId, Report)>> {
+        let agent = self.agents[slot].get_mut();
+        agent.persist(self.now_ms)?;
+        let reports = agent.send_messages(self.controller.mesh.head(), self.now_ms)?;
+        Ok(reports.into_iter().map(|report| (to_id(slot), report)).collect())
+    }
+
+    fn spend_budget(&mut self, step: Step) {
+        let budget = &mut self.budget;
+        *match step {
+            Step::Tick => &mut budget.ticks,
+            Step::Heartbeat(_) => &mut budget.heartbeats,
+            Step::Disconnect(_) => &mut budget.disconnects,
+            Step::Crash(_) => &mut budget.crashes,
+            Step::RollBackDisk(_) => &mut budget.rollbacks,
+            Step::ShutDown(_) => &mut budget.shutdowns,
+            Step::DelayReports(_) => &mut budget.delays,
+            Step::FailOver(_) => &mut budget.failovers,
+            Step::DropPeering(_) => &mut budget.peering_drops,
+            Step::RequestPeering(_) => &mut budget.peering_requests,
+            _ => return,
+        } -= 1;
+    }
+}
+
+/// Nodes enroll in the order of their slots.
+fn to_id(slot: Slot) -> NodeId {
+    NodeId(slot as u32)
+}
+
+fn is_grant(message: &ControllerMessage) -> bool {
+    matches!(message, ControllerMessage::Lease(_))
+}

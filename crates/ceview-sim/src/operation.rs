@@ -1,0 +1,115 @@
+//! What a simulated operator asks for.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use ceview_rollout::{
+    Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Request,
+    Settings, Token, TokenHash, TokenScope,
+};
+use ipnet::Ipv4Net;
+
+use crate::policy::{TAG_COUNT, format_name, format_tag};
+use crate::{RuleChange, Slot};
+
+pub(crate) const INITIAL_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(10, 10, 0, 0), 16);
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    ChangeRules(RuleChange),
+    Renumber(Ipv4Net),
+    /// Moves one node within the range.
+    Move(Slot, Ipv4Addr),
+    /// `None` rotates the keys of every node.
+    Rotate(Option<Slot>),
+    /// Aborts the newest open change of this kind.
+    Abort(ChangeKind),
+    Revoke(Slot),
+    ConfirmDown(Slot),
+    Other(Action),
+}
+
+/// Returns the secret of the token that enrolls nodes with `tag`.
+pub(crate) fn get_token_secret(tag: u8) -> [u8; 32] {
+    [tag; 32]
+}
+
+impl Operation {
+    /// Lists what sets up a new mesh.
+    pub(crate) fn list_setup(settings: &Settings) -> Vec<Self> {
+        let tokens = (0..TAG_COUNT).map(|tag| {
+            let scope = TokenScope::Enroll {
+                tags: vec![format_tag(tag)],
+                user: None,
+                remaining_uses: None,
+            };
+            Self::create_token(get_token_secret(tag), scope)
+        });
+        let actions =
+            [Action::Initialize { range: INITIAL_RANGE }, Action::SetSettings(settings.clone())];
+        actions.into_iter().map(Self::Other).chain(tokens).collect()
+    }
+
+    pub(crate) fn create_token(secret: [u8; 32], scope: TokenScope) -> Self {
+        let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+        Self::Other(Action::CreateToken { hash: TokenHash::from_secret(&secret), token })
+    }
+
+    pub(crate) fn get_rule_change(&self) -> Option<&RuleChange> {
+        match self {
+            Self::ChangeRules(change) => Some(change),
+            _ => None,
+        }
+    }
+
+    /// Builds the command as the API would. Returns `None` if `mesh` already shows it to be invalid.
+    pub(crate) fn to_command(
+        &self,
+        mesh: &Mesh,
+        idempotency_key: u128,
+        deadline: Option<Duration>,
+    ) -> Option<Command> {
+        let renumber = |range, explicit_addresses| {
+            Action::Renumber(RenumberRequest {
+                range,
+                explicit_addresses,
+                is_retire_manual: false,
+                deadline,
+            })
+        };
+        let action = match self {
+            Self::ChangeRules(change) => {
+                let (retags, is_overlapping) = (change.list_identities(), change.is_overlapping);
+                let policy = change.format_policy().map(|text| mesh.compile_policy(&text, &retags));
+                let policy = policy.transpose().ok()?;
+                Action::ApplyPolicy(PolicyRequest {
+                    policy,
+                    retags,
+                    if_match: None,
+                    is_overlapping,
+                    deadline,
+                })
+            }
+            Self::Renumber(range) => renumber(*range, [].into()),
+            Self::Move(slot, address) => {
+                renumber(mesh.get_range()?, [(format_name(*slot), *address)].into())
+            }
+            Self::Rotate(slot) => {
+                let selection =
+                    slot.map_or(NodeSelection::All, |slot| NodeSelection::Node(format_name(slot)));
+                Action::RotateKeys { selection, deadline }
+            }
+            Self::Abort(kind) => {
+                Action::Abort(mesh.iter_open_changes().rfind(|change| change.kind == *kind)?.id)
+            }
+            Self::Revoke(slot) => Action::Revoke(format_name(*slot)),
+            Self::ConfirmDown(slot) => Action::ConfirmDown(format_name(*slot)),
+            Self::Other(action) => action.clone(),
+        };
+        Some(Command::Operate(Box::new(Request {
+            idempotency_key,
+            actor: "operator".into(),
+            action,
+        })))
+    }
+}

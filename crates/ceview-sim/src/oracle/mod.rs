@@ -1,0 +1,220 @@
+//! Follows the committed log, and knows what the promises allow at each point of it.
+//!
+//! It reads the states of changes and the standing of nodes from the mesh, since those are the
+//! product's claims. What the rules allow comes from [`crate::policy`].
+
+mod nodes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use anyhow::{Result, ensure};
+use ceview_model::{ChangeId, Generation, NodeId};
+use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
+
+pub(crate) use self::nodes::{RunningNode, check_projection};
+use crate::policy::{Rules, format_name};
+use crate::{Operation, RuleChange, Slot};
+
+#[derive(Clone, Debug, Hash)]
+struct Version {
+    id: ChangeId,
+    generation: Generation,
+    rules: Rc<Rules>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Member {
+    is_active: bool,
+    incarnation: u32,
+    /// The generation of the node's last enrollment, cut-off or resync.
+    joined: Generation,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Oracle {
+    queued: Vec<(ChangeId, RuleChange)>,
+    /// The empty rule set, then the result of each started rule change.
+    versions: Vec<Version>,
+    /// The index of the oldest version whose traffic may still flow.
+    oldest_version: usize,
+    /// The changes that were open after the last entry.
+    open_states: BTreeMap<ChangeId, ChangeState>,
+    /// The rule changes that the last entry made `enforced`, as indexes of `versions`.
+    newly_enforced: Option<usize>,
+    outcomes: BTreeMap<u128, Option<ChangeId>>,
+    last_change: ChangeId,
+    members: BTreeMap<NodeId, Member>,
+    open_revocations: BTreeMap<ChangeId, NodeId>,
+    /// The nodes whose revocation is complete.
+    pub expelled: BTreeSet<NodeId>,
+}
+
+impl Default for Oracle {
+    fn default() -> Self {
+        let empty = Version { id: ChangeId(0), generation: Generation(0), rules: Rc::default() };
+        Self {
+            queued: Vec::new(),
+            versions: vec![empty],
+            oldest_version: 0,
+            open_states: BTreeMap::new(),
+            newly_enforced: None,
+            outcomes: BTreeMap::new(),
+            last_change: ChangeId(0),
+            members: BTreeMap::new(),
+            open_revocations: BTreeMap::new(),
+            expelled: BTreeSet::new(),
+        }
+    }
+}
+
+impl Oracle {
+    /// Applies `entry`, which carries `operation` if it is a request, and checks P1 and P6.
+    pub fn apply_entry(
+        &mut self,
+        mesh: &mut Mesh,
+        entry: &Entry,
+        operation: Option<&Operation>,
+        observer: &mut impl Observer,
+    ) -> Result<Reply> {
+        let before = operation.map(|_| mesh.clone());
+        let reply = mesh.apply(entry, observer);
+        if let (Command::Operate(request), Some(operation), Some(mut before)) =
+            (&entry.command, operation, before)
+        {
+            let first_outcome = self.outcomes.get(&request.idempotency_key);
+            if let (&Reply::Operated(Ok(outcome)), None) = (&reply, first_outcome) {
+                self.outcomes.insert(request.idempotency_key, outcome);
+                self.record_operation(mesh, operation, outcome)?;
+            } else {
+                let is_same_reply =
+                    first_outcome.is_none_or(|&first| reply == Reply::Operated(Ok(first)));
+                ensure!(is_same_reply, "P1: a retry of {operation:?} got another reply: {reply:?}");
+                before.apply(&Entry { stamp: entry.stamp, command: Command::Tick }, &mut ());
+                ensure!(
+                    before.encode() == mesh.encode(),
+                    "P6: a refused or repeated {operation:?} changed the mesh"
+                );
+            }
+        }
+        self.follow_changes(mesh)?;
+        self.follow_members(mesh);
+        Ok(reply)
+    }
+
+    fn record_operation(
+        &mut self,
+        mesh: &Mesh,
+        operation: &Operation,
+        id: Option<ChangeId>,
+    ) -> Result<()> {
+        if let (Some(change), Some(id)) = (operation.get_rule_change(), id) {
+            self.queued.push((id, change.clone()));
+        }
+        if let (&Operation::Revoke(slot), Some(id)) = (operation, id) {
+            self.open_revocations.insert(id, mesh.find_node(&format_name(slot))?.id());
+        }
+        Ok(())
+    }
+
+    fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
+        let new_changes =
+            mesh.iter_changes().rev().take_while(|change| change.id > self.last_change);
+        self.open_states.extend(new_changes.map(|change| (change.id, ChangeState::Queued)));
+        self.last_change = mesh.iter_changes().next_back().map_or(ChangeId(0), |change| change.id);
+        self.queued.retain(|&(id, _)| {
+            mesh.get_change(id).is_ok_and(|change| change.state != ChangeState::Aborted)
+        });
+        while let Some(&(id, _)) = self.queued.first()
+            && let Some(generation) = mesh.get_change(id)?.generation
+        {
+            self.start_rule_change(mesh, generation)?;
+        }
+        self.newly_enforced = None;
+        for (id, previous) in std::mem::take(&mut self.open_states) {
+            let change = mesh.get_change(id)?;
+            ensure!(
+                change.state >= previous,
+                "P1: change={id} went from {previous} to {}",
+                change.state
+            );
+            if change.state < ChangeState::Complete {
+                self.open_states.insert(id, change.state);
+            } else {
+                self.expelled.extend(self.open_revocations.remove(&id));
+            }
+            if change.kind != ChangeKind::Policy
+                || change.generation.is_none()
+                || change.state == previous
+            {
+                continue;
+            }
+            let index = self.versions.iter().rposition(|version| version.id == id);
+            ensure!(index.is_some(), "P1: change={id} started before an earlier one");
+            if previous < ChangeState::Enforced && change.state >= ChangeState::Enforced {
+                self.newly_enforced = index;
+            }
+            if change.state == ChangeState::Complete {
+                self.oldest_version = self.oldest_version.max(index.unwrap_or(0));
+            }
+        }
+        Ok(())
+    }
+
+    fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation) -> Result<()> {
+        let is_released = mesh.settings().is_overlapping
+            || self.queued.iter().any(|queued| queued.1.is_overlapping);
+        let (id, change) = self.queued.remove(0);
+        let previous = &self.versions[self.get_newest_version()];
+        ensure!(generation > previous.generation, "P1: change={id} started before an earlier one");
+        let rules = Rc::new(previous.rules.apply_change(&change));
+        if !is_released {
+            self.oldest_version = self.get_newest_version();
+        }
+        self.versions.push(Version { id, generation, rules });
+        Ok(())
+    }
+
+    fn follow_members(&mut self, mesh: &Mesh) {
+        for (&node_id, member) in &mut self.members {
+            // Covers a removed node, which `iter_nodes` omits.
+            member.is_active &= mesh.get_node(node_id).is_some_and(|node| node.is_active());
+        }
+        for node in mesh.iter_nodes().filter(|node| node.is_active()) {
+            let member = self.members.entry(node.id()).or_default();
+            if !member.is_active || member.incarnation != node.incarnation {
+                *member = Member {
+                    is_active: true,
+                    incarnation: node.incarnation,
+                    joined: mesh.head().generation,
+                };
+            }
+        }
+    }
+
+    pub fn get_newest_version(&self) -> usize {
+        self.versions.len() - 1
+    }
+
+    /// Returns the versions that count as old or new now (P2).
+    pub fn get_versions_in_force(&self) -> RangeInclusive<usize> {
+        self.oldest_version..=self.get_newest_version()
+    }
+
+    /// Returns the version that a node at `generation` has to enforce.
+    pub fn get_version_at(&self, generation: Generation) -> usize {
+        self.versions.partition_point(|version| version.generation <= generation) - 1
+    }
+
+    /// Iterates over whether each of `versions` allows the flow.
+    pub fn iter_verdicts(
+        &self,
+        versions: RangeInclusive<usize>,
+        (source, destination, port): (Slot, Slot, u16),
+    ) -> impl Iterator<Item = bool> {
+        self.versions[versions]
+            .iter()
+            .map(move |version| version.rules.allows(source, destination, port))
+    }
+}

@@ -1,0 +1,176 @@
+//! The invariants on what nodes enforce. They read views, so they also cover traffic that no probe
+//! happens to send.
+
+use anyhow::{Result, bail, ensure};
+use ceview_model::{Addresses, Keys, NodeRecord, NodeView, UDP};
+use ceview_node::ControlClient;
+use ceview_rollout::{Mesh, NodeState};
+
+use super::Oracle;
+use crate::PORTS;
+use crate::policy::get_slot;
+
+/// A node that has a view, at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct RunningNode<'a> {
+    pub client: &'a ControlClient,
+    pub view: &'a NodeView,
+    pub is_forwarding: bool,
+}
+
+impl<'a> RunningNode<'a> {
+    pub fn new(client: &'a ControlClient, now_ms: u64) -> Option<Self> {
+        Some(Self {
+            client,
+            view: client.view()?,
+            is_forwarding: client.check_forwarding(now_ms).is_ok(),
+        })
+    }
+
+    /// Returns this node's record of `other`, if it would exchange traffic with it.
+    fn get_peer(&self, other: &Self) -> Option<&'a NodeRecord> {
+        let peer = self.view.peers.get(&other.view.local.id);
+        peer.map(|peer| &peer.record).filter(|record| !record.is_cut_off)
+    }
+}
+
+/// Checks R2: `view` equals the `projection` of its generation. Endpoints belong to no generation.
+pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result<()> {
+    let records = [view, projection].map(|view| view.peers.values().map(|peer| &peer.record));
+    let [actual_records, expected_records] = records;
+    ensure!(
+        (view.head, &view.local, view.key_request, &view.rules)
+            == (projection.head, &projection.local, projection.key_request, &projection.rules)
+            && actual_records.eq(expected_records),
+        "R2: the view is not the projection\nview: {view:?}\nprojection: {projection:?}"
+    );
+    Ok(())
+}
+
+impl Oracle {
+    pub fn check_nodes(&self, mesh: &Mesh, nodes: &[RunningNode]) -> Result<()> {
+        let forwarding = || nodes.iter().filter(|node| node.is_forwarding);
+        for node in forwarding() {
+            self.check_forwarding_node(mesh, node)?;
+            for other in forwarding() {
+                if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
+                    self.check_rules(node, remote, other, local)?;
+                    if self.is_tunnel_promised(node, other) {
+                        check_tunnel(node, remote, other, local)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_forwarding_node(&self, mesh: &Mesh, node: &RunningNode) -> Result<()> {
+        let (view, name) = (node.view, &node.view.local.identity.name);
+        let (state, generation) =
+            (mesh.get_node(view.local.id).expect("nodes are never deleted"), view.head.generation);
+        ensure!(
+            state.acked <= generation,
+            "P5: {name} forwards at generation={generation} after acked={}",
+            state.acked
+        );
+        let own_version = self.get_version_at(generation);
+        let is_live = state.get_state(mesh.now()) == NodeState::Live;
+        let enforced_version = self.newly_enforced.filter(|_| is_live);
+        for peer in view.peers.values().map(|peer| &peer.record) {
+            let peer_id = peer.id;
+            ensure!(
+                !self.expelled.contains(&peer_id),
+                "P2: {name} still accepts the revoked node={peer_id}"
+            );
+            for (source, destination) in [(&view.local, peer), (peer, &view.local)] {
+                for port in PORTS {
+                    let flow = (get_slot(source), get_slot(destination), port);
+                    let is_allowed =
+                        view.rules.allows(source.as_subject(), destination.as_subject(), UDP, port);
+                    let matches =
+                        |versions| self.iter_verdicts(versions, flow).any(|it| it == is_allowed);
+                    ensure!(
+                        matches(own_version..=own_version),
+                        "P6: {name} has is_allowed={is_allowed} for flow={flow:?}, unlike version={own_version}"
+                    );
+                    // `enforced` speaks of the flows that the change itself opens or closes.
+                    if let Some(version) =
+                        enforced_version.filter(|_| state.is_peered_with(peer_id))
+                        && !matches(version..=self.get_newest_version())
+                        && matches(version - 1..=version - 1)
+                    {
+                        bail!(
+                            "P5: version={version} is enforced, but not for flow={flow:?} on the live node {name}"
+                        );
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks P2: whatever both ends pass is allowed by a version in force.
+    fn check_rules(
+        &self,
+        source: &RunningNode,
+        remote: &NodeRecord,
+        destination: &RunningNode,
+        local: &NodeRecord,
+    ) -> Result<()> {
+        let (from, to) = (source.view, destination.view);
+        for port in PORTS {
+            let passes = from.rules.allows(from.local.as_subject(), remote.as_subject(), UDP, port)
+                && to.rules.allows(local.as_subject(), to.local.as_subject(), UDP, port);
+            let (flow, versions) =
+                ((get_slot(local), get_slot(remote), port), self.get_versions_in_force());
+            ensure!(
+                !passes || self.iter_verdicts(versions.clone(), flow).any(|is_allowed| is_allowed),
+                "P2: flow={flow:?} passes both ends, and versions={versions:?} deny it"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether P3 and P4 cover the two nodes: neither is cut off, and each knows of the
+    /// other's current incarnation.
+    pub fn is_tunnel_promised(&self, first: &RunningNode, second: &RunningNode) -> bool {
+        let generation = first.view.head.generation.min(second.view.head.generation);
+        [first, second].iter().all(|node| {
+            let member = self.members[&node.view.local.id];
+            member.is_active && member.joined <= generation
+        }) && first.get_peer(second).and(second.get_peer(first)).is_some()
+    }
+}
+
+/// Checks P3 and P4: `initiator` can complete a handshake (R11) and send from and to addresses that
+/// `responder` accepts (R14). `remote` and `local` are their records of each other.
+fn check_tunnel(
+    initiator: &RunningNode,
+    remote: &NodeRecord,
+    responder: &RunningNode,
+    local: &NodeRecord,
+) -> Result<()> {
+    let holds =
+        |node: &RunningNode, key| node.client.keys().iter().any(|pair| pair.wireguard_key == key);
+    let own = &initiator.view.local;
+    let candidate_count = if matches!(own.keys, Keys::Switched { .. }) { 2 } else { 1 };
+    let mut candidates = own.keys.iter().take(candidate_count);
+    let names = (&own.identity.name, &remote.identity.name);
+    ensure!(
+        holds(responder, remote.keys.active())
+            && candidates.any(|key| holds(initiator, key) && local.keys.contains(key)),
+        "P4: {names:?} share no keys: the first has {:?} and sees {:?}, the second has {:?} and sees {:?}",
+        own.keys,
+        remote.keys,
+        responder.view.local.keys,
+        local.keys
+    );
+    let (source, destination) = Addresses::select_wire_pair(own.addresses, remote.addresses);
+    ensure!(
+        local.addresses.contains(source) && responder.view.local.addresses.contains(destination),
+        "P4: {names:?} share no addresses: the first sends {source} -> {destination}, the second has {:?} and sees {:?}",
+        responder.view.local.addresses,
+        local.addresses
+    );
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! The quick configurations hold in every state, and fail without any one gate.
+
+use ceview_rollout::Gate;
+use ceview_sim::model_check::{check_configuration, list_quick_configurations};
+
+#[test]
+fn every_schedule_keeps_the_promises() {
+    std::thread::scope(|scope| {
+        for configuration in list_quick_configurations() {
+            scope.spawn(move || {
+                let name = configuration.name;
+                let statistics = check_configuration(&configuration, None)
+                    .unwrap_or_else(|error| panic!("{name}: {error}"));
+                assert!(statistics.finished_state_count > 0, "{name} never finishes its script");
+            });
+        }
+    });
+}
+
+#[test]
+fn removing_any_gate_breaks_a_promise() {
+    let configurations = list_quick_configurations();
+    for gate in Gate::ALL {
+        let (name, expected_violation) = match gate {
+            Gate::RemovedFlows | Gate::PreviousRuleChange => ("rules", "P2"),
+            Gate::DroppedPeering => ("rules-peering", "P2"),
+            Gate::LeaseOutlivesCutOff => ("rules-deadline", "P2"),
+            Gate::LeaseGeneration => ("rules-restart", "P2"),
+            Gate::AddressAccepted | Gate::AddressesSwitched | Gate::AddressWavesAcked => {
+                ("addresses", "share no addresses")
+            }
+            Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),
+        };
+        let configuration = configurations.iter().find(|it| it.name == name).unwrap();
+        let Err(counterexample) = check_configuration(configuration, Some(gate)) else {
+            panic!("{name} holds without {gate:?}");
+        };
+        println!("{gate:?}: {counterexample}");
+        assert!(
+            counterexample.violation.to_string().contains(expected_violation),
+            "{gate:?}: {counterexample}"
+        );
+    }
+}
