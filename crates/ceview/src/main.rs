@@ -59,6 +59,10 @@ enum Command {
     Events(commands::events::Arguments),
     /// Create, run and administer controllers
     Controller(commands::controller::Arguments),
+    /// Start local clusters, and run scenarios of traffic, changes and faults
+    Lab(commands::lab::Arguments),
+    /// Run all three transitions and a leader kill on a local cluster
+    Demo(commands::demo::Arguments),
     /// Print a shell completion script
     Completions(commands::completions::Arguments),
 }
@@ -79,6 +83,8 @@ fn main() -> ExitCode {
         Command::Audit(arguments) => commands::events::run_audit(arguments, &options),
         Command::Events(arguments) => commands::events::run(arguments, &options),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
+        Command::Lab(arguments) => commands::lab::run(arguments, &options),
+        Command::Demo(arguments) => commands::demo::run(arguments, &options),
         Command::Completions(arguments) => commands::completions::run(arguments),
     })
 }

@@ -3,9 +3,11 @@
 pub mod change;
 pub mod completions;
 pub mod controller;
+pub mod demo;
 pub mod events;
 pub mod inventory;
 pub mod key;
+pub mod lab;
 pub mod node;
 pub mod overview;
 pub mod policy;

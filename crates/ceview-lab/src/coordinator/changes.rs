@@ -1,0 +1,169 @@
+//! Plays the changes of a timeline, and emits an event for each step that they reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ceview_api::{Change, ChangeState};
+use ceview_checker::Timestamp;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::Coordinator;
+use crate::plan::list_steps;
+use crate::scenario::{self, Trigger, WaitState};
+
+const STEP_POLL_INTERVAL: Duration = Duration::from_millis(3);
+/// The steps that are states of the change, and need no polling.
+const STATE_STEPS: [&str; 3] = ["saved", "running", "enforced"];
+
+#[derive(Clone)]
+pub struct SubmittedChange {
+    pub id: u64,
+    /// The name in the scenario.
+    pub name: String,
+    /// The controller fault that started between the request and `enforced`.
+    pub interrupted_by: Option<String>,
+    pub is_enforced: bool,
+}
+
+/// One submitted repetition of a change in the scenario.
+#[derive(Clone)]
+struct Repetition {
+    item_index: usize,
+    is_last: bool,
+    requested_at: Instant,
+    change: Change,
+}
+
+impl Coordinator {
+    pub(super) async fn play_change(self: &Arc<Self>, item_index: usize) -> Result<()> {
+        let item = &self.plan.scenario.changes[item_index];
+        let previous = item_index.checked_sub(1).map(|index| &self.plan.scenario.changes[index]);
+        let after_previous =
+            previous.map(|previous| Trigger::at_event(format!("{}.done", previous.name)));
+        self.events.wait_for(&item.at.clone().or(after_previous).unwrap_or_default()).await;
+        for index in 0..item.repeat {
+            super::events::sleep_until(Instant::now() + item.pause).await;
+            if index == 0 {
+                self.print(&format!("{}: starting", item.name));
+                self.events.emit(format!("{}.start", item.name));
+            }
+            let requested_at = Instant::now();
+            for change in self.submit_action(&item.action, index).await? {
+                let repetition = Repetition {
+                    item_index,
+                    is_last: index + 1 == item.repeat,
+                    requested_at,
+                    change,
+                };
+                let expected_state = match item.wait {
+                    WaitState::Saved => ChangeState::Queued,
+                    WaitState::Enforced => ChangeState::Enforced,
+                    WaitState::Complete => ChangeState::Complete,
+                };
+                if list_steps(&item.action).is_empty() {
+                    self.wait_for_change_state(repetition.change.id, expected_state).await?;
+                } else {
+                    self.start_following(repetition)
+                        .wait_for(|state| *state >= expected_state)
+                        .await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the ID of the last submitted repetition of the change `name`.
+    pub(super) fn find_change_id(&self, name: &str) -> Result<u64> {
+        let id =
+            self.changes.lock().iter().rfind(|change| change.name == name).map(|change| change.id);
+        id.with_context(|| format!("change {name:?} has not been saved yet"))
+    }
+
+    /// Follows the change until it ends, and returns a receiver of its state.
+    fn start_following(self: &Arc<Self>, repetition: Repetition) -> watch::Receiver<ChangeState> {
+        let item = &self.plan.scenario.changes[repetition.item_index];
+        let (id, name) = (repetition.change.id, item.name.clone());
+        self.changes.lock().push(SubmittedChange {
+            id,
+            name,
+            interrupted_by: None,
+            is_enforced: false,
+        });
+        self.events.emit(format!("{}.saved", item.name));
+        if self.needs_step_polling(item) {
+            self.spawn_background(self.clone().poll_steps(repetition.clone()));
+        }
+        let (states, receiver) = watch::channel(ChangeState::Queued);
+        self.spawn_background(self.clone().follow_states(repetition, states));
+        receiver
+    }
+
+    async fn follow_states(
+        self: Arc<Self>,
+        repetition: Repetition,
+        states: watch::Sender<ChangeState>,
+    ) -> Result<()> {
+        let Repetition { item_index, is_last, requested_at, mut change } = repetition;
+        let item = &self.plan.scenario.changes[item_index];
+        for state in [ChangeState::Running, ChangeState::Enforced, ChangeState::Complete] {
+            let is_new = change.state < state;
+            if is_new {
+                change = self.wait_for_change_state(change.id, state).await?;
+            }
+            if is_new && state != ChangeState::Running {
+                let Change { id, kind, state, .. } = change;
+                self.print(&format!(
+                    "{}: change {id} ({kind}) is {state} after {:.1?}",
+                    item.name,
+                    requested_at.elapsed()
+                ));
+            }
+            if state == ChangeState::Enforced {
+                self.changes
+                    .lock()
+                    .iter_mut()
+                    .filter(|it| it.id == change.id)
+                    .for_each(|it| it.is_enforced = true);
+            }
+            if state != ChangeState::Complete || is_last {
+                self.events.emit(format!("{}.{state}", item.name));
+            }
+            states.send_replace(state);
+        }
+        Ok(())
+    }
+
+    /// Polling costs the cluster some work, so it happens only if a trigger needs a step.
+    fn needs_step_polling(&self, item: &scenario::Change) -> bool {
+        let steps = || list_steps(&item.action).iter().filter(|step| !STATE_STEPS.contains(step));
+        self.plan.scenario.iter_triggers().filter_map(Trigger::split_event).any(|(name, event)| {
+            name == item.name && steps().any(|step| event == *step || event == Trigger::EACH_STEP)
+        })
+    }
+
+    /// Emits each step when its first node has passed it.
+    async fn poll_steps(self: Arc<Self>, repetition: Repetition) -> Result<()> {
+        let item = &self.plan.scenario.changes[repetition.item_index];
+        let mut pending_steps = list_steps(&item.action).to_vec();
+        pending_steps.retain(|step| !STATE_STEPS.contains(step));
+        loop {
+            let started_at = Timestamp::now();
+            let detail = self.get_client().get_change(repetition.change.id, 1).await?;
+            let has_ended = detail.change.state >= ChangeState::Complete;
+            let is_reached = |name: &mut &str| {
+                has_ended
+                    || detail.steps.iter().any(|step| step.name == *name && step.done_count > 0)
+            };
+            for step in pending_steps.extract_if(.., is_reached) {
+                self.record_changes(started_at, std::slice::from_ref(&detail.change), false);
+                self.events.emit(format!("{}.{step}", item.name));
+            }
+            if pending_steps.is_empty() {
+                return Ok(());
+            }
+            tokio::time::sleep(STEP_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Checks a scenario's expectations against the operator API.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ceview_api::{ChangeState, ClientError};
+use ceview_checker::Timestamp;
+use tokio::time::Instant;
+
+use super::Coordinator;
+use crate::scenario::Expectation;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A read that has no answer for this long counts as refused.
+const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// `None` if the expectation holds, and otherwise what was seen instead.
+type Mismatch = Option<String>;
+
+impl Coordinator {
+    pub(super) async fn check_expectation(self: Arc<Self>, index: usize) -> Result<()> {
+        let expectation = &self.plan.scenario.expectations[index];
+        self.events.wait_for(&expectation.at).await;
+        let within = expectation.within.unwrap_or(self.plan.scenario.recovery_timeout);
+        let started_at = Instant::now();
+        let mut met_at = None;
+        loop {
+            let polled_at = Instant::now();
+            match (self.find_mismatch(expectation).await?, met_at) {
+                (Some(mismatch), Some(_)) => {
+                    bail!("expected to hold for {:?}, but {mismatch}", expectation.duration)
+                }
+                (Some(mismatch), None) if polled_at >= started_at + within => {
+                    bail!("expected within {within:?}, but {mismatch}")
+                }
+                (Some(_), None) => {}
+                (None, _)
+                    if met_at.get_or_insert_with(Instant::now).elapsed()
+                        >= expectation.duration =>
+                {
+                    break;
+                }
+                (None, _) => {}
+            }
+            // Listing a large fleet is slow, and should not keep a controller busy.
+            tokio::time::sleep(
+                MIN_POLL_INTERVAL.max(polled_at.elapsed() * 4).min(Duration::from_secs(1)),
+            )
+            .await;
+        }
+        let delay = met_at.map_or(Duration::ZERO, |met_at| met_at - started_at);
+        self.record_measurement(format!("{}.met_ms", expectation.name), delay.as_secs_f64() * 1e3);
+        self.print(&format!("{}: as expected after {delay:.1?}", expectation.name));
+        Ok(())
+    }
+
+    async fn find_mismatch(&self, expectation: &Expectation) -> Result<Mismatch> {
+        if let Some(name) = &expectation.change {
+            return self.compare_change(name, expectation).await;
+        }
+        if let Some(selection) = &expectation.nodes {
+            let nodes = self.list_nodes().await?;
+            let states: HashMap<_, _> =
+                nodes.iter().map(|node| (node.name.as_str(), node.state)).collect();
+            return self.find_node_mismatch(selection, |name| {
+                let state = states.get(name).map_or("unknown".into(), ToString::to_string);
+                (!expectation.state.contains(&state)).then(|| format!("is {state}"))
+            });
+        }
+        match self.get_client().clone().with_timeout(UNAVAILABLE_TIMEOUT).get_settings().await {
+            Ok(_) => Ok(Some("the cluster answered a linearizable read".into())),
+            Err(ClientError::Unreachable(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn compare_change(&self, name: &str, expectation: &Expectation) -> Result<Mismatch> {
+        let id = match self.find_change_id(name) {
+            Ok(id) => id,
+            Err(error) => return Ok(Some(error.to_string())),
+        };
+        let limit = if expectation.waits_for.is_some() { ceview_api::MAX_PAGE_SIZE } else { 1 };
+        let started_at = Timestamp::now();
+        let detail = self.get_client().get_change(id, limit).await?;
+        self.record_changes(started_at, std::slice::from_ref(&detail.change), false);
+        let state = detail.change.state;
+        let is_expected = |expected: &String| {
+            *expected == state.to_string() || expected == "open" && state < ChangeState::Complete
+        };
+        if !expectation.state.iter().any(is_expected) {
+            return Ok(Some(format!(
+                "change {id} is {state} and waits for {} nodes",
+                detail.stragglers.total_count
+            )));
+        }
+        let awaited: HashSet<_> =
+            detail.stragglers.nodes.iter().map(|node| node.name.as_str()).collect();
+        self.find_node_mismatch(expectation.waits_for.as_deref().unwrap_or_default(), |name| {
+            (!awaited.contains(name)).then(|| {
+                format!("is not among the {} nodes that change {id} waits for", awaited.len())
+            })
+        })
+    }
+
+    fn find_node_mismatch(
+        &self,
+        selection: &[String],
+        compare: impl Fn(&str) -> Mismatch,
+    ) -> Result<Mismatch> {
+        let names = self
+            .plan
+            .fleet
+            .select(selection)?
+            .into_iter()
+            .map(|node| &self.plan.fleet.get_node(node).name);
+        let mut mismatches = names.filter_map(|name| Some((name, compare(name)?)));
+        Ok(mismatches.next().map(|(name, mismatch)| {
+            format!("{name} {mismatch} ({} more nodes differ)", mismatches.count())
+        }))
+    }
+}

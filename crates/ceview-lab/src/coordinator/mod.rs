@@ -1,0 +1,248 @@
+//! Drives a run: starts the cluster, the nodes and the traffic, plays the timeline, and collects
+//! the histories.
+
+mod changes;
+mod clocks;
+mod controller_faults;
+mod events;
+mod expectations;
+mod faults;
+mod machines;
+mod observations;
+mod operations;
+mod setup;
+mod timeline;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ceview_api::{Client, Config};
+use ceview_checker::{Event, HistoryWriter};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+pub use machines::Machines;
+pub use verdict::Recording;
+
+use crate::machine::messages::{ControllerOperation, MachineReply, MachineRequest};
+use crate::machine::{MachineOptions, get_clock_name};
+use crate::network::Network;
+use crate::plan::Plan;
+use crate::run::RunOptions;
+
+/// Lets the last probes arrive before the histories are closed.
+const DRAIN_DURATION: Duration = Duration::from_millis(200);
+
+pub struct Coordinator {
+    plan: Arc<Plan>,
+    options: RunOptions,
+    local: MachineOptions,
+    machines: Machines,
+    network: Network,
+    history: HistoryWriter,
+    started_at: Instant,
+    /// Set once controller 0 is initialized.
+    operator: OnceLock<(Config, Client)>,
+    /// What each machine has been asked in the set-up, to repeat if it restarts.
+    setup_requests: Mutex<BTreeMap<usize, Vec<MachineRequest>>>,
+    events: events::Events,
+    /// Locked from the edit to the reply, so that the cluster saves edits in their order.
+    mesh: tokio::sync::Mutex<operations::IntendedMesh>,
+    changes: Mutex<Vec<changes::SubmittedChange>>,
+    controller_faults: Mutex<controller_faults::ControllerFaults>,
+    /// Numbers the requests and the occurrences of faults.
+    next_id: AtomicU32,
+    /// Ended with the run.
+    background_tasks: Mutex<JoinSet<()>>,
+    failures: Mutex<Vec<String>>,
+}
+
+impl Coordinator {
+    pub async fn record_run(
+        plan: Arc<Plan>,
+        options: RunOptions,
+        local: MachineOptions,
+        machines: Machines,
+        network: Network,
+    ) -> Result<Recording> {
+        let history_path = local.get_history_directory().join("coordinator");
+        let coordinator = Arc::new(Self {
+            history: HistoryWriter::create(&history_path, &get_clock_name(0))?,
+            started_at: Instant::now(),
+            operator: OnceLock::new(),
+            setup_requests: Mutex::default(),
+            events: events::Events::default(),
+            mesh: operations::IntendedMesh::new(&plan).into(),
+            changes: Mutex::default(),
+            controller_faults: Mutex::default(),
+            next_id: AtomicU32::default(),
+            background_tasks: Mutex::default(),
+            failures: Mutex::default(),
+            plan,
+            options,
+            local,
+            machines,
+            network,
+        });
+        let result = coordinator.run_phases().await;
+        coordinator.background_tasks.lock().abort_all();
+        result
+    }
+
+    async fn run_phases(self: &Arc<Self>) -> Result<Recording> {
+        self.limit_phase("starting the controllers", self.start_controllers()).await?;
+        self.spawn_background(self.clone().monitor_controllers());
+        let first_offsets = self
+            .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
+            .await?;
+        let addresses = self.limit_phase("enrolling the nodes", self.enroll_nodes()).await?;
+        let awaited_flows =
+            self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
+        self.spawn_background(self.clone().resume_restarted_machines());
+        self.spawn_background(self.clone().sample_nodes());
+        self.limit_phase(
+            "ending the warm-up",
+            self.machines.call_hosts(&MachineRequest::MarkSteady),
+        )
+        .await?;
+        self.history.record(Event::Steady);
+        let steady_at = Instant::now();
+        self.wait_for_start().await;
+        self.play_timeline().await;
+        let pending = self.limit_phase("waiting for recovery", self.wait_for_recovery()).await?;
+        tokio::time::sleep(self.plan.scenario.cooldown).await;
+        self.history.record(Event::Draining);
+        self.declare_run(&awaited_flows, steady_at.elapsed())?;
+        let tally = self.limit_phase("ending the traffic", self.end_traffic()).await?;
+        self.record_figures(tally.control_byte_counts, pending);
+        let last_offsets = self
+            .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
+            .await?;
+        let history_directory = self.local.get_history_directory();
+        self.machines
+            .download_histories(&history_directory)
+            .await
+            .context("cannot collect the histories")?;
+        self.dismiss_machines().await;
+        self.history.close()?;
+        self.print("checking the history");
+        Ok(Recording {
+            paths: self.local.list_history_files()?,
+            clocks: clocks::combine_offsets(&first_offsets, &last_offsets),
+            changes: self.changes.lock().clone(),
+            failures: self.failures.lock().clone(),
+        })
+    }
+
+    async fn wait_for_start(&self) {
+        tokio::time::sleep(self.plan.scenario.warmup).await;
+        let Some(start_at) = self.options.start_at else { return };
+        match start_at.duration_since(std::time::SystemTime::now()) {
+            Ok(delay) => {
+                self.print(&format!("waiting {} s for the start time", delay.as_secs()));
+                tokio::time::sleep(delay).await;
+            }
+            Err(late) => self.add_failure(format!(
+                "the set-up ended {:?} after the start time",
+                late.duration()
+            )),
+        }
+    }
+
+    /// Waits for the nodes that are recovering from a fault. Returns the measurements left open.
+    async fn wait_for_recovery(&self) -> Result<Vec<String>> {
+        let deadline = Instant::now() + self.plan.scenario.recovery_timeout;
+        loop {
+            let pending =
+                self.machines.call_hosts(&MachineRequest::CountPending).await?.open_measurements;
+            if pending.is_empty() || Instant::now() >= deadline {
+                return Ok(pending);
+            }
+            tokio::time::sleep(setup::POLL_INTERVAL).await;
+        }
+    }
+
+    async fn end_traffic(&self) -> Result<crate::host::messages::Tally> {
+        self.machines.call_hosts(&MachineRequest::StopTraffic).await?;
+        tokio::time::sleep(DRAIN_DURATION).await;
+        self.background_tasks.lock().abort_all();
+        if let Err(error) = self.observe_final_state().await {
+            self.add_failure(format!("cannot read the final state: {error:#}"));
+        }
+        self.machines.call_hosts(&MachineRequest::Finish).await
+    }
+
+    /// Tells each machine that the run has ended in order. One that is down does not matter now.
+    async fn dismiss_machines(&self) {
+        let machines = 0..self.plan.placement.machine_count;
+        let calls = Vec::from_iter(
+            machines.map(|machine| self.machines.call(machine, &MachineRequest::Dismiss)),
+        );
+        let _ =
+            tokio::time::timeout(Duration::from_secs(5), futures::future::join_all(calls)).await;
+    }
+
+    async fn limit_phase<T>(
+        &self,
+        name: &str,
+        phase: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let timeout = self.plan.scenario.timeout;
+        let result = tokio::time::timeout(timeout, phase).await;
+        result
+            .unwrap_or_else(|_| Err(anyhow::anyhow!("it took over timeout={timeout:?}")))
+            .with_context(|| format!("failed while {name}"))
+    }
+
+    fn get_client(&self) -> &Client {
+        &self.operator.get().expect("the controllers are started first").1
+    }
+
+    async fn operate_controller(
+        &self,
+        controller: usize,
+        operation: ControllerOperation,
+    ) -> Result<MachineReply> {
+        let machine = self.plan.placement.locate_controller(controller);
+        self.machines.call(machine, &MachineRequest::Controller(controller, operation)).await
+    }
+
+    fn allocate_id(&self) -> u32 {
+        self.next_id.fetch_add(1, std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// Runs `task` until the run ends. Its error fails the run.
+    fn spawn_background(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let coordinator = self.clone();
+        self.background_tasks.lock().spawn(async move {
+            if let Err(error) = task.await {
+                coordinator.add_failure(format!("{error:#}"));
+            }
+        });
+    }
+
+    fn add_failure(&self, message: String) {
+        self.print(&format!("failure: {message}"));
+        self.failures.lock().push(message);
+    }
+
+    fn record_measurement(&self, name: impl Into<String>, value: f64) {
+        self.history.record(Event::Measurement { name: name.into(), value });
+    }
+
+    fn record_time_since(&self, name: impl Into<String>, start: Instant) {
+        self.record_measurement(name, start.elapsed().as_secs_f64() * 1e3);
+    }
+
+    fn print(&self, message: &str) {
+        (self.options.print_progress)(&format!(
+            "[{:7.2}s] {message}",
+            self.started_at.elapsed().as_secs_f64()
+        ));
+    }
+}

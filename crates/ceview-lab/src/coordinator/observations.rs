@@ -1,0 +1,100 @@
+//! Records what the operator API reports, for the checker to compare with what the nodes did.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_api::{Change, ChangeFilter, ChangeKind, ChangeState, Node, NodeFilter, NodeState};
+use ceview_checker::{self as checker, Event, ObservedChange, Timestamp};
+use rand::seq::IndexedRandom;
+
+use super::Coordinator;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Listing a larger fleet this often would disturb the measurements, so it is sampled.
+const MAX_LISTED_NODE_COUNT: usize = 300;
+const SAMPLED_NODE_COUNT: usize = 5;
+
+impl Coordinator {
+    pub(super) fn record_changes(
+        &self,
+        read_started_at: Timestamp,
+        changes: &[Change],
+        is_full_list: bool,
+    ) {
+        let changes = changes.iter().map(convert_change).collect();
+        self.history.record(Event::Observed { read_started_at, changes, is_full_list });
+    }
+
+    pub(super) async fn wait_for_change_state(
+        &self,
+        id: u64,
+        state: ChangeState,
+    ) -> Result<Change> {
+        let started_at = Timestamp::now();
+        let change = self.get_client().wait_for_change(id, state).await?;
+        self.record_changes(started_at, std::slice::from_ref(&change), false);
+        Ok(change)
+    }
+
+    pub(super) async fn list_nodes(&self) -> Result<Vec<Node>> {
+        let nodes = self.get_client().list_nodes(&NodeFilter::default()).await?;
+        nodes.iter().try_for_each(|node| self.record_node(node))?;
+        Ok(nodes)
+    }
+
+    pub(super) async fn sample_nodes(self: Arc<Self>) -> Result<()> {
+        let nodes = &self.plan.fleet.nodes;
+        let mut rng = crate::plan::create_rng(self.plan.seed, "samples");
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            if nodes.len() <= MAX_LISTED_NODE_COUNT {
+                self.list_nodes().await?;
+                continue;
+            }
+            for node in Vec::from_iter(nodes.sample(&mut rng, SAMPLED_NODE_COUNT)) {
+                self.record_node(&self.get_client().get_node(&node.name, 1).await?.node)?;
+            }
+        }
+    }
+
+    pub(super) async fn observe_final_state(&self) -> Result<()> {
+        let client = self.get_client().clone().with_timeout(self.plan.scenario.recovery_timeout);
+        let started_at = Timestamp::now();
+        let changes = client.list_changes(&ChangeFilter::default(), usize::MAX).await?;
+        self.record_changes(started_at, &changes, true);
+        self.list_nodes().await.map(drop)
+    }
+
+    fn record_node(&self, node: &Node) -> Result<()> {
+        let state = match node.state {
+            NodeState::Live => checker::NodeState::Live,
+            NodeState::Offline => checker::NodeState::Offline,
+            NodeState::CutOff => checker::NodeState::CutOff,
+            NodeState::Reserved | NodeState::Revoked => return Ok(()),
+        };
+        self.history.record(Event::Reported {
+            node: self.plan.fleet.find_node(&node.name)?,
+            generation: node.generation,
+            state,
+        });
+        Ok(())
+    }
+}
+
+fn convert_change(change: &Change) -> ObservedChange {
+    let kind = match change.kind {
+        ChangeKind::Policy => checker::ChangeKind::Policy,
+        ChangeKind::Renumber => checker::ChangeKind::Renumber,
+        ChangeKind::KeyRotation => checker::ChangeKind::KeyRotation,
+        ChangeKind::Revocation => checker::ChangeKind::Revocation,
+    };
+    let state = match change.state {
+        ChangeState::Queued => checker::ChangeState::Queued,
+        ChangeState::Running => checker::ChangeState::Running,
+        ChangeState::Enforced => checker::ChangeState::Enforced,
+        ChangeState::Complete => checker::ChangeState::Complete,
+        ChangeState::Aborted => checker::ChangeState::Aborted,
+    };
+    ObservedChange { id: change.id, kind, state, generation: change.generation }
+}

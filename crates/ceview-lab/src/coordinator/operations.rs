@@ -1,0 +1,273 @@
+//! Turns a scenario's action into API requests, and into the checker's description of them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail};
+use ceview_api::{
+    Change, ClientError, InventoryRow, NodeSelection, Operation, PolicyRequest, RenumberRequest,
+    RotationRequest, RuleChangeOptions,
+};
+use ceview_checker::{Action as RecordedAction, Event, Outcome, Selector, Timestamp};
+use ipnet::Ipv4Net;
+
+use super::Coordinator;
+use crate::plan::{Plan, render_policy};
+use crate::scenario::{Action, PolicyEdit};
+
+/// What the operator has asked for so far.
+pub struct IntendedMesh {
+    /// For each grant of the plan, whether the policy contains it.
+    grant_flags: Vec<bool>,
+    node_tags: Vec<Vec<String>>,
+    declared_tags: BTreeSet<String>,
+    /// Each renumber that was not aborted, with its range.
+    renumbers: Vec<(u64, Ipv4Net)>,
+    is_overlapping: bool,
+}
+
+/// A request and, if the checker models it, its description.
+type Request = (Operation, Option<RecordedAction>);
+
+impl IntendedMesh {
+    pub fn new(plan: &Plan) -> Self {
+        let node_tags = Vec::from_iter(plan.fleet.nodes.iter().map(|node| node.tags.clone()));
+        Self {
+            grant_flags: plan.rules.initial_flags.clone(),
+            declared_tags: node_tags.iter().flatten().cloned().collect(),
+            node_tags,
+            renumbers: Vec::new(),
+            is_overlapping: false,
+        }
+    }
+
+    fn edit_policy(
+        &mut self,
+        plan: &Plan,
+        edit: &PolicyEdit,
+        repetition: usize,
+    ) -> Result<Request> {
+        for (patterns, value) in
+            [(&edit.add, Some(true)), (&edit.remove, Some(false)), (&edit.toggle, None)]
+        {
+            for pattern in patterns.iter() {
+                for grant in plan.rules.select(pattern, repetition)? {
+                    self.grant_flags[grant] = value.unwrap_or(!self.grant_flags[grant]);
+                }
+            }
+        }
+        let (mut retags, mut inventory) = (Vec::new(), Vec::new());
+        for retag in &edit.retag {
+            self.declared_tags.extend(retag.tags.iter().cloned());
+            for node in plan.fleet.select(&retag.nodes)? {
+                self.node_tags[node as usize] = retag.tags.clone();
+                retags.push((node, retag.tags.clone()));
+                let name = plan.fleet.get_node(node).name.clone();
+                inventory.push(InventoryRow {
+                    name,
+                    address: None,
+                    tags: retag.tags.clone(),
+                    user: None,
+                });
+            }
+        }
+        let mut policy = plan.rules.build_policy(&self.grant_flags);
+        if let Some(&(_, range)) = self.renumbers.last() {
+            let selectors = policy
+                .grants
+                .iter_mut()
+                .flat_map(|grant| grant.sources.iter_mut().chain(&mut grant.destinations));
+            selectors.for_each(|selector| translate_selector(selector, plan.scenario.range, range));
+        }
+        let PolicyEdit { overlap, deadline, .. } = *edit;
+        let text = render_policy(&policy, &self.declared_tags);
+        let request = PolicyRequest {
+            text,
+            inventory,
+            options: RuleChangeOptions { if_match: None, overlap, deadline },
+        };
+        let is_overlapping = overlap || self.is_overlapping;
+        Ok((
+            Operation::ApplyPolicy(request),
+            Some(RecordedAction::ApplyPolicy {
+                policy: Some(policy),
+                retags,
+                is_overlapping,
+                deadline,
+            }),
+        ))
+    }
+
+    fn select_rotation(
+        &self,
+        plan: &Plan,
+        tag: &Option<String>,
+        node: &Option<String>,
+    ) -> Result<(NodeSelection, Option<Vec<u32>>)> {
+        Ok(match (tag, node) {
+            (Some(tag), _) => {
+                let nodes = (0..self.node_tags.len() as u32)
+                    .filter(|&node| self.node_tags[node as usize].contains(tag));
+                (NodeSelection::Tag(tag.clone()), Some(nodes.collect()))
+            }
+            (None, Some(name)) => {
+                (NodeSelection::Node(name.clone()), Some(vec![plan.fleet.find_node(name)?]))
+            }
+            (None, None) => (NodeSelection::All, None),
+        })
+    }
+}
+
+/// Moves a network inside `old_range` to the same offset in `new_range`, as an operator who edits
+/// the policy after a renumber would.
+fn translate_selector(selector: &mut Selector, old_range: Ipv4Net, new_range: Ipv4Net) {
+    if let Selector::Network(network) = selector
+        && old_range.contains(&*network)
+    {
+        let offset = network.network().to_bits() - old_range.network().to_bits();
+        *network = Ipv4Net::new_assert(
+            new_range.network().to_bits().wrapping_add(offset).into(),
+            network.prefix_len(),
+        );
+    }
+}
+
+impl Coordinator {
+    /// Submits one repetition of `action`, and returns the changes that it created or affected.
+    pub(super) async fn submit_action(
+        &self,
+        action: &Action,
+        repetition: usize,
+    ) -> Result<Vec<Change>> {
+        let mesh = &mut *self.mesh.lock().await;
+        let mut changes = Vec::new();
+        for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
+            changes.extend(self.submit_request(&operation, recorded).await?);
+        }
+        match (action, changes.first()) {
+            (Action::Renumber { range, .. }, Some(change)) => {
+                mesh.renumbers.push((change.id, *range))
+            }
+            (Action::Abort(_), Some(change)) => mesh.renumbers.retain(|(id, _)| *id != change.id),
+            (Action::Settings(settings), _) => {
+                mesh.is_overlapping =
+                    settings.get("overlap").map_or(mesh.is_overlapping, |value| *value == true);
+            }
+            _ => {}
+        }
+        Ok(changes)
+    }
+
+    async fn build_requests(
+        &self,
+        mesh: &mut IntendedMesh,
+        action: &Action,
+        repetition: usize,
+    ) -> Result<Vec<Request>> {
+        let plan = &*self.plan;
+        let for_each_node = |nodes, build: fn(String, u32) -> Request| {
+            Ok(plan
+                .fleet
+                .select(nodes)?
+                .into_iter()
+                .map(|node| build(plan.fleet.get_node(node).name.clone(), node))
+                .collect())
+        };
+        let request = match *action {
+            Action::Policy(ref edit) => mesh.edit_policy(plan, edit, repetition)?,
+            Action::RotateKeys { ref tag, ref node, deadline } => {
+                let (selection, nodes) = mesh.select_rotation(plan, tag, node)?;
+                (
+                    Operation::RotateKeys(RotationRequest { nodes: selection, deadline }),
+                    Some(RecordedAction::RotateKeys { nodes, deadline }),
+                )
+            }
+            Action::Renumber { range, manual_retire, deadline } => {
+                let request = RenumberRequest {
+                    range: Some(range),
+                    addresses: Default::default(),
+                    manual_retire,
+                    deadline,
+                };
+                let operation = Operation::Renumber(request);
+                let current_range =
+                    mesh.renumbers.last().map_or(plan.scenario.range, |renumber| renumber.1);
+                let may_compact = range.prefix_len() > current_range.prefix_len();
+                let explicit_addresses = if may_compact {
+                    self.preview_addresses(&operation).await?
+                } else {
+                    Vec::new()
+                };
+                (operation, Some(RecordedAction::Renumber { range, explicit_addresses, deadline }))
+            }
+            Action::Settings(ref settings) => {
+                (Operation::UpdateSettings(serde_json::to_value(settings)?), None)
+            }
+            Action::Revoke(ref nodes) => {
+                return for_each_node(nodes, |name, node| {
+                    (Operation::RevokeNode(name), Some(RecordedAction::Revoke(node)))
+                });
+            }
+            Action::ConfirmDown(ref nodes) => {
+                return for_each_node(nodes, |name, node| {
+                    (Operation::ConfirmDown(name), Some(RecordedAction::ConfirmDown(node)))
+                });
+            }
+            Action::Abort(ref name) => {
+                let id = self.find_change_id(name)?;
+                (Operation::AbortChange(id), Some(RecordedAction::Abort(id)))
+            }
+            Action::ApproveRetire(ref name) => {
+                (Operation::ApproveRetire(self.find_change_id(name)?), None)
+            }
+            Action::ApproveCutOff(ref name) => {
+                (Operation::ApproveCutOff(self.find_change_id(name)?), None)
+            }
+        };
+        Ok(vec![request])
+    }
+
+    /// Returns the addresses that a dry run of the renumber promises.
+    async fn preview_addresses(
+        &self,
+        operation: &Operation,
+    ) -> Result<Vec<(u32, std::net::Ipv4Addr)>> {
+        let preview = self.get_client().preview(operation).await?.preview;
+        let map = preview
+            .and_then(|preview| preview.address_map)
+            .context("the dry run has no address map")?;
+        let named_moves = map.moves.into_iter().filter_map(|entry| Some((entry.name?, entry.new)));
+        named_moves
+            .map(|(name, address)| Ok((self.plan.fleet.find_node(&name)?, address)))
+            .collect()
+    }
+
+    async fn submit_request(
+        &self,
+        operation: &Operation,
+        recorded: Option<RecordedAction>,
+    ) -> Result<Option<Change>> {
+        let request = self.allocate_id();
+        let (is_recorded, is_abort) =
+            (recorded.is_some(), matches!(operation, Operation::AbortChange(_)));
+        if let Some(action) = recorded {
+            self.history.record(Event::Requested { request, action: Box::new(action) });
+        }
+        let record_reply =
+            |outcome| is_recorded.then(|| self.history.record(Event::Replied { request, outcome }));
+        let sent_at = Timestamp::now();
+        match self.get_client().submit(operation).await {
+            Ok(outcome) => {
+                record_reply(Outcome::Saved(
+                    outcome.change.as_ref().map(|change| change.id).filter(|_| !is_abort),
+                ));
+                self.record_changes(sent_at, outcome.change.as_slice(), false);
+                Ok(outcome.change)
+            }
+            Err(ClientError::Refused(problem)) => {
+                record_reply(Outcome::Refused(problem.message.clone()));
+                bail!("the cluster refused it: {problem}")
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The phases before the timeline: controllers, enrollment and first contact.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ceview_api::{ChangeState, Client, NodeState, TokenScope};
+use ceview_checker::{NodeDeclaration, Policy};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::Instant;
+
+use super::Coordinator;
+use crate::controller_launcher::wait_until_cluster_ready;
+use crate::host::messages::Tally;
+use crate::machine::messages::{ControllerOperation, FlowStart, MachineReply, MachineRequest};
+use crate::plan::Flow;
+use crate::scenario::{Action, PolicyEdit};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_TOKEN_COUNT: usize = 16;
+
+impl Coordinator {
+    pub(super) async fn start_controllers(&self) -> Result<()> {
+        let placement = self.plan.placement;
+        let set_network = MachineRequest::SetNetwork(self.network.clone());
+        self.machines
+            .call_each(
+                (0..placement.machine_count).map(|machine| (machine, &set_network)).collect(),
+            )
+            .await?;
+        let MachineReply::Config(config) =
+            self.operate_controller(0, ControllerOperation::Initialize).await?
+        else {
+            bail!("the first controller's machine returned no configuration");
+        };
+        let config_path = self.local.output_directory.join("operator.toml");
+        config.save(&config_path)?;
+        let client = Client::new(&config)?.with_timeout(self.plan.scenario.timeout);
+        self.operator.get_or_init(|| (config, client));
+        self.operate_controller(0, ControllerOperation::Start).await?;
+        try_join_all((1..placement.controller_count).map(|index| self.add_controller(index, None)))
+            .await?;
+        wait_until_cluster_ready(&config_path).await?;
+        let leader = self.find_leader().await?;
+        let location = if placement.machine_count > 1 {
+            format!(" on machine {}", placement.locate_controller(leader))
+        } else {
+            String::new()
+        };
+        self.print(&format!(
+            "{} controllers are up, and controller {leader} leads{location}",
+            placement.controller_count
+        ));
+        Ok(())
+    }
+
+    pub(super) async fn add_controller(
+        &self,
+        index: usize,
+        replaced_id: Option<u64>,
+    ) -> Result<()> {
+        let config = self.operator.get().expect("controller 0 is initialized first").0.clone();
+        self.operate_controller(index, ControllerOperation::Join { config, replaced_id }).await?;
+        self.operate_controller(index, ControllerOperation::Start).await.map(drop)
+    }
+
+    /// Applies the settings and the first policy, enrolls the nodes and returns their addresses.
+    pub(super) async fn enroll_nodes(&self) -> Result<Vec<Ipv4Addr>> {
+        let (client, nodes) = (self.get_client(), &self.plan.fleet.nodes);
+        if !self.plan.scenario.settings.is_empty() {
+            self.submit_action(&Action::Settings(self.plan.scenario.settings.clone()), 0).await?;
+        }
+        let tokens = self.create_tokens().await?;
+        let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (index, node) in nodes.iter().enumerate() {
+            let needed = tokens_by_machine
+                .entry(self.plan.placement.locate_node(index as u32).0)
+                .or_default();
+            if !needed.contains_key(&node.tags) {
+                needed.insert(node.tags.clone(), tokens[&node.tags].clone());
+            }
+        }
+        let started_at = Instant::now();
+        let requests = tokens_by_machine
+            .into_iter()
+            .map(|(machine, tokens)| (machine, MachineRequest::Enroll(tokens)));
+        let count_live = async || {
+            anyhow::Ok(
+                client
+                    .get_overview()
+                    .await?
+                    .node_counts
+                    .get(&NodeState::Live)
+                    .copied()
+                    .unwrap_or(0),
+            )
+        };
+        let print_progress = async {
+            loop {
+                tokio::time::sleep(PROGRESS_INTERVAL).await;
+                self.print(&format!("{} nodes are live", count_live().await?));
+            }
+        };
+        let mut tally = tokio::select! {
+            result = self.send_setup_requests(requests.collect()) => result?,
+            result = print_progress => return result,
+        };
+        while count_live().await? < nodes.len() as u64 {
+            tokio::time::sleep(POLL_INTERVAL / 5).await;
+        }
+        self.record_time_since("enrollment_ms", started_at);
+        self.print(&format!("{} nodes enrolled in {:.2?}", nodes.len(), started_at.elapsed()));
+        // The policy comes after the nodes, because it may name them.
+        let started_at = Instant::now();
+        for change in self.submit_action(&Action::Policy(PolicyEdit::default()), 0).await? {
+            self.wait_for_change_state(change.id, ChangeState::Complete).await?;
+        }
+        self.record_time_since("first_policy_ms", started_at);
+        tally.addresses.sort_unstable();
+        Ok(tally.addresses.into_iter().map(|(_, address)| address).collect())
+    }
+
+    /// Creates one reusable token for each distinct set of tags.
+    async fn create_tokens(&self) -> Result<BTreeMap<Vec<String>, String>> {
+        let create_token = async |tags: Vec<String>| {
+            let scope = TokenScope::Enroll {
+                tags: tags.clone(),
+                user: None,
+                reusable: true,
+                remaining_uses: None,
+            };
+            anyhow::Ok((tags, self.get_client().create_token(scope, None).await?.token))
+        };
+        let tag_sets = BTreeSet::from_iter(self.plan.fleet.nodes.iter().map(|node| &node.tags));
+        let requests = Vec::from_iter(tag_sets.into_iter().cloned().map(create_token));
+        futures::stream::iter(requests)
+            .buffer_unordered(MAX_CONCURRENT_TOKEN_COUNT)
+            .try_collect()
+            .await
+    }
+
+    /// Starts every flow, and waits for a reply on those that the first policy allows.
+    pub(super) async fn start_traffic(&self, addresses: &[Ipv4Addr]) -> Result<Vec<Flow>> {
+        let (mut starts_by_machine, mut awaited_flows) = (BTreeMap::new(), Vec::new());
+        starts_by_machine
+            .extend(self.machines.node_machines.iter().map(|&machine| (machine, Vec::new())));
+        for (flow, is_awaited) in self.plan.flows.iter().zip(self.evaluate_first_policy(addresses))
+        {
+            let start = FlowStart {
+                flow: flow.id,
+                destination_address: addresses[flow.destination as usize],
+                is_awaited,
+            };
+            starts_by_machine
+                .entry(self.plan.placement.locate_node(flow.source).0)
+                .or_default()
+                .push(start);
+            awaited_flows.extend(is_awaited.then_some(*flow));
+        }
+        let started_at = Instant::now();
+        let requests = starts_by_machine
+            .into_iter()
+            .map(|(machine, starts)| (machine, MachineRequest::StartTraffic(starts)));
+        self.send_setup_requests(requests.collect()).await?;
+        let mut next_progress_at = started_at + PROGRESS_INTERVAL;
+        loop {
+            let count = self
+                .machines
+                .call_hosts(&MachineRequest::CountPending)
+                .await?
+                .unanswered_flow_count;
+            if count == 0 {
+                break;
+            }
+            if Instant::now() >= next_progress_at {
+                self.print(&format!("{count} allowed flows have had no reply"));
+                next_progress_at += PROGRESS_INTERVAL;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.record_time_since("first_contact_ms", started_at);
+        let (allowed_count, total_count) = (awaited_flows.len(), self.plan.flows.len());
+        self.print(&format!(
+            "{allowed_count} allowed flows are up, and {} forbidden ones keep trying",
+            total_count - allowed_count
+        ));
+        Ok(awaited_flows)
+    }
+
+    /// Returns for each flow whether the first policy allows it.
+    fn evaluate_first_policy(&self, addresses: &[Ipv4Addr]) -> Vec<bool> {
+        let declare = |(index, node): (usize, &crate::plan::Node)| NodeDeclaration {
+            node: index as u32,
+            name: node.name.clone(),
+            tags: node.tags.clone(),
+            address: addresses[index],
+            loss_rate: 0.0,
+            max_delay: Duration::ZERO,
+        };
+        let nodes = Vec::from_iter(self.plan.fleet.nodes.iter().enumerate().map(declare));
+        let policy = self.plan.rules.build_policy(&self.plan.rules.initial_flags);
+        let mut policies_by_service = std::collections::HashMap::new();
+        let is_allowed = |flow: &Flow| {
+            let (protocol, port) = (flow.get_checker_protocol(), flow.port);
+            let policy = policies_by_service.entry((protocol, port)).or_insert_with(|| {
+                let grants = policy
+                    .grants
+                    .iter()
+                    .filter(|grant| grant.services.iter().any(|it| it.contains(protocol, port)));
+                Policy { grants: grants.cloned().collect() }
+            });
+            policy.allows(
+                &nodes[flow.source as usize],
+                &nodes[flow.destination as usize],
+                protocol,
+                port,
+            )
+        };
+        self.plan.flows.iter().map(is_allowed).collect()
+    }
+
+    async fn send_setup_requests(&self, requests: Vec<(usize, MachineRequest)>) -> Result<Tally> {
+        let tally = self
+            .machines
+            .call_each(requests.iter().map(|(machine, request)| (*machine, request)).collect())
+            .await?;
+        for (machine, request) in requests {
+            self.setup_requests.lock().entry(machine).or_default().push(request);
+        }
+        Ok(tally)
+    }
+
+    /// Restarts the controllers and nodes of each machine that rejoins the run.
+    pub(super) async fn resume_restarted_machines(self: Arc<Self>) -> Result<()> {
+        loop {
+            let machine = self.machines.accept_restarted_machine().await?;
+            self.print(&format!("machine {machine} has restarted"));
+            let placement = self.plan.placement;
+            let controllers = (0..placement.controller_count)
+                .filter(|&index| placement.locate_controller(index) == machine);
+            let mut requests = vec![MachineRequest::SetNetwork(self.network.clone())];
+            requests.extend(
+                controllers
+                    .map(|index| MachineRequest::Controller(index, ControllerOperation::Start)),
+            );
+            requests.extend(self.setup_requests.lock().get(&machine).cloned().unwrap_or_default());
+            let coordinator = self.clone();
+            self.spawn_background(async move {
+                for request in &requests {
+                    coordinator.machines.call(machine, request).await?;
+                }
+                Ok(())
+            });
+        }
+    }
+}

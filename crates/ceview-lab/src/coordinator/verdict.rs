@@ -1,0 +1,165 @@
+//! Declares the load that a run must have reached, and turns its histories into the report.
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_checker::{
+    Clocks, Event, History, Promise, Report, RunDeclaration, Violation, check_history,
+};
+
+use super::Coordinator;
+use super::changes::SubmittedChange;
+use crate::plan::{Flow, Plan, count_hub_pairs, list_pairs, list_steps};
+use crate::scenario::{Action, FaultKind, Protocol, Settings};
+
+/// The share of the scheduled probes that the hosts must have sent.
+const MIN_SENT_FRACTION: f64 = 0.9;
+const DEFAULT_OFFLINE_DEADLINE: Duration = Duration::from_secs(24 * 3600);
+
+/// What a finished run leaves to judge.
+pub struct Recording {
+    pub paths: Vec<PathBuf>,
+    pub clocks: Clocks,
+    pub changes: Vec<SubmittedChange>,
+    /// Expectations that were not met, and parts of the timeline that did not happen.
+    pub failures: Vec<String>,
+}
+
+impl Recording {
+    pub fn judge(self) -> Result<Report> {
+        let mut report = check_history(&History::load(&self.paths, &self.clocks)?);
+        for change in &self.changes {
+            if let Some((fault, added_ms)) =
+                change.interrupted_by.as_ref().zip(self.estimate_added_time(&report, change))
+            {
+                let value = report.measurements.entry(format!("{fault}.added_ms")).or_default();
+                *value = value.max(added_ms);
+            }
+        }
+        for message in self.failures {
+            report.violation_count += 1;
+            *report.violation_counts.entry(Promise::Run).or_default() += 1;
+            report.violations.push(Violation { promise: Promise::Run, message });
+        }
+        Ok(report)
+    }
+
+    /// Compares `change` with the median of the undisturbed changes of the same kind and audience.
+    fn estimate_added_time(&self, report: &Report, change: &SubmittedChange) -> Option<f64> {
+        let find_result =
+            |change: &SubmittedChange| report.changes.iter().find(|result| result.id == change.id);
+        let result = find_result(change)?;
+        let undisturbed = self
+            .changes
+            .iter()
+            .filter(|other| other.interrupted_by.is_none())
+            .filter_map(find_result);
+        let is_similar = |other: &&ceview_checker::ChangeReport| {
+            other.kind == result.kind
+                && other.audience_count.abs_diff(result.audience_count) <= result.audience_count / 2
+        };
+        let mut times =
+            Vec::from_iter(undisturbed.filter(is_similar).filter_map(|other| other.enforced_ms));
+        times.sort_by(f64::total_cmp);
+        Some(result.enforced_ms? - times.get(times.len() / 2)?)
+    }
+}
+
+impl Coordinator {
+    /// `awaited_flows` worked at the start, and `duration` is the time since then.
+    pub(super) fn declare_run(&self, awaited_flows: &[Flow], duration: Duration) -> Result<()> {
+        let (plan, scenario) = (&*self.plan, &self.plan.scenario);
+        let stopped_nodes = select_faulty_nodes(plan, |kind| {
+            matches!(kind, FaultKind::Kill | FaultKind::Stop | FaultKind::External)
+        })?;
+        let scheduled_flows = plan
+            .flows
+            .iter()
+            .filter(|flow| flow.protocol == Protocol::Udp && !stopped_nodes.contains(&flow.source));
+        let scheduled_count: f64 =
+            scheduled_flows.map(|flow| duration.div_duration_f64(flow.interval).floor()).sum();
+        let faulty_nodes = select_faulty_nodes(plan, |_| true)?;
+        let mut tunnels = list_pairs(awaited_flows.iter());
+        self.record_measurement("hub_tunnel_count", count_hub_pairs(&tunnels) as f64);
+        tunnels =
+            list_pairs(awaited_flows.iter().filter(|flow| flow.interval * 2 <= scenario.warmup));
+        tunnels.retain(|ends| !ends.iter().any(|end| faulty_nodes.contains(end)));
+        let changed_settings = scenario.changes.iter().filter_map(|change| match &change.action {
+            Action::Settings(settings) => Some(settings),
+            _ => None,
+        });
+        let all_settings = Vec::from_iter(changed_settings.chain([&scenario.settings]));
+        let transitions =
+            scenario.changes.iter().filter(|change| !list_steps(&change.action).is_empty());
+        // A degraded link has no window, and whether a node churns is up to chance.
+        let recorded_faults = scenario
+            .faults
+            .iter()
+            .filter(|fault| !matches!(fault.kind, FaultKind::Degrade | FaultKind::Churn));
+        self.history.record(Event::Run(Box::new(RunDeclaration {
+            name: self.options.name.clone(),
+            seed: plan.seed,
+            range: scenario.range,
+            offline_deadline: all_settings
+                .iter()
+                .flat_map(|settings| list_lease_durations(settings))
+                .min()
+                .unwrap_or(DEFAULT_OFFLINE_DEADLINE),
+            recovery_timeout: scenario.recovery_timeout,
+            has_automatic_rotation: all_settings
+                .iter()
+                .any(|settings| settings.contains_key("key_lifetime")),
+            min_node_count: plan.fleet.nodes.len() as u64,
+            min_tunnel_count: tunnels.len() as u64,
+            min_sent_count: (scheduled_count * MIN_SENT_FRACTION) as u64,
+            min_change_count: transitions.map(|change| change.repeat as u64).sum(),
+            min_fault_count: recorded_faults.count() as u64,
+        })));
+        Ok(())
+    }
+
+    /// `open_measurements` has a name for each node that did not finish that measurement.
+    pub(super) fn record_figures(
+        &self,
+        mut control_byte_counts: Vec<u64>,
+        open_measurements: Vec<String>,
+    ) {
+        control_byte_counts.sort_unstable();
+        if let Some(&max) = control_byte_counts.last() {
+            self.record_measurement(
+                "metered_control_bytes_median",
+                control_byte_counts[control_byte_counts.len() / 2] as f64,
+            );
+            self.record_measurement("metered_control_bytes_max", max as f64);
+        }
+        let mut counts = BTreeMap::<_, f64>::new();
+        open_measurements.into_iter().for_each(|name| *counts.entry(name).or_default() += 1.0);
+        counts.into_iter().for_each(|(name, count)| {
+            self.record_measurement(format!("{name}.unfinished_node_count"), count)
+        });
+    }
+}
+
+fn select_faulty_nodes(
+    plan: &Plan,
+    is_selected: impl Fn(FaultKind) -> bool,
+) -> Result<HashSet<u32>> {
+    let mut nodes = HashSet::new();
+    for (index, _) in
+        plan.scenario.faults.iter().enumerate().filter(|(_, fault)| is_selected(fault.kind))
+    {
+        nodes.extend(plan.select_fault_nodes(index)?);
+    }
+    Ok(nodes)
+}
+
+fn list_lease_durations(settings: &Settings) -> impl Iterator<Item = Duration> {
+    let by_tag = settings.get("offline_deadline_by_tag").and_then(|value| value.as_object());
+    let values = by_tag
+        .into_iter()
+        .flat_map(|deadlines| deadlines.values())
+        .chain(settings.get("offline_deadline"));
+    values.filter_map(|value| humantime::parse_duration(value.as_str()?).ok())
+}

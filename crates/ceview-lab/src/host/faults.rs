@@ -1,0 +1,193 @@
+//! Applies faults to a host's nodes, and records when each starts and ends.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ceview_agent::{DiskImage, Host, NodeHandle};
+use ceview_checker::{Event, FaultKind, HistoryWriter, NodeEvent, Timestamp};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rand::{Rng, RngExt};
+use tokio::task::JoinSet;
+
+use super::messages::{Effect, Impairment};
+use super::node::LabNode;
+use super::recorder::Stopwatch;
+use crate::fault_window::FaultWindow;
+use crate::scenario::{Direction, Disk, Links};
+
+pub struct FaultInjector {
+    host: Host,
+    history: HistoryWriter,
+    seed: u64,
+    /// By occurrence.
+    active: Mutex<HashMap<u32, ActiveFault>>,
+    /// By fault and node.
+    old_disks: Mutex<HashMap<(usize, u32), DiskImage>>,
+}
+
+struct ActiveFault {
+    nodes: Vec<Arc<LabNode>>,
+    effect: Effect,
+    windows: Vec<FaultWindow>,
+    churn_tasks: JoinSet<()>,
+}
+
+impl FaultInjector {
+    pub fn new(host: Host, history: HistoryWriter, seed: u64) -> Self {
+        Self { host, history, seed, active: Mutex::default(), old_disks: Mutex::default() }
+    }
+
+    pub async fn copy_disks(&self, fault: usize, nodes: &[Arc<LabNode>]) -> Result<()> {
+        for node in nodes {
+            let image = self.host.export_disk(&node.setup.name).await?;
+            self.old_disks.lock().insert((fault, node.setup.index), image);
+        }
+        Ok(())
+    }
+
+    pub async fn start_fault(&self, occurrence: u32, nodes: Vec<Arc<LabNode>>, effect: Effect) {
+        if nodes.is_empty() {
+            return;
+        }
+        let open_window = |kind| self.open_window(kind, &nodes);
+        let windows = list_fault_kinds(&effect).into_iter().map(open_window).collect();
+        let mut churn_tasks = JoinSet::new();
+        for node in &nodes {
+            node.recorder.cancel_measurements();
+            match effect {
+                Effect::Impair(ref impairment) => {
+                    node.shaper.add_impairment(occurrence, impairment.clone())
+                }
+                Effect::Churn { mean_online, mean_offline } => {
+                    let rng =
+                        crate::plan::create_rng(self.seed, &format!("churn/{}", node.setup.name));
+                    churn_tasks.spawn(run_churn(
+                        node.clone(),
+                        occurrence,
+                        [mean_online, mean_offline],
+                        rng,
+                    ));
+                }
+                Effect::Down { .. } | Effect::DiskFull => {}
+            }
+        }
+        match effect {
+            Effect::Down { is_clean, .. } => {
+                drop(join_all(nodes.iter().map(|node| node.stop(is_clean))).await)
+            }
+            Effect::DiskFull => set_disks_full(&nodes, true).await,
+            Effect::Impair(_) | Effect::Churn { .. } => {}
+        }
+        self.active.lock().insert(occurrence, ActiveFault { nodes, effect, windows, churn_tasks });
+    }
+
+    /// Does nothing if the fault had no node on this host.
+    pub async fn end_fault(&self, occurrence: u32, name: &str, generation: u64) -> Result<()> {
+        let Some(mut fault) = self.active.lock().remove(&occurrence) else { return Ok(()) };
+        fault.churn_tasks.shutdown().await;
+        let stopwatch =
+            Stopwatch { name: format!("{name}.recovery_ms").into(), started_at: Timestamp::now() };
+        for node in &fault.nodes {
+            node.shaper.remove_impairment(occurrence);
+            if !node.shaper.is_impaired() && !matches!(fault.effect, Effect::Churn { .. }) {
+                node.recorder.measure_recovery(stopwatch.clone(), generation);
+            }
+        }
+        match fault.effect {
+            Effect::Down { disk, fault: fault_index, .. } => {
+                if disk != Disk::Current {
+                    fault.windows.push(self.open_window(FaultKind::DiskRollback, &fault.nodes));
+                }
+                try_join_all(
+                    fault.nodes.iter().map(|node| self.restart_node(node, disk, fault_index)),
+                )
+                .await?;
+            }
+            Effect::DiskFull => set_disks_full(&fault.nodes, false).await,
+            Effect::Impair(_) | Effect::Churn { .. } => {}
+        }
+        fault.windows.into_iter().for_each(FaultWindow::close);
+        Ok(())
+    }
+
+    fn open_window(&self, kind: FaultKind, nodes: &[Arc<LabNode>]) -> FaultWindow {
+        FaultWindow::open(&self.history, kind, nodes.iter().map(|node| node.setup.index).collect())
+    }
+
+    async fn restart_node(
+        &self,
+        node: &Arc<LabNode>,
+        disk: Disk,
+        fault_index: usize,
+    ) -> Result<()> {
+        let (index, name) = (node.setup.index, &node.setup.name);
+        match disk {
+            Disk::Current => {}
+            Disk::Old => {
+                let image = self.old_disks.lock().get(&(fault_index, index)).cloned();
+                self.host
+                    .import_disk(name, image.context("disk_from has not happened yet")?)
+                    .await?;
+            }
+            Disk::Empty => {
+                self.host.import_disk(name, DiskImage::default()).await?;
+                self.history
+                    .record(Event::Node { node: index, event: NodeEvent::Started { head: None } });
+            }
+        }
+        node.start(&self.host).await.map(drop)
+    }
+}
+
+/// Returns what `effect` excuses, in the checker's terms.
+fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
+    match effect {
+        Effect::Down { .. } => vec![FaultKind::NodeDown],
+        Effect::DiskFull => vec![FaultKind::DiskFailure],
+        Effect::Impair(Impairment::Partition { direction, links }) => match (links, direction) {
+            (Links::All, Direction::Both) => vec![FaultKind::NodeOffline],
+            (Links::All, _) => vec![FaultKind::ControlPartition, FaultKind::NodeOffline],
+            (Links::Control, _) => vec![FaultKind::ControlPartition],
+            (Links::Peers, _) => vec![FaultKind::NodeOffline],
+        },
+        // The coordinator records the tunnel partition, because the members span hosts.
+        Effect::Impair(Impairment::Isolate(_)) => vec![FaultKind::ControlPartition],
+        Effect::Impair(Impairment::Degrade(_)) | Effect::Churn { .. } => Vec::new(),
+    }
+}
+
+async fn set_disks_full(nodes: &[Arc<LabNode>], is_full: bool) {
+    for handle in nodes.iter().filter_map(|node| node.with_handle(NodeHandle::clone)) {
+        handle.set_disk_full(is_full).await;
+    }
+}
+
+/// Takes `node` offline and back until the task is aborted. It starts in the stationary state.
+async fn run_churn(node: Arc<LabNode>, occurrence: u32, means: [Duration; 2], mut rng: impl Rng) {
+    /// Ends the outage, also when the task is aborted.
+    struct Outage<'a>(&'a LabNode, u32, Option<FaultWindow>);
+
+    impl Drop for Outage<'_> {
+        fn drop(&mut self) {
+            self.0.shaper.remove_impairment(self.1);
+            self.2.take().map(FaultWindow::close);
+        }
+    }
+
+    let mut is_offline = rng.random_bool(means[1].div_duration_f64(means[0] + means[1]));
+    loop {
+        let _outage = is_offline.then(|| {
+            let window =
+                FaultWindow::open(&node.history, FaultKind::NodeOffline, vec![node.setup.index]);
+            let partition = Impairment::Partition { direction: Direction::Both, links: Links::All };
+            node.shaper.add_impairment(occurrence, partition);
+            Outage(&node, occurrence, Some(window))
+        });
+        let exponential_factor = -(1.0 - rng.random::<f64>()).ln();
+        tokio::time::sleep(means[usize::from(is_offline)].mul_f64(exponential_factor)).await;
+        is_offline = !is_offline;
+    }
+}

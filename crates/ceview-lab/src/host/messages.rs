@@ -1,0 +1,125 @@
+//! What a machine asks of its host processes.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Flow;
+use crate::scenario::{Direction, Disk, Link, Links};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HostRequest {
+    /// Starts the nodes, and returns their addresses once all of them forward.
+    Start(HostSetup),
+    StartTraffic(Vec<OutgoingFlow>),
+    /// Counts the awaited flows that have had no reply, and lists the open measurements.
+    CountPending,
+    /// Starts counting control bytes.
+    MarkSteady,
+    /// Copies the nodes' disks for a later restart by `fault`.
+    CopyDisks {
+        fault: usize,
+        nodes: Vec<u32>,
+    },
+    StartFault {
+        occurrence: u32,
+        nodes: Vec<u32>,
+        effect: Effect,
+    },
+    /// Records `NAME.recovery_ms`: the time until the nodes have `generation`, and traffic.
+    EndFault {
+        occurrence: u32,
+        name: String,
+        generation: u64,
+    },
+    /// Replaces the list of controllers that nodes cannot reach, or that cannot reach nodes.
+    BlockControllers(Vec<(SocketAddr, Direction)>),
+    /// Records `NAME.reconnect_ms`: the time until each disconnected node is connected.
+    MeasureReconnect {
+        name: String,
+    },
+    StopTraffic,
+    /// Records the last measurements and closes the history.
+    Finish,
+}
+
+/// The reply to any request. Those of several hosts or machines add up.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub addresses: Vec<(u32, Ipv4Addr)>,
+    pub unanswered_flow_count: u64,
+    /// Since `MarkSteady`, for each metered node.
+    pub control_byte_counts: Vec<u64>,
+    /// A measurement's name, once for each node that has not ended it.
+    pub open_measurements: Vec<String>,
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), |mut sum, tally| {
+            sum.addresses.extend(tally.addresses);
+            sum.unanswered_flow_count += tally.unanswered_flow_count;
+            sum.control_byte_counts.extend(tally.control_byte_counts);
+            sum.open_measurements.extend(tally.open_measurements);
+            sum
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostSetup {
+    pub data_directory: PathBuf,
+    pub history_path: PathBuf,
+    pub clock_name: String,
+    pub seed: u64,
+    /// An earlier process has declared these nodes and their flows in the history.
+    pub is_resumed: bool,
+    pub nodes: Vec<NodeSetup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSetup {
+    pub index: u32,
+    pub name: String,
+    pub tags: Vec<String>,
+    pub token: String,
+    pub listen: SocketAddr,
+    pub advertise: SocketAddr,
+    pub link: Link,
+    /// `link`, or what a fault degrades it to.
+    pub worst_link: Link,
+    pub is_metered: bool,
+    /// The TCP ports on which the node echoes.
+    pub stream_ports: Vec<u16>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutgoingFlow {
+    pub flow: Flow,
+    pub destination_name: String,
+    pub destination_address: Ipv4Addr,
+    /// The first policy allows the flow, so the warm-up waits for it.
+    pub is_awaited: bool,
+}
+
+/// What a fault does to each of its nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Effect {
+    Down { is_clean: bool, disk: Disk, fault: usize },
+    DiskFull,
+    Impair(Impairment),
+    Churn { mean_online: Duration, mean_offline: Duration },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Impairment {
+    Partition {
+        direction: Direction,
+        links: Links,
+    },
+    /// Only these addresses, which are sorted, stay reachable.
+    Isolate(std::sync::Arc<[SocketAddr]>),
+    Degrade(Link),
+}

@@ -1,0 +1,177 @@
+//! A host process: embeds the agent, runs a share of the nodes with their traffic, and writes one
+//! history file. It takes requests on stdin, and exits when that closes.
+
+mod datagrams;
+mod faults;
+pub mod messages;
+mod node;
+mod probe;
+mod recorder;
+mod shaper;
+mod streams;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use ceview_agent::Host;
+use ceview_checker::{Event, HistoryWriter, Timestamp};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use faults::FaultInjector;
+use messages::{HostRequest, HostSetup, OutgoingFlow, Tally};
+use node::LabNode;
+use recorder::Stopwatch;
+use shaper::BlockedControllers;
+
+pub async fn serve_host() -> Result<()> {
+    let state = Arc::new(OnceLock::<HostProcess>::new());
+    crate::rpc::serve(tokio::io::stdin(), tokio::io::stdout(), state, async |state, request| {
+        match request {
+            HostRequest::Start(setup) => {
+                let (host, process) = HostProcess::create(setup)?;
+                state.get_or_init(|| process).enroll_nodes(&host).await
+            }
+            request => {
+                state.get().context("the host has not been started")?.handle_request(request).await
+            }
+        }
+    })
+    .await
+}
+
+struct HostProcess {
+    history: HistoryWriter,
+    seed: u64,
+    is_resumed: bool,
+    nodes: BTreeMap<u32, Arc<LabNode>>,
+    faults: FaultInjector,
+    blocked_controllers: BlockedControllers,
+    is_traffic_stopped: Arc<AtomicBool>,
+    /// The control bytes of each metered node at the end of the warm-up.
+    initial_byte_counts: Mutex<HashMap<u32, u64>>,
+}
+
+impl HostProcess {
+    fn create(setup: HostSetup) -> Result<(Host, Self)> {
+        let history = HistoryWriter::create(&setup.history_path, &setup.clock_name)
+            .with_context(|| format!("cannot create {}", setup.history_path.display()))?;
+        let host = Host::open(&setup.data_directory)?;
+        let blocked_controllers = BlockedControllers::default();
+        let is_traffic_stopped = Arc::<AtomicBool>::default();
+        let create_node = |setup| {
+            Arc::new(LabNode::new(
+                setup,
+                history.clone(),
+                blocked_controllers.clone(),
+                is_traffic_stopped.clone(),
+            ))
+        };
+        let process = Self {
+            nodes: setup.nodes.into_iter().map(|node| (node.index, create_node(node))).collect(),
+            faults: FaultInjector::new(host.clone(), history.clone(), setup.seed),
+            seed: setup.seed,
+            is_resumed: setup.is_resumed,
+            is_traffic_stopped,
+            initial_byte_counts: Mutex::default(),
+            blocked_controllers,
+            history,
+        };
+        Ok((host, process))
+    }
+
+    async fn enroll_nodes(&self, host: &Host) -> Result<Tally> {
+        let enroll = async |node: &Arc<LabNode>| {
+            anyhow::Ok((node.setup.index, node.enroll(host, self.is_resumed).await?))
+        };
+        let addresses = try_join_all(self.nodes.values().map(enroll)).await?;
+        Ok(Tally { addresses, ..Tally::default() })
+    }
+
+    async fn handle_request(&self, request: HostRequest) -> Result<Tally> {
+        let mut tally = Tally::default();
+        match request {
+            HostRequest::Start(_) => {}
+            HostRequest::StartTraffic(flows) => self.start_traffic(flows)?,
+            HostRequest::CountPending => {
+                let counts = self.nodes.values().map(|node| node.count_unanswered_flows() as u64);
+                tally.unanswered_flow_count = counts.sum();
+                let names =
+                    self.nodes.values().flat_map(|node| node.recorder.list_open_measurements());
+                tally.open_measurements = names.map(|name| name.to_string()).collect();
+            }
+            HostRequest::MarkSteady => {
+                let byte_counts = self.count_control_bytes().await;
+                *self.initial_byte_counts.lock() = byte_counts;
+            }
+            HostRequest::CopyDisks { fault, nodes } => {
+                self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?
+            }
+            HostRequest::StartFault { occurrence, nodes, effect } => {
+                self.faults.start_fault(occurrence, self.select_nodes(&nodes), effect).await;
+            }
+            HostRequest::EndFault { occurrence, name, generation } => {
+                self.faults.end_fault(occurrence, &name, generation).await?;
+            }
+            HostRequest::BlockControllers(blocked) => *self.blocked_controllers.write() = blocked,
+            HostRequest::MeasureReconnect { name } => self.measure_reconnect(&name),
+            HostRequest::StopTraffic => self.is_traffic_stopped.store(true, Ordering::Relaxed),
+            HostRequest::Finish => tally = self.finish().await?,
+        }
+        Ok(tally)
+    }
+
+    fn select_nodes(&self, indexes: &[u32]) -> Vec<Arc<LabNode>> {
+        indexes.iter().filter_map(|index| self.nodes.get(index).cloned()).collect()
+    }
+
+    fn start_traffic(&self, flows: Vec<OutgoingFlow>) -> Result<()> {
+        let mut flows_by_source = HashMap::<_, Vec<_>>::new();
+        for outgoing in flows {
+            flows_by_source.entry(outgoing.flow.source).or_default().push(outgoing);
+        }
+        for (index, node) in &self.nodes {
+            node.start_flows(flows_by_source.remove(index).unwrap_or_default(), self.is_resumed)?;
+        }
+        Ok(datagrams::spawn_sender(
+            self.nodes.values(),
+            self.seed,
+            self.is_traffic_stopped.clone(),
+        )?)
+    }
+
+    fn measure_reconnect(&self, name: &str) {
+        let stopwatch =
+            Stopwatch { name: format!("{name}.reconnect_ms").into(), started_at: Timestamp::now() };
+        self.history.record(Event::Measurement { name: stopwatch.name.to_string(), value: 0.0 });
+        for node in self.nodes.values() {
+            if !node.shaper.is_impaired() && node.with_handle(|_| ()).is_some() {
+                node.recorder.measure_reconnect(&stopwatch);
+            }
+        }
+    }
+
+    async fn count_control_bytes(&self) -> HashMap<u32, u64> {
+        let mut byte_counts = HashMap::new();
+        for node in self.nodes.values().filter(|node| node.setup.is_metered) {
+            byte_counts
+                .extend(node.count_control_bytes().await.map(|count| (node.setup.index, count)));
+        }
+        byte_counts
+    }
+
+    async fn finish(&self) -> Result<Tally> {
+        let final_counts = self.count_control_bytes().await;
+        let initial_counts = self.initial_byte_counts.lock();
+        let get_increase =
+            |(node, count): (u32, u64)| count.checked_sub(*initial_counts.get(&node)?);
+        let tally = Tally {
+            control_byte_counts: final_counts.into_iter().filter_map(get_increase).collect(),
+            ..Tally::default()
+        };
+        self.history.close().context("cannot write the history")?;
+        Ok(tally)
+    }
+}

@@ -1,0 +1,156 @@
+//! One node of a host process: its agent, which can be restarted, and the lab's state beside it.
+
+use std::net::Ipv4Addr;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result};
+use ceview_agent::hooks::Hooks;
+use ceview_agent::{Host, NodeConfig, NodeHandle};
+use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
+use parking_lot::RwLock;
+
+use super::datagrams::DatagramFlow;
+use super::messages::{NodeSetup, OutgoingFlow};
+use super::recorder::Recorder;
+use super::shaper::{BlockedControllers, Shaper};
+use super::streams::{self, StreamFlow, StreamTasks};
+
+pub struct LabNode {
+    pub setup: NodeSetup,
+    pub history: HistoryWriter,
+    pub shaper: Arc<Shaper>,
+    pub recorder: Arc<Recorder>,
+    pub is_traffic_stopped: Arc<AtomicBool>,
+    /// The flows of which this node is the source. Set when the traffic starts.
+    pub datagram_flows: OnceLock<Vec<DatagramFlow>>,
+    pub stream_flows: OnceLock<Vec<Arc<StreamFlow>>>,
+    running: RwLock<Option<RunningAgent>>,
+}
+
+struct RunningAgent {
+    handle: NodeHandle,
+    streams: Option<StreamTasks>,
+}
+
+impl LabNode {
+    pub fn new(
+        setup: NodeSetup,
+        history: HistoryWriter,
+        blocked: BlockedControllers,
+        is_traffic_stopped: Arc<AtomicBool>,
+    ) -> Self {
+        Self {
+            shaper: Arc::new(Shaper::new(setup.link, blocked)),
+            recorder: Arc::new(Recorder::new(setup.index, history.clone())),
+            datagram_flows: OnceLock::new(),
+            stream_flows: OnceLock::new(),
+            running: RwLock::default(),
+            is_traffic_stopped,
+            setup,
+            history,
+        }
+    }
+
+    /// Starts the agent from whatever its disk holds.
+    pub async fn start(self: &Arc<Self>, host: &Host) -> Result<NodeHandle> {
+        let setup = &self.setup;
+        let mut config = NodeConfig::new(setup.name.as_str(), Some(setup.token.as_str().into()));
+        config.listen = setup.listen;
+        config.is_metered = setup.is_metered;
+        config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
+        config.advertise.extend(Some(setup.advertise).filter(|address| *address != setup.listen));
+        config.hooks = Hooks {
+            observer: Some(self.recorder.clone()),
+            packet_handler: Some(self.clone()),
+            link_shaper: Some(self.shaper.clone()),
+        };
+        let handle = host.start_node(config).await;
+        let handle = handle.with_context(|| format!("cannot start node {}", setup.name))?;
+        *self.running.write() = Some(RunningAgent { handle: handle.clone(), streams: None });
+        self.start_streams()?;
+        Ok(handle)
+    }
+
+    /// Starts the agent, waits until it forwards and returns its address.
+    pub async fn enroll(self: &Arc<Self>, host: &Host, is_declared: bool) -> Result<Ipv4Addr> {
+        let handle = self.start(host).await?;
+        handle.wait_until_forwarding().await?;
+        let address = handle.wait_until_enrolled().await?.active();
+        if !is_declared {
+            let NodeSetup { index, name, tags, worst_link: link, .. } = &self.setup;
+            self.history.record(Event::DeclareNode(Box::new(NodeDeclaration {
+                node: *index,
+                name: name.clone(),
+                tags: tags.clone(),
+                address,
+                loss_rate: link.loss,
+                max_delay: link.delay + link.jitter,
+            })));
+        }
+        Ok(address)
+    }
+
+    pub async fn stop(&self, is_clean: bool) {
+        let Some(running) = self.running.write().take() else { return };
+        if is_clean { running.handle.shut_down().await } else { running.handle.crash().await }
+    }
+
+    /// Runs `read` on the agent, unless it is down.
+    pub fn with_handle<T>(&self, read: impl FnOnce(&NodeHandle) -> T) -> Option<T> {
+        self.running.read().as_ref().map(|running| read(&running.handle))
+    }
+
+    pub fn start_flows(
+        self: &Arc<Self>,
+        flows: Vec<OutgoingFlow>,
+        is_declared: bool,
+    ) -> Result<()> {
+        let (mut datagram_flows, mut stream_flows) = (Vec::new(), Vec::new());
+        for outgoing in flows {
+            let is_stream = outgoing.flow.protocol == crate::scenario::Protocol::Tcp;
+            let source_port =
+                if is_stream { 0 } else { DatagramFlow::get_source_port(datagram_flows.len()) };
+            if !is_declared {
+                self.history
+                    .record(Event::DeclareFlow(Box::new(outgoing.flow.declare(source_port))));
+            }
+            if is_stream {
+                stream_flows.push(Arc::new(StreamFlow::new(outgoing)));
+            } else {
+                datagram_flows.push(DatagramFlow::new(outgoing, self.recorder.get_address()));
+            }
+        }
+        self.datagram_flows.get_or_init(|| datagram_flows);
+        self.stream_flows.get_or_init(|| stream_flows);
+        self.start_streams()
+    }
+
+    /// Counts the awaited flows that have had no reply.
+    pub fn count_unanswered_flows(&self) -> usize {
+        let datagrams = self.datagram_flows.get().into_iter().flatten();
+        let streams = self.stream_flows.get().into_iter().flatten();
+        datagrams.filter(|flow| flow.is_unanswered()).count()
+            + streams.filter(|flow| flow.is_unanswered()).count()
+    }
+
+    /// Starts the listeners and connections of this run of the agent, once the flows are known.
+    fn start_streams(self: &Arc<Self>) -> Result<()> {
+        let Some(flows) = self.stream_flows.get() else { return Ok(()) };
+        let Some(handle) = self.with_handle(NodeHandle::clone) else { return Ok(()) };
+        if flows.is_empty() && self.setup.stream_ports.is_empty() {
+            return Ok(());
+        }
+        let tasks = streams::start(self, &handle, flows)?;
+        if let Some(running) = self.running.write().as_mut() {
+            running.streams = Some(tasks);
+        }
+        Ok(())
+    }
+
+    /// Returns the control bytes of this run of the agent, as a carrier would meter them.
+    pub async fn count_control_bytes(&self) -> Option<u64> {
+        let status = self.with_handle(NodeHandle::clone)?.get_status().await.ok()?;
+        Some(status.control.count_metered_bytes())
+    }
+}

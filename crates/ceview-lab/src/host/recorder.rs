@@ -1,0 +1,177 @@
+//! Turns one node's events into history records, and times its recovery from faults.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use ceview_agent::hooks::{NodeEvent as AgentEvent, Observer};
+use ceview_checker::{Event, Head, HistoryWriter, NodeEvent, Timestamp};
+use ceview_model::control::ResyncReason;
+use ceview_model::{NodeRecord, WireguardKey};
+use parking_lot::Mutex;
+
+/// A measurement in progress.
+#[derive(Clone)]
+pub struct Stopwatch {
+    pub name: Arc<str>,
+    pub started_at: Timestamp,
+}
+
+pub struct Recorder {
+    node: u32,
+    history: HistoryWriter,
+    active_address: AtomicU32,
+    /// Counts the updates that edited this node's record or a peer's.
+    record_version: AtomicU32,
+    /// The node has caught up after a fault, and its next delivery ends the recovery.
+    is_awaiting_delivery: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    incarnation: u32,
+    generation: u64,
+    is_connected: bool,
+    addresses: Option<NodeEvent>,
+    keys: Option<NodeEvent>,
+    reconnect: Option<Stopwatch>,
+    /// With the generation that the node has to reach.
+    recovery: Option<(Stopwatch, u64)>,
+}
+
+impl Recorder {
+    pub fn new(node: u32, history: HistoryWriter) -> Self {
+        Self {
+            node,
+            history,
+            active_address: AtomicU32::default(),
+            record_version: AtomicU32::default(),
+            is_awaiting_delivery: AtomicBool::default(),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn get_address(&self) -> Ipv4Addr {
+        self.active_address.load(Relaxed).into()
+    }
+
+    pub fn get_record_version(&self) -> u32 {
+        self.record_version.load(Relaxed)
+    }
+
+    /// Stops `stopwatch` at the first delivery after the node has reached `generation`.
+    pub fn measure_recovery(&self, stopwatch: Stopwatch, generation: u64) {
+        let mut state = self.state.lock();
+        self.is_awaiting_delivery.store(state.generation >= generation, Relaxed);
+        state.recovery = Some((stopwatch, generation));
+    }
+
+    /// Stops `stopwatch` when the node is connected.
+    pub fn measure_reconnect(&self, stopwatch: &Stopwatch) {
+        let mut state = self.state.lock();
+        state.reconnect = (!state.is_connected).then(|| stopwatch.clone());
+    }
+
+    /// Discards the open measurements, which a new fault would distort.
+    pub fn cancel_measurements(&self) {
+        let mut state = self.state.lock();
+        (state.recovery, state.reconnect) = (None, None);
+    }
+
+    /// Returns the names of the measurements that are still open.
+    pub fn list_open_measurements(&self) -> impl Iterator<Item = Arc<str>> + use<> {
+        let state = self.state.lock();
+        let recovery = state.recovery.clone().map(|(stopwatch, _)| stopwatch);
+        recovery.into_iter().chain(state.reconnect.clone()).map(|stopwatch| stopwatch.name)
+    }
+
+    pub fn handle_delivery(&self, now: Timestamp) {
+        if self.is_awaiting_delivery.load(Relaxed) {
+            let mut state = self.state.lock();
+            self.is_awaiting_delivery.store(false, Relaxed);
+            self.stop_stopwatch(state.recovery.take().map(|(stopwatch, _)| stopwatch), now);
+        }
+    }
+
+    fn stop_stopwatch(&self, stopwatch: Option<Stopwatch>, now: Timestamp) {
+        if let Some(Stopwatch { name, started_at }) = stopwatch {
+            let value = now.since(started_at).as_secs_f64() * 1e3;
+            self.history.record_at(now, Event::Measurement { name: name.to_string(), value });
+        }
+    }
+
+    fn record(&self, now: Timestamp, event: NodeEvent) {
+        self.history.record_at(now, Event::Node { node: self.node, event });
+    }
+
+    /// Records the node's addresses and keys if they differ from the last recorded ones.
+    fn record_local(&self, state: &mut State, now: Timestamp, local: &NodeRecord) {
+        let (active, standby) = (local.addresses.active(), local.addresses.iter().nth(1));
+        self.active_address.store(active.into(), Relaxed);
+        self.record_version.fetch_add(1, Relaxed);
+        let addresses = NodeEvent::Addresses { active, standby };
+        let shorten = |key: WireguardKey| take_prefix(&key.0);
+        let (active, standby) =
+            (shorten(local.keys.active()), local.keys.iter().nth(1).map(shorten));
+        let keys = NodeEvent::Keys { active, standby };
+        for (recorded, event) in [(&mut state.addresses, addresses), (&mut state.keys, keys)] {
+            if recorded.as_ref() != Some(&event) {
+                self.record(now, recorded.insert(event).clone());
+            }
+        }
+    }
+}
+
+impl Observer for Recorder {
+    fn observe(&self, event: AgentEvent<'_>) {
+        let now = Timestamp::now();
+        let state = &mut *self.state.lock();
+        match event {
+            AgentEvent::Restored { view } => {
+                self.record(now, NodeEvent::Started { head: Some(convert_head(view.head)) });
+                self.record_local(state, now, &view.local);
+                state.generation = view.head.generation.0;
+            }
+            AgentEvent::Applied { update, view, change } => {
+                let (from, to) = (convert_head(update.from), convert_head(update.to));
+                self.record(now, NodeEvent::Applied { from, to });
+                if !change.previous_records.is_empty() {
+                    self.record_local(state, now, &view.local);
+                }
+                state.generation = to.generation;
+            }
+            AgentEvent::SnapshotApplied { view } => {
+                let head = convert_head(view.head);
+                self.record(now, NodeEvent::Snapshot { head, incarnation: state.incarnation });
+                self.record_local(state, now, &view.local);
+                state.generation = head.generation;
+            }
+            AgentEvent::Acked(head) => {
+                self.record(now, NodeEvent::Acked { generation: head.generation.0 })
+            }
+            AgentEvent::Forwarding(result) => {
+                self.record(now, NodeEvent::Forwarding(result.is_ok()))
+            }
+            AgentEvent::ResyncRequired(ResyncReason::CutOff) => self.record(now, NodeEvent::CutOff),
+            AgentEvent::Connected { incarnation, .. } => {
+                (state.incarnation, state.is_connected) = (incarnation, true);
+                self.stop_stopwatch(state.reconnect.take(), now);
+            }
+            AgentEvent::Disconnected => state.is_connected = false,
+            _ => {}
+        }
+        if let Some((_, generation)) = state.recovery {
+            self.is_awaiting_delivery.store(state.generation >= generation, Relaxed);
+        }
+    }
+}
+
+fn convert_head(head: ceview_model::Head) -> Head {
+    Head { epoch: head.epoch, generation: head.generation.0, hash: take_prefix(&head.hash.0) }
+}
+
+fn take_prefix(bytes: &[u8]) -> u64 {
+    bytes.first_chunk().map_or(0, |prefix| u64::from_be_bytes(*prefix))
+}

@@ -1,0 +1,143 @@
+//! Long-lived TCP echo connections through the agent's socket API. Each chunk is a probe whose
+//! slot is its sequence number, so lost, repeated or altered bytes are all detected.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_agent::NodeHandle;
+use ceview_agent::apps::Sockets;
+use ceview_checker::{Event, Timestamp};
+use ceview_stack::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::messages::OutgoingFlow;
+use super::node::LabNode;
+use super::probe::{PROBE_LENGTH, Probe};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+
+/// Aborted when dropped.
+pub type StreamTasks = JoinSet<()>;
+
+pub struct StreamFlow {
+    outgoing: OutgoingFlow,
+    is_answered: AtomicBool,
+}
+
+impl StreamFlow {
+    pub fn new(outgoing: OutgoingFlow) -> Self {
+        Self { outgoing, is_answered: AtomicBool::new(false) }
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.outgoing.is_awaited && !self.is_answered.load(Relaxed)
+    }
+}
+
+pub fn start(
+    node: &Arc<LabNode>,
+    handle: &NodeHandle,
+    flows: &[Arc<StreamFlow>],
+) -> Result<StreamTasks> {
+    let sockets = Sockets::open(handle);
+    let mut tasks = JoinSet::new();
+    for &port in &node.setup.stream_ports {
+        tasks.spawn(accept_connections(
+            node.clone(),
+            sockets.stack().listen(port)?,
+            sockets.clone(),
+        ));
+    }
+    for flow in flows {
+        tasks.spawn(keep_connected(node.clone(), sockets.clone(), flow.clone()));
+    }
+    Ok(tasks)
+}
+
+async fn accept_connections(node: Arc<LabNode>, listener: TcpListener, _sockets: Sockets) {
+    let mut connections = JoinSet::new();
+    while let Ok(stream) = listener.accept().await {
+        while connections.try_join_next().is_some() {}
+        connections.spawn(echo_probes(node.clone(), stream));
+    }
+}
+
+async fn echo_probes(node: Arc<LabNode>, mut stream: TcpStream) -> io::Result<()> {
+    for sequence in 0.. {
+        let probe = receive_probe(&node, &mut stream, sequence).await?;
+        stream.write_all(&probe.to_reply(Timestamp::now()).encode()).await?;
+    }
+    Ok(())
+}
+
+async fn keep_connected(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
+    let OutgoingFlow { flow: plan, destination_name, .. } = &flow.outgoing;
+    loop {
+        if let Ok(Ok(stream)) =
+            timeout(CONNECT_TIMEOUT, sockets.connect(destination_name, plan.port)).await
+        {
+            let error = exchange_probes(&node, stream, &flow).await;
+            tracing::debug!(flow = plan.id, %error, "the connection ended");
+            node.history.record(Event::StreamReset { flow: plan.id });
+        }
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+async fn exchange_probes(node: &LabNode, stream: TcpStream, flow: &StreamFlow) -> io::Error {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let plan = &flow.outgoing.flow;
+    let send = async {
+        let mut ticks = interval(plan.interval);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut sequence = 0;
+        loop {
+            ticks.tick().await;
+            if node.is_traffic_stopped.load(Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            let now = Timestamp::now();
+            node.history.record_at(now, Event::Sent { flow: plan.id });
+            if let Err(error) = writer.write_all(&Probe::new(plan, sequence, now).encode()).await {
+                return error;
+            }
+            sequence += 1;
+        }
+    };
+    let receive = async {
+        let mut sequence = 0;
+        loop {
+            if let Err(error) = receive_probe(node, &mut reader, sequence).await {
+                return error;
+            }
+            flow.is_answered.store(true, Relaxed);
+            sequence += 1;
+        }
+    };
+    tokio::select! { error = send => error, error = receive => error }
+}
+
+async fn receive_probe(
+    node: &LabNode,
+    reader: &mut (impl AsyncRead + Unpin),
+    sequence: usize,
+) -> io::Result<Probe> {
+    let mut bytes = [0; PROBE_LENGTH];
+    reader.read_exact(&mut bytes).await?;
+    let now = Timestamp::now();
+    let probe = Probe::receive(&bytes, node.setup.index, now, &node.history)
+        .ok_or(io::ErrorKind::InvalidData)?;
+    if probe.get_slot() != sequence {
+        node.history.record(Event::Corrupted { flow: probe.flow });
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    node.recorder.handle_delivery(now);
+    Ok(probe)
+}

@@ -1,0 +1,110 @@
+//! What the coordinator asks of a machine. A request names parts of the machine's own plan by
+//! index. None carries a command line or a path.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use ceview_api::Config;
+use ceview_checker::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::host::messages::Tally;
+use crate::network::Network;
+use crate::scenario::{Direction, Links};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MachineRequest {
+    Identify,
+    ReadClock,
+    SetNetwork(Network),
+    Controller(usize, ControllerOperation),
+    /// Replaces the list of partitioned controllers.
+    SetPartitions(Vec<Partition>),
+    /// Starts the nodes, each with the token for its tags.
+    Enroll(BTreeMap<Vec<String>, String>),
+    /// Has an entry for each flow whose source is on this machine.
+    StartTraffic(Vec<FlowStart>),
+    CountPending,
+    MarkSteady,
+    CopyDisks {
+        fault: usize,
+    },
+    StartFault {
+        fault: usize,
+        occurrence: u32,
+    },
+    EndFault {
+        fault: usize,
+        occurrence: u32,
+        generation: u64,
+    },
+    MeasureReconnect {
+        fault: usize,
+    },
+    StopTraffic,
+    Finish,
+    ReadHistory {
+        file_index: usize,
+        offset: u64,
+    },
+    /// The run has ended in order.
+    Dismiss,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControllerOperation {
+    Initialize,
+    Join {
+        config: Config,
+        replaced_id: Option<u64>,
+    },
+    /// Does nothing if the controller is running.
+    Start,
+    Stop {
+        is_clean: bool,
+    },
+    SetPaused(bool),
+    SetDiskFull(bool),
+    CopyDisk {
+        fault: usize,
+    },
+    RestoreDisk {
+        fault: usize,
+    },
+    EraseDisk,
+    Inspect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Partition {
+    pub controller: usize,
+    pub direction: Direction,
+    pub links: Links,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FlowStart {
+    pub flow: u32,
+    pub destination_address: Ipv4Addr,
+    pub is_awaited: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum MachineReply {
+    Done,
+    Identity(Identity),
+    Clock(Timestamp),
+    Config(Config),
+    /// The controller's peak resident bytes, or how it exited without being asked to.
+    Inspection(Result<Option<u64>, String>),
+    Tally(Tally),
+    /// Shorter than a full chunk at the end of the file, and `None` after the last file.
+    HistoryChunk(Option<Vec<u8>>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub machine: usize,
+    pub address: Ipv4Addr,
+    pub plan_digest: String,
+}

@@ -1,0 +1,229 @@
+//! One machine's part of a run: its controllers and host processes. The coordinator says when each
+//! thing happens, and the machine's own plan says what it is.
+
+mod controllers;
+mod hosts;
+pub mod messages;
+mod proxy;
+
+use std::io::{Read, Seek, SeekFrom};
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result, ensure};
+use ceview_checker::Timestamp;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::controller_launcher::ControllerLauncher;
+use crate::host::messages::{HostRequest, Tally};
+use crate::network::Network;
+use crate::plan::Plan;
+use crate::scenario::FaultKind;
+use controllers::Controllers;
+use hosts::Hosts;
+use messages::{ControllerOperation, Identity, MachineReply, MachineRequest, Partition};
+
+pub const HISTORY_CHUNK_LENGTH: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct MachineOptions {
+    pub index: usize,
+    /// Where the other machines reach this one.
+    pub advertised_address: Ipv4Addr,
+    /// The default is the advertised address.
+    pub listen_address: Option<IpAddr>,
+    /// Holds the histories and logs.
+    pub output_directory: PathBuf,
+    /// Holds the state of the controllers and nodes.
+    pub data_directory: PathBuf,
+    /// Replaces the scenario's value.
+    pub nodes_per_process: Option<usize>,
+    /// The directories are those of an earlier process of the same run.
+    pub is_resumed: bool,
+}
+
+impl MachineOptions {
+    pub fn get_history_directory(&self) -> PathBuf {
+        self.output_directory.join("history")
+    }
+
+    pub fn get_log_directory(&self) -> PathBuf {
+        self.output_directory.join("logs")
+    }
+
+    /// Lists the history files of this machine in name order.
+    pub fn list_history_files(&self) -> Result<Vec<PathBuf>> {
+        let entries = std::fs::read_dir(self.get_history_directory())?;
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+pub fn get_clock_name(machine: usize) -> String {
+    format!("machine-{machine}")
+}
+
+pub struct Machine {
+    plan: Arc<Plan>,
+    options: MachineOptions,
+    /// Set with the network.
+    controllers: OnceLock<Controllers>,
+    hosts: OnceLock<Hosts>,
+    partitions: watch::Sender<Vec<Partition>>,
+    proxies: parking_lot::Mutex<JoinSet<()>>,
+    is_dismissed: AtomicBool,
+}
+
+impl Machine {
+    pub fn new(plan: Arc<Plan>, options: MachineOptions) -> Result<Arc<Self>> {
+        std::fs::create_dir_all(options.get_history_directory())?;
+        std::fs::create_dir_all(options.get_log_directory())?;
+        let (controllers, hosts, partitions, proxies, is_dismissed) = Default::default();
+        Ok(Arc::new(Self { plan, options, controllers, hosts, partitions, proxies, is_dismissed }))
+    }
+
+    /// Answers the coordinator until it closes the stream.
+    pub async fn serve(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite) -> Result<()> {
+        let (reader, writer) = tokio::io::split(stream);
+        crate::rpc::serve(reader, writer, self.clone(), Self::handle_request).await
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_dismissed.load(Ordering::Relaxed)
+    }
+
+    /// Kills the machine's processes and waits for them.
+    pub async fn shut_down(&self) {
+        if let Some(hosts) = self.hosts.get() {
+            hosts.kill_all().await;
+        }
+        let Some(controllers) = self.controllers.get() else { return };
+        for &index in controllers.processes.keys() {
+            let _ = controllers.operate(index, ControllerOperation::Stop { is_clean: false }).await;
+        }
+    }
+
+    async fn handle_request(self: Arc<Self>, request: MachineRequest) -> Result<MachineReply> {
+        Ok(match request {
+            MachineRequest::Identify => MachineReply::Identity(Identity {
+                machine: self.options.index,
+                address: self.options.advertised_address,
+                plan_digest: self.plan.compute_digest(),
+            }),
+            MachineRequest::ReadClock => MachineReply::Clock(Timestamp::now()),
+            MachineRequest::SetNetwork(network) => {
+                self.set_network(network).await.map(|()| MachineReply::Done)?
+            }
+            MachineRequest::Controller(index, operation) => {
+                self.get_controllers()?.operate(index, operation).await?
+            }
+            MachineRequest::ReadHistory { file_index, offset } => {
+                MachineReply::HistoryChunk(self.read_history(file_index, offset)?)
+            }
+            MachineRequest::Dismiss => {
+                self.is_dismissed.store(true, Ordering::Relaxed);
+                MachineReply::Done
+            }
+            request => MachineReply::Tally(self.forward_to_hosts(request).await?),
+        })
+    }
+
+    async fn forward_to_hosts(&self, request: MachineRequest) -> Result<Tally> {
+        let network = &self.get_controllers()?.launcher.network;
+        let hosts = self.hosts.get().context("the network is not set")?;
+        let get_name = |fault| self.plan.get_fault(fault).map(|fault| fault.name.clone());
+        let request = match request {
+            MachineRequest::Enroll(tokens) => return hosts.enroll(self, network, &tokens).await,
+            MachineRequest::StartTraffic(starts) => return hosts.start_traffic(&starts).await,
+            MachineRequest::CopyDisks { fault } => return hosts.copy_disks(fault).await,
+            MachineRequest::StartFault { fault, occurrence } => {
+                return hosts.start_fault(network, fault, occurrence).await;
+            }
+            MachineRequest::EndFault { fault, occurrence, generation } => {
+                HostRequest::EndFault { occurrence, name: get_name(fault)?, generation }
+            }
+            MachineRequest::MeasureReconnect { fault } => {
+                HostRequest::MeasureReconnect { name: get_name(fault)? }
+            }
+            MachineRequest::SetPartitions(partitions) => {
+                let count = network.placement.controller_count;
+                let blocked = partitions
+                    .iter()
+                    .filter(|it| it.links.includes_control() && it.controller < count);
+                let blocked = blocked
+                    .map(|it| (network.get_controller_addresses(it.controller).nodes, it.direction))
+                    .collect();
+                self.partitions.send_replace(partitions);
+                HostRequest::BlockControllers(blocked)
+            }
+            MachineRequest::CountPending => HostRequest::CountPending,
+            MachineRequest::MarkSteady => HostRequest::MarkSteady,
+            MachineRequest::StopTraffic => HostRequest::StopTraffic,
+            MachineRequest::Finish => HostRequest::Finish,
+            request => anyhow::bail!("{request:?} is not for the hosts"),
+        };
+        hosts.call_each(|_| request.clone()).await
+    }
+
+    async fn set_network(&self, network: Network) -> Result<()> {
+        let placement = self.plan.placement;
+        let is_valid = network.placement == placement
+            && network.machine_addresses.len() == placement.machine_count;
+        ensure!(
+            is_valid && self.controllers.get().is_none(),
+            "the network does not fit the plan, or is already set"
+        );
+        let mut faults = self.plan.scenario.faults.iter();
+        let launcher = ControllerLauncher {
+            directory: self.options.data_directory.clone(),
+            listen_address: self.options.listen_address,
+            has_peer_proxies: faults
+                .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some()),
+            network,
+        };
+        let controllers = Controllers::new(
+            self.plan.clone(),
+            self.options.index,
+            launcher,
+            self.options.get_log_directory(),
+        );
+        let launcher = &controllers.launcher;
+        for &index in controllers.processes.keys().filter(|_| launcher.has_peer_proxies) {
+            let addresses = launcher.network.get_controller_addresses(index);
+            let listener = TcpListener::bind(launcher.to_listen_address(addresses.peers)).await;
+            let listener =
+                listener.with_context(|| format!("cannot listen on {}", addresses.peers))?;
+            let partitions = self.partitions.subscribe();
+            self.proxies.lock().spawn(proxy::run_proxy(
+                listener,
+                addresses.proxied_peers,
+                index,
+                launcher.network.clone(),
+                partitions,
+            ));
+        }
+        let hosts = Hosts::spawn(self)?;
+        self.hosts.get_or_init(|| hosts);
+        self.controllers.get_or_init(|| controllers);
+        Ok(())
+    }
+
+    fn get_controllers(&self) -> Result<&Controllers> {
+        self.controllers.get().context("the network is not set")
+    }
+
+    fn read_history(&self, file_index: usize, offset: u64) -> Result<Option<Vec<u8>>> {
+        let paths = self.options.list_history_files()?;
+        let Some(path) = paths.get(file_index) else { return Ok(None) };
+        let (mut file, mut chunk) = (std::fs::File::open(path)?, Vec::new());
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(HISTORY_CHUNK_LENGTH).read_to_end(&mut chunk)?;
+        Ok(Some(chunk))
+    }
+}

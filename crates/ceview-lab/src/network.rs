@@ -1,0 +1,90 @@
+//! The underlay address of every controller and node of a run.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::{MAX_CONTROLLER_COUNT, Placement};
+
+/// With up to 5,000 nodes on an address, every port stays below 16384.
+pub const DEFAULT_BASE_PORT: u16 = 11_000;
+const PORTS_PER_CONTROLLER: usize = 4;
+const NODE_PORT_OFFSET: usize = 100;
+/// Also keeps the control connections of one address well within the ephemeral ports.
+const NODES_PER_LOOPBACK_ADDRESS: usize = 5000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Network {
+    pub placement: Placement,
+    /// One for each machine. A single machine has the first address of a loopback /24.
+    pub machine_addresses: Vec<Ipv4Addr>,
+    pub base_port: u16,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ControllerAddresses {
+    pub nodes: SocketAddr,
+    /// What the other controllers dial.
+    pub peers: SocketAddr,
+    pub api: SocketAddr,
+    /// Where the controller listens for peers if a proxy owns `peers`.
+    pub proxied_peers: SocketAddr,
+}
+
+impl Network {
+    /// Picks an unused loopback /24, so that parallel labs can all use the same ports. The
+    /// listener reserves it until the controllers' own sockets do.
+    pub fn reserve_loopback(controller_count: usize) -> Result<(Self, TcpListener)> {
+        let try_subnet = || {
+            let first = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), 0);
+            let placement = Placement { machine_count: 1, controller_count };
+            let network =
+                Self { placement, machine_addresses: vec![first], base_port: DEFAULT_BASE_PORT };
+            let reservation = TcpListener::bind((first, DEFAULT_BASE_PORT - 1))?;
+            for controller in 0..controller_count {
+                TcpListener::bind(network.get_controller_addresses(controller).api)?;
+            }
+            std::io::Result::Ok((network, reservation))
+        };
+        let result = (0..16).fold(try_subnet(), |result, _| result.or_else(|_| try_subnet()));
+        result.context("cannot listen on an address in 127.0.0.0/8")
+    }
+
+    pub fn get_controller_addresses(&self, controller: usize) -> ControllerAddresses {
+        let address =
+            self.get_address(self.placement.locate_controller(controller), 1 + controller);
+        let at = |offset| self.add_port(address, controller * PORTS_PER_CONTROLLER + offset);
+        ControllerAddresses { nodes: at(0), peers: at(1), api: at(2), proxied_peers: at(3) }
+    }
+
+    pub fn get_node_address(&self, node: u32) -> SocketAddr {
+        let (machine, mut index) = self.placement.locate_node(node);
+        let address = self
+            .get_address(machine, 1 + MAX_CONTROLLER_COUNT + index / NODES_PER_LOOPBACK_ADDRESS);
+        if self.placement.machine_count == 1 {
+            index %= NODES_PER_LOOPBACK_ADDRESS;
+        }
+        self.add_port(address, NODE_PORT_OFFSET + index)
+    }
+
+    fn get_address(&self, machine: usize, loopback_offset: usize) -> Ipv4Addr {
+        let offset = if self.placement.machine_count == 1 { loopback_offset as u32 } else { 0 };
+        Ipv4Addr::from_bits(self.machine_addresses[machine].to_bits() + offset)
+    }
+
+    /// A port past the range saturates, and then fails to bind with an error that names it.
+    fn add_port(&self, address: Ipv4Addr, offset: usize) -> SocketAddr {
+        (address, u16::try_from(usize::from(self.base_port) + offset).unwrap_or(u16::MAX)).into()
+    }
+}
+
+/// Prepares a connection between the coordinator and a machine. Keepalives end it some minutes
+/// after the other end has vanished, which is longer than any partition in a run.
+pub fn configure_lab_link(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
+    let interval = std::time::Duration::from_secs(30);
+    let keepalive =
+        socket2::TcpKeepalive::new().with_time(interval).with_interval(interval).with_retries(30);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&keepalive)?;
+    stream.set_nodelay(true)
+}

@@ -1,0 +1,186 @@
+//! Expands a scenario into nodes, grants and flows. The result depends only on the scenario, the
+//! seed, the scale and the machine count, so every machine of a run derives the same plan.
+
+mod fleet;
+mod flows;
+mod placement;
+mod rules;
+mod summary;
+mod timeline;
+
+use anyhow::{Context, Result, ensure};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
+
+pub use fleet::{Fleet, Node};
+pub use flows::Flow;
+pub use placement::Placement;
+pub use rules::{RuleCatalog, render_policy};
+pub use summary::{Summary, count_hub_pairs, list_pairs};
+pub use timeline::{ALL_CHANGES, list_steps};
+
+use crate::scenario::{Fault, Group, Link, Scenario};
+
+pub const MAX_CONTROLLER_COUNT: usize = 24;
+const MAX_SITE_COUNT: usize = 100_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlanOptions {
+    /// Replaces the scenario's seed.
+    pub seed: Option<u64>,
+    /// Multiplies the counts of sites, nodes, sets and flows.
+    pub scale: f64,
+    pub machine_count: usize,
+}
+
+impl Default for PlanOptions {
+    fn default() -> Self {
+        Self { seed: None, scale: 1.0, machine_count: 1 }
+    }
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub seed: u64,
+    pub scale: f64,
+    pub placement: Placement,
+    pub fleet: Fleet,
+    pub rules: RuleCatalog,
+    pub flows: Vec<Flow>,
+}
+
+impl Plan {
+    pub fn expand(scenario: Scenario, options: PlanOptions) -> Result<Self> {
+        let PlanOptions { seed, scale, machine_count } = options;
+        let (seed, scale) = (seed.unwrap_or(scenario.seed), scale * scenario.scale);
+        let controller_count = scenario.controllers.saturating_add(scenario.non_voters);
+        ensure!(scale > 0.0 && scale.is_finite(), "scale={scale} is not a positive number");
+        ensure!(machine_count > 0, "the machine count must be at least 1");
+        ensure!(
+            scenario.controllers > 0 && controller_count <= MAX_CONTROLLER_COUNT,
+            "use at least 1 controller, and at most {MAX_CONTROLLER_COUNT} with the non-voters"
+        );
+        ensure!(scenario.nodes_per_process > 0, "nodes_per_process must be at least 1");
+        ensure!(!scenario.groups.is_empty(), "the scenario has no [[groups]]");
+        ensure!(
+            (0.0..=4.0).contains(&scenario.sites.skew),
+            "the sites' skew is not between 0 and 4"
+        );
+        let placement = Placement { machine_count, controller_count };
+        let expander = Expander { scenario: &scenario, seed, scale, placement };
+        let site_count = expander.scale_count(scenario.sites.count, scenario.sites.min_count);
+        ensure!(site_count <= MAX_SITE_COUNT, "there are over {MAX_SITE_COUNT} sites");
+        let fleet = Fleet::expand(&expander, site_count.max(1))?;
+        let rules = RuleCatalog::expand(&scenario.rules, fleet.site_count)?;
+        let flows = flows::expand_flows(&expander, &fleet)?;
+        timeline::validate(&scenario, &fleet, &rules)?;
+        Ok(Self { scenario, seed, scale, placement, fleet, rules, flows })
+    }
+
+    /// Scales `scenario` to exactly `node_count` nodes. Its last group takes up the rounding.
+    pub fn expand_to_size(
+        mut scenario: Scenario,
+        options: PlanOptions,
+        node_count: usize,
+    ) -> Result<Self> {
+        let scale = node_count as f64
+            / scenario.groups.iter().map(|group| group.count).sum::<usize>() as f64;
+        let options = PlanOptions { scale, ..options };
+        let fleet = Self::expand(scenario.clone(), options)?.fleet;
+        let last_index = scenario.groups.len() - 1;
+        let other_count = fleet.nodes.iter().filter(|node| node.group_index != last_index).count();
+        ensure!(other_count < node_count, "the scenario needs over {other_count} nodes");
+        let last_group = &mut scenario.groups[last_index];
+        (last_group.count, last_group.scale) = (node_count - other_count, false);
+        Self::expand(scenario, options)
+    }
+
+    pub fn get_group(&self, node: u32) -> &Group {
+        &self.scenario.groups[self.fleet.get_node(node).group_index]
+    }
+
+    pub fn get_fault(&self, fault_index: usize) -> Result<&Fault> {
+        self.scenario
+            .faults
+            .get(fault_index)
+            .with_context(|| format!("fault_index={fault_index} does not exist"))
+    }
+
+    /// Lists the nodes and the link of each `degrade` fault.
+    pub fn list_degradations(&self) -> Result<Vec<(Vec<u32>, Link)>> {
+        let links = self
+            .scenario
+            .faults
+            .iter()
+            .enumerate()
+            .filter_map(|(index, fault)| Some((index, fault.link?)));
+        links.map(|(index, link)| Ok((self.select_fault_nodes(index)?, link))).collect()
+    }
+
+    /// Returns the nodes of the fault at `fault_index`, which are none for a controller fault.
+    pub fn select_fault_nodes(&self, fault_index: usize) -> Result<Vec<u32>> {
+        self.fleet.select(self.get_fault(fault_index)?.nodes.as_deref().unwrap_or_default())
+    }
+
+    /// Returns a hash of everything that the machines of a run must agree on.
+    pub fn compute_digest(&self) -> String {
+        let inputs = format!("{:?}", (&self.scenario, self.seed, self.scale, self.placement));
+        blake3::hash(inputs.as_bytes()).to_hex()[..16].into()
+    }
+}
+
+/// The inputs of an expansion.
+struct Expander<'a> {
+    scenario: &'a Scenario,
+    seed: u64,
+    scale: f64,
+    placement: Placement,
+}
+
+impl Expander<'_> {
+    /// Scales `count`, but not below `min_count` unless it is written lower.
+    fn scale_count(&self, count: usize, min_count: usize) -> usize {
+        ((count as f64 * self.scale).round() as usize).max(min_count.min(count))
+    }
+
+    fn create_rng(&self, kind: &str, name: &str) -> Xoshiro256PlusPlus {
+        create_rng(self.seed, &format!("{kind}/{name}"))
+    }
+}
+
+/// Returns an independent generator for each `purpose`, so that editing one part of a scenario
+/// does not change the draws of another.
+pub fn create_rng(seed: u64, purpose: &str) -> Xoshiro256PlusPlus {
+    Xoshiro256PlusPlus::from_seed(blake3::hash(format!("{seed}/{purpose}").as_bytes()).into())
+}
+
+/// Replaces each placeholder that has a value, and refuses any that remains.
+fn fill_template(template: &str, values: &[(&str, Option<usize>)]) -> Result<String> {
+    let mut text = template.to_owned();
+    for (placeholder, value) in values {
+        if let Some(value) = value {
+            text = text.replace(placeholder, &value.to_string());
+        }
+    }
+    ensure!(
+        !text.contains('{'),
+        "{template:?} has a placeholder without a value here; {{site}} needs per_site = true"
+    );
+    Ok(text)
+}
+
+fn accumulate_zipf_weights(count: usize, skew: f64) -> Vec<f64> {
+    let add_weight = |sum: &mut f64, rank: usize| {
+        *sum += (rank as f64).powf(-skew);
+        Some(*sum)
+    };
+    (1..=count).scan(0.0, add_weight).collect()
+}
+
+/// Returns `count` of `items` in their order, or all of them if there are fewer.
+fn sample_in_order<T: Copy>(items: &[T], count: usize, rng: &mut impl Rng) -> Vec<T> {
+    let mut indexes = rand::seq::index::sample(rng, items.len(), count.min(items.len())).into_vec();
+    indexes.sort_unstable();
+    indexes.into_iter().map(|index| items[index]).collect()
+}

@@ -1,0 +1,161 @@
+//! Expands rule templates into the checker's grants, and renders grants as a policy file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use ceview_checker::{Grant, Policy, Protocol, Selector, Service};
+use ipnet::Ipv4Net;
+use serde_json::json;
+
+use super::fill_template;
+use crate::scenario::RuleTemplate;
+
+const MAX_GRANT_COUNT: usize = 1_000_000;
+
+/// Every grant that a run can use. A policy is a subset of them.
+#[derive(Debug, Default)]
+pub struct RuleCatalog {
+    pub grants: Vec<Grant>,
+    /// For each grant, whether the first policy contains it.
+    pub initial_flags: Vec<bool>,
+    /// The indexes of each rule's grants, by site for a per-site rule and else by repetition.
+    instances: BTreeMap<String, Vec<Vec<usize>>>,
+}
+
+impl RuleCatalog {
+    pub(super) fn expand(templates: &[RuleTemplate], site_count: usize) -> Result<Self> {
+        let mut catalog = Self::default();
+        for template in templates {
+            let result = catalog.add_rule(template, site_count);
+            result.with_context(|| format!("in rule {:?}", template.name))?;
+        }
+        Ok(catalog)
+    }
+
+    /// Returns the grants that `NAME` or `NAME/N` selects. N wraps around.
+    pub fn select(&self, pattern: &str, repetition: usize) -> Result<Vec<usize>> {
+        let pattern = fill_template(pattern, &[("{index}", Some(repetition))])?;
+        let (name, number) = pattern.split_once('/').unzip();
+        let name = name.unwrap_or(&pattern);
+        let instances =
+            self.instances.get(name).with_context(|| format!("no rule is named {name:?}"))?;
+        let Some(number) = number else { return Ok(instances.concat()) };
+        let number: usize =
+            number.parse().with_context(|| format!("{pattern:?} is not NAME/NUMBER"))?;
+        Ok(instances[number % instances.len()].clone())
+    }
+
+    pub fn build_policy(&self, flags: &[bool]) -> Policy {
+        let enabled = self.grants.iter().zip(flags).filter(|(_, is_enabled)| **is_enabled);
+        Policy { grants: enabled.map(|(grant, _)| grant.clone()).collect() }
+    }
+
+    fn add_rule(&mut self, template: &RuleTemplate, site_count: usize) -> Result<()> {
+        let instance_count = if template.per_site { site_count } else { template.repeat };
+        let total = template.repeat.saturating_mul(if template.per_site { site_count } else { 1 });
+        ensure!(total > 0, "repeat must be at least 1");
+        ensure!(
+            total <= MAX_GRANT_COUNT - self.grants.len(),
+            "there are over {MAX_GRANT_COUNT} grants"
+        );
+        let mut instances = vec![Vec::new(); instance_count];
+        for number in 0..total {
+            let index = number % template.repeat;
+            let site = template.per_site.then_some(number / template.repeat);
+            let parse_selectors = |texts: &[String]| -> Result<Vec<Selector>> {
+                let values = [("{site}", site), ("{index}", Some(index))];
+                texts
+                    .iter()
+                    .map(|text| Ok(parse_selector(&fill_template(text, &values)?)))
+                    .collect()
+            };
+            instances[site.unwrap_or(index)].push(self.grants.len());
+            self.initial_flags.push(template.enabled);
+            self.grants.push(Grant {
+                sources: parse_selectors(&template.src)?,
+                destinations: parse_selectors(&template.dst)?,
+                services: template
+                    .ip
+                    .iter()
+                    .map(|text| parse_service(text, index))
+                    .collect::<Result<_>>()?,
+            });
+        }
+        let previous = self.instances.insert(template.name.clone(), instances);
+        ensure!(previous.is_none(), "the name is already in use");
+        Ok(())
+    }
+}
+
+fn parse_selector(text: &str) -> Selector {
+    match text.parse::<Ipv4Net>() {
+        Ok(network) => Selector::Network(network.trunc()),
+        Err(_) if text == "*" => Selector::Any,
+        Err(_) if text.starts_with("tag:") => Selector::Tag(text.into()),
+        Err(_) => Selector::Name(text.into()),
+    }
+}
+
+fn parse_service(text: &str, port_offset: usize) -> Result<Service> {
+    let (protocol, ports) = match text.split_once(':') {
+        None if text == "*" => return Ok(Service::ANY),
+        Some(("tcp", ports)) => (Protocol::Tcp, ports),
+        Some(("udp", ports)) => (Protocol::Udp, ports),
+        Some(("icmp", "*")) => (Protocol::Icmp, "*"),
+        _ => bail!("{text:?} is not tcp:PORTS, udp:PORTS, icmp:* or *"),
+    };
+    if ports == "*" {
+        return Ok(Service { protocol: Some(protocol), ..Service::ANY });
+    }
+    let parse_port = |port: &str| {
+        let shifted = usize::from(port.parse::<u16>().ok()?) + port_offset;
+        u16::try_from(shifted).ok()
+    };
+    let (first, last) = ports.split_once('-').unwrap_or((ports, ports));
+    let range = parse_port(first).zip(parse_port(last)).filter(|(first, last)| first <= last);
+    let (first_port, last_port) =
+        range.with_context(|| format!("{text:?} has no valid port range"))?;
+    Ok(Service { protocol: Some(protocol), first_port, last_port })
+}
+
+/// Renders `policy` as HuJSON with one grant on each line. `node_tags` are declared as well.
+pub fn render_policy(policy: &Policy, node_tags: &BTreeSet<String>) -> String {
+    let mut tags: BTreeSet<_> = node_tags.iter().collect();
+    let mut text = String::from("{\n  \"grants\": [\n");
+    for grant in &policy.grants {
+        for selector in grant.sources.iter().chain(&grant.destinations) {
+            if let Selector::Tag(tag) = selector {
+                tags.insert(tag);
+            }
+        }
+        let render = |selectors: &[Selector]| Vec::from_iter(selectors.iter().map(render_selector));
+        let services = Vec::from_iter(grant.services.iter().map(render_service));
+        let (sources, destinations) = (render(&grant.sources), render(&grant.destinations));
+        text += &format!("    {},\n", json!({"src": sources, "dst": destinations, "ip": services}));
+    }
+    text += "  ],\n  \"tagOwners\": {\n";
+    text.extend(tags.iter().map(|tag| format!("    {}: [],\n", json!(tag))));
+    text + "  },\n}\n"
+}
+
+fn render_selector(selector: &Selector) -> String {
+    match selector {
+        Selector::Any => "*".into(),
+        Selector::Tag(text) | Selector::Name(text) => text.clone(),
+        Selector::Network(network) => network.to_string(),
+    }
+}
+
+fn render_service(service: &Service) -> String {
+    let protocol = match service.protocol {
+        None => return "*".into(),
+        Some(Protocol::Icmp) => "icmp",
+        Some(Protocol::Tcp) => "tcp",
+        Some(Protocol::Udp) => "udp",
+    };
+    match (service.first_port, service.last_port) {
+        (0, u16::MAX) => format!("{protocol}:*"),
+        (first, last) if first == last => format!("{protocol}:{first}"),
+        (first, last) => format!("{protocol}:{first}-{last}"),
+    }
+}

@@ -1,0 +1,197 @@
+//! Checks a scenario's timeline before anything runs.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{Fleet, RuleCatalog};
+use crate::scenario::{
+    Action, Change, ControllerTarget, Disk, Expectation, Fault, FaultKind, Scenario, Trigger,
+};
+
+/// The name whose `done` event follows the `done` event of every change.
+pub const ALL_CHANGES: &str = "changes";
+const MAX_REPEAT_COUNT: usize = 100_000;
+const NODE_STATES: &[&str] = &["live", "offline", "cut_off", "revoked"];
+const CHANGE_STATES: &[&str] = &["queued", "running", "enforced", "complete", "aborted", "open"];
+
+/// Returns the steps of a change in order, each of which is an event.
+pub fn list_steps(action: &Action) -> &'static [&'static str] {
+    match action {
+        Action::Policy(_) => &["saved", "running", "enforced"],
+        Action::RotateKeys { .. } => {
+            &["saved", "generate", "accept", "switch", "enforced", "retire"]
+        }
+        Action::Renumber { .. } => &["saved", "accept", "switch", "enforced", "retire"],
+        _ => &[],
+    }
+}
+
+pub(super) fn validate(scenario: &Scenario, fleet: &Fleet, rules: &RuleCatalog) -> Result<()> {
+    let validator = Validator { scenario, fleet, rules, events: list_events(scenario)? };
+    for change in &scenario.changes {
+        validator
+            .validate_change(change)
+            .with_context(|| format!("in change {:?}", change.name))?;
+    }
+    for fault in &scenario.faults {
+        validator.validate_fault(fault).with_context(|| format!("in fault {:?}", fault.name))?;
+    }
+    for expectation in &scenario.expectations {
+        let result = validator.validate_expectation(expectation);
+        result.with_context(|| format!("in expectation {:?}", expectation.name))?;
+    }
+    Ok(())
+}
+
+/// Returns the events of each item of the timeline, by the item's name.
+fn list_events(scenario: &Scenario) -> Result<BTreeMap<&str, Vec<&'static str>>> {
+    let changes = scenario.changes.iter().map(|change| {
+        let steps = list_steps(&change.action);
+        let extra: &[&str] = if steps.is_empty() { &[] } else { &["complete", Trigger::EACH_STEP] };
+        (&change.name, [&["start", "done"], steps, extra].concat())
+    });
+    let faults = scenario.faults.iter().map(|fault| (&fault.name, vec!["start", "done"]));
+    let expectations = scenario.expectations.iter().map(|item| (&item.name, vec!["done"]));
+    let mut events = BTreeMap::from([(ALL_CHANGES, vec!["done"])]);
+    for (name, item_events) in changes.chain(faults).chain(expectations) {
+        ensure!(!name.contains(['.', '+']), "the name {name:?} contains '.' or '+'");
+        ensure!(events.insert(name, item_events).is_none(), "the name {name:?} is already in use");
+    }
+    Ok(events)
+}
+
+struct Validator<'a> {
+    scenario: &'a Scenario,
+    fleet: &'a Fleet,
+    rules: &'a RuleCatalog,
+    events: BTreeMap<&'a str, Vec<&'static str>>,
+}
+
+impl Validator<'_> {
+    fn validate_trigger(&self, trigger: &Trigger, allows_each_step: bool) -> Result<()> {
+        let Some((name, event)) = trigger.split_event() else { return Ok(()) };
+        let events = self.events.get(name);
+        let events =
+            events.with_context(|| format!("no item of the timeline is named {name:?}"))?;
+        ensure!(
+            events.contains(&event),
+            "{name:?} has no event {event:?}; use {}",
+            events.join(", ")
+        );
+        let is_each_step = event == Trigger::EACH_STEP;
+        ensure!(allows_each_step || !is_each_step, "only a fault's `at` can be {trigger}");
+        Ok(())
+    }
+
+    fn validate_change_name(&self, name: &str) -> Result<()> {
+        let mut changes = self.scenario.changes.iter();
+        let is_known =
+            changes.any(|item| item.name == name && !list_steps(&item.action).is_empty());
+        ensure!(is_known, "no rule change, rotation or renumber is named {name:?}");
+        Ok(())
+    }
+
+    fn validate_change(&self, change: &Change) -> Result<()> {
+        let repeat = change.repeat;
+        ensure!(
+            (1..=MAX_REPEAT_COUNT).contains(&repeat),
+            "repeat={repeat} is not between 1 and {MAX_REPEAT_COUNT}"
+        );
+        change.at.iter().try_for_each(|trigger| self.validate_trigger(trigger, false))?;
+        match &change.action {
+            Action::Policy(edit) => {
+                for pattern in edit.add.iter().chain(edit.remove.iter()).chain(edit.toggle.iter()) {
+                    self.rules.select(pattern, 0)?;
+                }
+                edit.retag.iter().try_for_each(|retag| self.fleet.select(&retag.nodes).map(drop))
+            }
+            Action::RotateKeys { tag: Some(_), node: Some(_), .. } => {
+                bail!("give tag or node, not both")
+            }
+            Action::RotateKeys { node: Some(node), .. } => self.fleet.find_node(node).map(drop),
+            Action::Revoke(nodes) | Action::ConfirmDown(nodes) => {
+                self.fleet.select(nodes).map(drop)
+            }
+            Action::Abort(name) | Action::ApproveRetire(name) | Action::ApproveCutOff(name) => {
+                self.validate_change_name(name)
+            }
+            Action::RotateKeys { .. } | Action::Renumber { .. } | Action::Settings(_) => Ok(()),
+        }
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        use FaultKind::{Churn, Degrade, Isolate, Kill, Pause, Stop, Stuck};
+        let kind = fault.kind;
+        self.validate_trigger(&fault.at, true)?;
+        self.validate_trigger(&fault.disk_from, false)?;
+        fault.until.iter().try_for_each(|trigger| self.validate_trigger(trigger, false))?;
+        ensure!(
+            fault.duration.is_none() || fault.until.is_none(),
+            "give `for` or `until`, not both"
+        );
+        let is_restart = matches!(kind, Kill | Stop);
+        ensure!(is_restart || fault.disk == Disk::Current, "only kill and stop take a disk");
+        ensure!(
+            fault.link.is_some() == (kind == Degrade),
+            "degrade, and no other kind, takes a link"
+        );
+        let means = [fault.mean_online, fault.mean_offline].map(|mean| mean.unwrap_or_default());
+        let has_means = means.iter().all(|mean| !mean.is_zero());
+        ensure!(
+            has_means == (kind == Churn),
+            "churn, and no other kind, takes mean_online and mean_offline"
+        );
+        match (&fault.controllers, &fault.nodes) {
+            (Some(targets), None) => {
+                ensure!(
+                    !matches!(kind, Isolate | Stuck | Degrade | Churn),
+                    "kind={kind} applies only to nodes"
+                );
+                let count = self.scenario.controllers + self.scenario.non_voters;
+                for target in targets.iter() {
+                    if let ControllerTarget::Index(index) = *target {
+                        ensure!(
+                            index < count,
+                            "controller={index} does not exist; there are {count}"
+                        );
+                    }
+                }
+                Ok(())
+            }
+            (None, Some(nodes)) => {
+                ensure!(
+                    kind != Pause,
+                    "kind=pause applies only to controllers; use stuck or partition"
+                );
+                self.fleet.select(nodes).map(drop)
+            }
+            _ => bail!("give either controllers or nodes"),
+        }
+    }
+
+    fn validate_expectation(&self, expectation: &Expectation) -> Result<()> {
+        self.validate_trigger(&expectation.at, false)?;
+        let states = match (&expectation.change, &expectation.nodes, expectation.unavailable) {
+            (Some(change), None, false) => {
+                self.validate_change_name(change).map(|()| CHANGE_STATES)?
+            }
+            (None, Some(nodes), false) => self.fleet.select(nodes).map(|_| NODE_STATES)?,
+            (None, None, true) => return Ok(()),
+            _ => bail!("give one of change, nodes and unavailable"),
+        };
+        ensure!(!expectation.state.is_empty(), "give a state: {}", states.join(", "));
+        for state in expectation.state.iter() {
+            ensure!(
+                states.contains(&state.as_str()),
+                "state={state:?} is not one of {}",
+                states.join(", ")
+            );
+        }
+        if let Some(nodes) = &expectation.waits_for {
+            ensure!(expectation.change.is_some(), "waits_for needs a change");
+            self.fleet.select(nodes)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! Runs this machine's part of a plan, and on machine 0 the coordinator too.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use ceview_checker::Report;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::coordinator::{Coordinator, Machines};
+use crate::machine::{Machine, MachineOptions};
+use crate::network::Network;
+use crate::plan::Plan;
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(600);
+const PIPE_CAPACITY: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct RunOptions {
+    /// The name in the report.
+    pub name: String,
+    /// Receives the histories and logs.
+    pub directory: PathBuf,
+    /// Receives the state of the controllers and nodes. The default is `directory/data`.
+    pub data_directory: Option<PathBuf>,
+    /// Replaces the scenario's value.
+    pub nodes_per_process: Option<usize>,
+    /// The timeline does not start before this time, so that outside faults can be aimed at it.
+    pub start_at: Option<SystemTime>,
+    /// `None` runs everything on this machine's loopback interface.
+    pub cluster: Option<ClusterOptions>,
+    pub print_progress: fn(&str),
+}
+
+impl RunOptions {
+    /// Returns the options of a run on this machine alone.
+    pub fn new(name: String, directory: PathBuf, print_progress: fn(&str)) -> Self {
+        Self {
+            name,
+            directory,
+            data_directory: None,
+            nodes_per_process: None,
+            start_at: None,
+            cluster: None,
+            print_progress,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub machine_index: usize,
+    /// The `host:port` of machine 0.
+    pub coordinator: String,
+    /// The default is this machine's address on the route to the coordinator.
+    pub advertised_host: Option<String>,
+    /// The default is the advertised address.
+    pub listen_address: Option<IpAddr>,
+    /// The coordinator's value applies to every machine.
+    pub base_port: u16,
+    /// Rejoins a run on the directories of an earlier process.
+    pub is_resumed: bool,
+}
+
+/// Returns the report on machine 0, and `None` on the others. No process of the run outlives the
+/// call, which ends early with an error when `interrupt` completes.
+pub async fn run_plan(
+    plan: Plan,
+    options: RunOptions,
+    interrupt: impl Future<Output = ()>,
+) -> Result<Option<Report>> {
+    crate::process::raise_open_file_limit()?;
+    let plan = Arc::new(plan);
+    let mut machine = None;
+    let run = async {
+        match &options.cluster {
+            Some(cluster) if cluster.machine_index > 0 => {
+                participate(plan, &options, cluster, &mut machine).await.map(|()| None)
+            }
+            _ => coordinate(plan, &options, &mut machine).await.map(Some),
+        }
+    };
+    let result = tokio::select! {
+        result = run => result,
+        () = interrupt => Err(anyhow::anyhow!("interrupted")),
+    };
+    if let Some(machine) = machine {
+        machine.shut_down().await;
+    }
+    result
+}
+
+/// Stores the machine in `slot`, so that the caller can shut it down however this ends.
+async fn coordinate(
+    plan: Arc<Plan>,
+    options: &RunOptions,
+    slot: &mut Option<Arc<Machine>>,
+) -> Result<Report> {
+    let (mut listener, mut _reservation) = (None, None);
+    let (address, base_port) = match &options.cluster {
+        Some(cluster) => {
+            let coordinator = resolve_address(&cluster.coordinator).await?;
+            let listen_address = SocketAddr::new(
+                cluster.listen_address.unwrap_or(coordinator.ip()),
+                coordinator.port(),
+            );
+            let result = TcpListener::bind(listen_address).await;
+            listener = Some(result.with_context(|| format!("cannot listen on {listen_address}"))?);
+            (find_advertised_address(cluster, coordinator).await?, cluster.base_port)
+        }
+        None => {
+            let (network, reservation) =
+                Network::reserve_loopback(plan.placement.controller_count)?;
+            _reservation = Some(reservation);
+            (network.machine_addresses[0], network.base_port)
+        }
+    };
+    let machine_options = create_directories(options, address)?;
+    let machine = slot.insert(Machine::new(plan.clone(), machine_options.clone())?).clone();
+    let (near_end, far_end) = tokio::io::duplex(PIPE_CAPACITY);
+    let local_machine = machine.clone();
+    tokio::spawn(async move { local_machine.serve(far_end).await });
+    let machines = Machines::connect(&plan, near_end, listener, options.print_progress).await?;
+    let network = Network {
+        placement: plan.placement,
+        machine_addresses: machines.list_addresses(),
+        base_port,
+    };
+    let recording =
+        Coordinator::record_run(plan, options.clone(), machine_options, machines, network).await?;
+    machine.shut_down().await;
+    tokio::task::spawn_blocking(|| recording.judge()).await?
+}
+
+async fn participate(
+    plan: Arc<Plan>,
+    options: &RunOptions,
+    cluster: &ClusterOptions,
+    slot: &mut Option<Arc<Machine>>,
+) -> Result<()> {
+    let coordinator = resolve_address(&cluster.coordinator).await?;
+    let dial = async {
+        loop {
+            match TcpStream::connect(coordinator).await {
+                Ok(stream) => return stream,
+                Err(error) => tracing::debug!(%error, "cannot reach the coordinator yet"),
+            }
+            tokio::time::sleep(DIAL_INTERVAL).await;
+        }
+    };
+    let stream = tokio::time::timeout(DIAL_TIMEOUT, dial).await;
+    let stream = stream.with_context(|| {
+        format!("no coordinator answered at {coordinator} within {DIAL_TIMEOUT:?}")
+    })?;
+    crate::network::configure_lab_link(&stream)?;
+    let address = find_advertised_address(cluster, stream.local_addr()?).await?;
+    let machine = slot.insert(Machine::new(plan, create_directories(options, address)?)?);
+    (options.print_progress)(&format!(
+        "machine {} joined the run as {address}",
+        cluster.machine_index
+    ));
+    machine.serve(stream).await?;
+    anyhow::ensure!(machine.is_finished(), "the coordinator ended the run early; see its output");
+    Ok(())
+}
+
+fn create_directories(
+    options: &RunOptions,
+    advertised_address: Ipv4Addr,
+) -> Result<MachineOptions> {
+    let cluster = options.cluster.as_ref();
+    let is_resumed = cluster.is_some_and(|cluster| cluster.is_resumed);
+    let select_reserved = |name| Vec::from_iter((!is_resumed).then_some(name));
+    let output_directory =
+        crate::create_lab_directory(&options.directory, &select_reserved("history"))?;
+    let data_directory =
+        options.data_directory.clone().unwrap_or_else(|| output_directory.join("data"));
+    let data_directory =
+        crate::create_lab_directory(&data_directory, &select_reserved("state"))?.join("state");
+    ceview_proto::create_private_directory(&data_directory)?;
+    Ok(MachineOptions {
+        index: cluster.map_or(0, |cluster| cluster.machine_index),
+        listen_address: cluster.and_then(|cluster| cluster.listen_address),
+        nodes_per_process: options.nodes_per_process,
+        advertised_address,
+        output_directory,
+        data_directory,
+        is_resumed,
+    })
+}
+
+async fn find_advertised_address(
+    cluster: &ClusterOptions,
+    default: SocketAddr,
+) -> Result<Ipv4Addr> {
+    let address = match &cluster.advertised_host {
+        Some(host) => resolve_address(&format!("{host}:0")).await?,
+        None => default,
+    };
+    match address.ip() {
+        IpAddr::V4(address) if !address.is_unspecified() => Ok(address),
+        address => {
+            bail!("other machines cannot reach {address}; give an IPv4 address with --advertise")
+        }
+    }
+}
+
+async fn resolve_address(host_and_port: &str) -> Result<SocketAddr> {
+    let addresses = tokio::net::lookup_host(host_and_port).await;
+    let mut addresses = addresses.with_context(|| format!("cannot resolve {host_and_port:?}"))?;
+    addresses
+        .find(SocketAddr::is_ipv4)
+        .with_context(|| format!("{host_and_port:?} has no IPv4 address"))
+}

@@ -1,0 +1,277 @@
+//! The scenario file, as written. `docs/lab.md` is its reference.
+
+mod file;
+mod timeline;
+mod trigger;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+pub use timeline::*;
+pub use trigger::Trigger;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// A setting's name and value, as the operator API takes them.
+pub type Settings = BTreeMap<String, serde_json::Value>;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub version: u32,
+    /// A scenario file that this one overrides, relative to this one.
+    pub extends: Option<std::path::PathBuf>,
+    pub seed: u64,
+    /// Multiplies with `--scale`.
+    pub scale: f64,
+    pub range: Ipv4Net,
+    pub controllers: usize,
+    pub non_voters: usize,
+    pub nodes_per_process: usize,
+    /// Traffic time before the `start` event, after every allowed flow has answered.
+    #[serde(with = "humantime_serde")]
+    pub warmup: Duration,
+    /// Traffic time after the last item of the timeline.
+    #[serde(with = "humantime_serde")]
+    pub cooldown: Duration,
+    /// Limits each phase of the set-up, and the timeline as a whole.
+    #[serde(with = "humantime_serde")]
+    pub timeout: Duration,
+    /// How long a node or flow may take to work again after a fault.
+    #[serde(with = "humantime_serde")]
+    pub recovery_timeout: Duration,
+    pub sites: Sites,
+    pub settings: Settings,
+    pub groups: Vec<Group>,
+    pub sets: BTreeMap<String, NodeSet>,
+    pub rules: Vec<RuleTemplate>,
+    pub flows: Vec<FlowGroup>,
+    pub changes: Vec<Change>,
+    pub faults: Vec<Fault>,
+    pub expectations: Vec<Expectation>,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            extends: None,
+            seed: 1,
+            scale: 1.0,
+            range: Ipv4Net::new_assert([10, 10, 0, 0].into(), 16),
+            controllers: 3,
+            non_voters: 0,
+            nodes_per_process: 5000,
+            warmup: Duration::from_millis(500),
+            cooldown: Duration::from_millis(500),
+            timeout: Duration::from_secs(120),
+            recovery_timeout: Duration::from_secs(10),
+            sites: Sites::default(),
+            settings: Settings::new(),
+            groups: Vec::new(),
+            sets: BTreeMap::new(),
+            rules: Vec::new(),
+            flows: Vec::new(),
+            changes: Vec::new(),
+            faults: Vec::new(),
+            expectations: Vec::new(),
+        }
+    }
+}
+
+impl Scenario {
+    pub fn parse(text: &str) -> Result<Self> {
+        let scenario: Self = toml::from_str(text)?;
+        let version = scenario.version;
+        ensure!(version == FORMAT_VERSION, "version={version} is unknown; use {FORMAT_VERSION}");
+        Ok(scenario)
+    }
+
+    pub fn iter_triggers(&self) -> impl Iterator<Item = &Trigger> {
+        let faults = self
+            .faults
+            .iter()
+            .flat_map(|fault| fault.until.iter().chain([&fault.at, &fault.disk_from]));
+        let expectations = self.expectations.iter().map(|expectation| &expectation.at);
+        self.changes.iter().flat_map(|change| &change.at).chain(faults).chain(expectations)
+    }
+}
+
+/// One value, or an array of them.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(untagged, expecting = "expected a value or an array of values")]
+pub enum OneOrMany<T> {
+    Many(Vec<T>),
+    One(T),
+}
+
+impl<T> Default for OneOrMany<T> {
+    fn default() -> Self {
+        Self::Many(Vec::new())
+    }
+}
+
+impl<T> std::ops::Deref for OneOrMany<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        match self {
+            Self::One(value) => std::slice::from_ref(value),
+            Self::Many(values) => values,
+        }
+    }
+}
+
+/// The union of the named groups, sets and nodes. `all` is every node.
+pub type Selection = OneOrMany<String>;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Sites {
+    pub count: usize,
+    /// The count below which `--scale` does not go.
+    pub min_count: usize,
+    /// The Zipf exponent of the sites' sizes. Site 0 is the largest.
+    pub skew: f64,
+}
+
+impl Default for Sites {
+    fn default() -> Self {
+        Self { count: 1, min_count: 1, skew: 0.0 }
+    }
+}
+
+/// Nodes named `NAME-0`, `NAME-1` and so on.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    pub name: String,
+    pub count: usize,
+    /// The count below which `--scale` does not go.
+    #[serde(default = "get_one")]
+    pub min_count: usize,
+    /// Whether `--scale` applies to `count`.
+    #[serde(default = "get_true")]
+    pub scale: bool,
+    /// May contain `{site}` and `{shard}`. The default is `tag:NAME`.
+    pub tags: Option<Vec<String>>,
+    /// Spreads the nodes over the sites.
+    #[serde(default)]
+    pub per_site: bool,
+    /// `{shard}` is the node's index modulo this.
+    #[serde(default = "get_one")]
+    pub shards: usize,
+    #[serde(default)]
+    pub link: Link,
+    /// Uses the heartbeat of a metered link, and counts the control bytes.
+    #[serde(default)]
+    pub metered: bool,
+}
+
+/// The conditions of each direction of a node's link, for control and tunnel traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Link {
+    #[serde(with = "humantime_serde")]
+    pub delay: Duration,
+    #[serde(with = "humantime_serde")]
+    pub jitter: Duration,
+    /// A probability from 0 to 1.
+    pub loss: f64,
+}
+
+impl Link {
+    pub fn combine_worst(self, other: Self) -> Self {
+        let (delay, jitter) = (self.delay.max(other.delay), self.jitter.max(other.jitter));
+        Self { delay, jitter, loss: self.loss.max(other.loss) }
+    }
+}
+
+/// The nodes of `from` that pass every filter, or a seeded sample of them.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSet {
+    pub from: Selection,
+    #[serde(default)]
+    pub except: Selection,
+    pub sites: Option<OneOrMany<usize>>,
+    pub machines: Option<OneOrMany<usize>>,
+    pub count: Option<usize>,
+    #[serde(default = "get_one")]
+    pub min_count: usize,
+    pub fraction: Option<f64>,
+}
+
+/// One grant, or one for each site and repetition.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RuleTemplate {
+    pub name: String,
+    /// Selectors, which may contain `{site}` and `{index}`.
+    pub src: OneOrMany<String>,
+    pub dst: OneOrMany<String>,
+    /// `udp:7000`, `tcp:8000-8010` or `*`. Each repetition shifts the ports by one.
+    pub ip: OneOrMany<String>,
+    #[serde(default)]
+    pub per_site: bool,
+    #[serde(default = "get_one")]
+    pub repeat: usize,
+    /// Whether the first policy contains the rule.
+    #[serde(default = "get_true")]
+    pub enabled: bool,
+}
+
+/// Flows between pairs of nodes. The policy, not the scenario, decides which are forbidden.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlowGroup {
+    pub name: String,
+    pub from: Option<Selection>,
+    pub to: Option<Selection>,
+    /// Uses the pairs of these earlier flow groups. `from` and `to` then filter them.
+    #[serde(default)]
+    pub over: OneOrMany<String>,
+    /// Swaps the ends of the pairs in `over`.
+    #[serde(default)]
+    pub reverse: bool,
+    /// The number of destinations of each source.
+    #[serde(default = "get_one")]
+    pub fanout: usize,
+    #[serde(default)]
+    pub same_site: bool,
+    /// The Zipf exponent of the choice of destinations.
+    #[serde(default)]
+    pub skew: f64,
+    /// Keeps a seeded sample of the pairs.
+    pub count: Option<usize>,
+    /// Keeps a seeded sample of the pairs whose source is in each site.
+    pub count_per_site: Option<usize>,
+    #[serde(default)]
+    pub protocol: Protocol,
+    pub port: u16,
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    /// The source ignores its own rules for this flow, as a hostile node would.
+    #[serde(default)]
+    pub skip_egress_check: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protocol {
+    #[default]
+    Udp,
+    Tcp,
+}
+
+fn get_one() -> usize {
+    1
+}
+
+fn get_true() -> bool {
+    true
+}

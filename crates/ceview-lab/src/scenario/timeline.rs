@@ -1,0 +1,232 @@
+//! The items of a scenario's timeline: changes, faults and expectations.
+
+use std::time::Duration;
+
+use derive_more::Display;
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+use super::{Link, OneOrMany, Selection, Settings, Trigger, get_one};
+
+/// An operator's action, possibly repeated.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    pub name: String,
+    /// The default is the `done` event of the previous change, or `start` for the first.
+    pub at: Option<Trigger>,
+    /// The pause before each repetition.
+    #[serde(default, with = "humantime_serde")]
+    pub pause: Duration,
+    #[serde(default = "get_one")]
+    pub repeat: usize,
+    /// The state that ends each repetition.
+    #[serde(default)]
+    pub wait: WaitState,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Display, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum WaitState {
+    Saved,
+    #[default]
+    Enforced,
+    Complete,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Policy(PolicyEdit),
+    RotateKeys {
+        tag: Option<String>,
+        node: Option<String>,
+        #[serde(default, with = "humantime_serde")]
+        deadline: Option<Duration>,
+    },
+    Renumber {
+        range: Ipv4Net,
+        #[serde(default)]
+        manual_retire: bool,
+        #[serde(default, with = "humantime_serde")]
+        deadline: Option<Duration>,
+    },
+    Settings(Settings),
+    Revoke(Selection),
+    ConfirmDown(Selection),
+    /// Takes the name of a change, as do the two approvals.
+    Abort(String),
+    ApproveRetire(String),
+    ApproveCutOff(String),
+}
+
+/// A rule change. `NAME` selects every grant of a rule and `NAME/N` those of site or repetition N.
+/// `{index}` stands for the repetition of the change.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PolicyEdit {
+    pub add: OneOrMany<String>,
+    pub remove: OneOrMany<String>,
+    pub toggle: OneOrMany<String>,
+    pub retag: Vec<Retag>,
+    pub overlap: bool,
+    #[serde(with = "humantime_serde")]
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retag {
+    pub nodes: Selection,
+    pub tags: Vec<String>,
+}
+
+/// A fault of `controllers` or of `nodes`. Without `for` or `until` it lasts to the end of the run.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub name: String,
+    pub kind: FaultKind,
+    pub controllers: Option<OneOrMany<ControllerTarget>>,
+    pub nodes: Option<Selection>,
+    #[serde(default)]
+    pub at: Trigger,
+    #[serde(default, rename = "for", with = "humantime_serde")]
+    pub duration: Option<Duration>,
+    pub until: Option<Trigger>,
+    /// For `partition`: the lost direction, as the target sees it.
+    #[serde(default)]
+    pub direction: Direction,
+    /// For `partition`: the links that are cut.
+    #[serde(default)]
+    pub links: Links,
+    /// For `kill` and `stop`: the disk on which the target restarts.
+    #[serde(default)]
+    pub disk: Disk,
+    /// When the old disk is copied.
+    #[serde(default)]
+    pub disk_from: Trigger,
+    /// For `degrade`.
+    pub link: Option<Link>,
+    /// For `churn`.
+    #[serde(default, with = "humantime_serde")]
+    pub mean_online: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub mean_offline: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// Ends the target without warning.
+    Kill,
+    /// Shuts the target down cleanly.
+    Stop,
+    /// Suspends a controller's process.
+    Pause,
+    /// Silently drops the target's traffic.
+    Partition,
+    DiskFull,
+    /// The nodes reach only each other.
+    Isolate,
+    /// The nodes stop reading their control connections.
+    Stuck,
+    /// Replaces the nodes' link conditions.
+    Degrade,
+    /// Each node goes silently offline and returns, at exponentially distributed intervals.
+    Churn,
+    /// Declares a fault that something other than the lab injects.
+    External,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(untagged, expecting = "expected a controller's index, leader, follower, followers or all")]
+pub enum ControllerTarget {
+    Index(usize),
+    Role(ControllerRole),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ControllerRole {
+    Leader,
+    /// One voter that is neither the leader nor under a fault.
+    Follower,
+    Followers,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Inbound,
+    Outbound,
+}
+
+impl Direction {
+    /// Returns whether the inbound direction is lost, or the outbound one if not `is_inbound`.
+    pub fn includes(self, is_inbound: bool) -> bool {
+        self != if is_inbound { Self::Outbound } else { Self::Inbound }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Links {
+    #[default]
+    All,
+    /// Between nodes and controllers.
+    Control,
+    /// Between nodes, or between controllers.
+    Peers,
+}
+
+impl Links {
+    pub fn includes_control(self) -> bool {
+        self != Self::Peers
+    }
+
+    pub fn includes_peers(self) -> bool {
+        self != Self::Control
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Current,
+    Old,
+    Empty,
+}
+
+/// A condition on what the operator API reports. It must come true `within` the time after `at`,
+/// and then hold `for` the given time.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expectation {
+    pub name: String,
+    #[serde(default)]
+    pub at: Trigger,
+    #[serde(default, with = "humantime_serde")]
+    pub within: Option<Duration>,
+    #[serde(default, rename = "for", with = "humantime_serde")]
+    pub duration: Duration,
+    /// The last submitted repetition of this change is in `state`.
+    pub change: Option<String>,
+    /// Each of these nodes is in `state`.
+    pub nodes: Option<Selection>,
+    /// Alternatives. For a change, `open` is any state but `complete` and `aborted`.
+    #[serde(default)]
+    pub state: OneOrMany<String>,
+    /// The change names each of these nodes as one that it waits for.
+    pub waits_for: Option<Selection>,
+    /// The cluster refuses a linearizable read.
+    #[serde(default)]
+    pub unavailable: bool,
+}
