@@ -11,5 +11,6 @@ mod process;
 pub mod provision;
 pub mod raft;
 pub mod state;
+mod web;
 
 pub use process::run_controller;

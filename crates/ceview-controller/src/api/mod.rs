@@ -133,6 +133,7 @@ fn build_router(api: Api) -> Router {
         .merge(tokens::build_routes())
         .merge(transitions::build_routes());
     openapi::add_document(routes)
+        .merge(crate::web::build_router())
         .fallback(refuse_unknown_route)
         .method_not_allowed_fallback(refuse_unknown_route)
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

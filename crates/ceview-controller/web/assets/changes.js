@@ -1,0 +1,81 @@
+// The list of changes, and one change in detail.
+
+import { fetchJson } from "./api.js";
+import {
+  PAGE_SIZE,
+  renderBadge,
+  renderCard,
+  renderChangeLink,
+  renderFields,
+  renderLink,
+  renderPager,
+  renderTable,
+  renderTime,
+} from "./components.js";
+import { formatCount, formatDuration, formatLabel, formatTimestamp } from "./format.js";
+import { renderProgress } from "./progress.js";
+
+/** @import { Change, ChangeDetail, Page, View } from "../types.d.ts" */
+
+/** @type {View} */
+export async function renderChanges(parameters) {
+  const id = parameters.get("id");
+  if (id !== null) {
+    return renderDetail(await fetchJson(`changes/${Number(id)}`, { limit: PAGE_SIZE }));
+  }
+  /** @type {Page<Change>} */
+  const page = await fetchJson("changes", { limit: PAGE_SIZE, after: parameters.get("after") });
+  return renderCard("Changes", [
+    renderChangeTable(page.items),
+    renderPager(page, "changes", parameters),
+  ]);
+}
+
+/**
+ * @param {Change} change
+ * @param {number | null} unixMs
+ */
+function formatTimeSinceSaved(change, unixMs) {
+  return unixMs === null ? null : formatDuration(Math.max(0, unixMs - change.saved_unix_ms));
+}
+
+/** @param {Change[]} changes */
+export function renderChangeTable(changes) {
+  const rows = changes.map((change) => [
+    renderChangeLink(change.id),
+    formatLabel(change.kind),
+    change.description,
+    renderBadge(change.state),
+    change.actor,
+    renderTime(change.saved_unix_ms),
+    formatCount(change.audience_count),
+    formatTimeSinceSaved(change, change.enforced_unix_ms),
+  ]);
+  const headings = [
+    "ID",
+    "Kind",
+    "Description",
+    "State",
+    "By",
+    "Saved",
+    ">Nodes",
+    ">Enforced after",
+  ];
+  return renderTable(headings, rows, "No change has been submitted.");
+}
+
+/** @param {ChangeDetail} change */
+function renderDetail(change) {
+  const fields = renderFields([
+    ["Saved", formatTimestamp(change.saved_unix_ms)],
+    ["Enforced after", formatTimeSinceSaved(change, change.enforced_unix_ms)],
+    ["Ended after", formatTimeSinceSaved(change, change.ended_unix_ms)],
+    ["Deadline", formatTimestamp(change.deadline_unix_ms)],
+    ["Affected nodes", formatCount(change.audience_count)],
+    [
+      "Policy",
+      change.kind === "policy" && renderLink("Show the diff", "policy", { id: change.id }),
+    ],
+  ]);
+  return [renderProgress(change, PAGE_SIZE), renderCard("Details", fields)];
+}

@@ -1,0 +1,108 @@
+// Elements that several screens share.
+
+import { formatQuery } from "./api.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatLabel, formatRelativeTime, formatTimestamp } from "./format.js";
+
+/** @import { Content, Page } from "../types.d.ts" */
+
+export const PAGE_SIZE = 50;
+
+/**
+ * @param {Content} content
+ * @param {string} screen
+ * @param {Record<string, string | number | null>} [parameters]
+ * @param {Record<string, string>} [attributes]
+ */
+export function renderLink(content, screen, parameters = {}, attributes = {}) {
+  return createElement("a", content, {
+    href: `#${screen}${formatQuery(parameters)}`,
+    ...attributes,
+  });
+}
+
+/** @param {string} name */
+export function renderNodeLink(name) {
+  return renderLink(name, "nodes", { name });
+}
+
+/** @param {number} id */
+export function renderChangeLink(id) {
+  return renderLink(`#${id}`, "changes", { id });
+}
+
+/** @param {string} state The state of a node or a change, or the role of a controller. */
+export function renderBadge(state) {
+  return createElement("span.badge", formatLabel(state), { "data-state": state });
+}
+
+/** @param {number | null} unixMs */
+export function renderTime(unixMs) {
+  if (unixMs === null) return null;
+  return createElement("time", formatRelativeTime(unixMs), { title: formatTimestamp(unixMs) });
+}
+
+/**
+ * @param {Content} title
+ * @param {Content} content
+ * @param {Content} [aside] Shown at the right of the title.
+ */
+export function renderCard(title, content, aside = null) {
+  const heading = [createElement("h2", title), createElement("span.muted", aside)];
+  return createElement("section.card", [createElement("div.card-heading", heading), content]);
+}
+
+/** @param {Content} content */
+export function renderNote(content) {
+  return createElement("p.note", content);
+}
+
+/**
+ * @param {string[]} headings A leading `>` aligns the column to the right.
+ * @param {Content[][]} rows
+ * @param {string} emptyText
+ */
+export function renderTable(headings, rows, emptyText) {
+  if (rows.length === 0) return renderNote(emptyText);
+  /** @type {(tag: string, cells: Content[]) => Element} */
+  const renderRow = (tag, cells) =>
+    createElement(
+      "tr",
+      cells.map((cell, index) =>
+        createElement(headings[index].startsWith(">") ? `${tag}.number` : tag, cell),
+      ),
+    );
+  const head = renderRow(
+    "th",
+    headings.map((heading) => heading.replace(">", "")),
+  );
+  const body = rows.map((cells) => renderRow("td", cells));
+  const table = createElement("table", [
+    createElement("thead", head),
+    createElement("tbody", body),
+  ]);
+  return createElement("div.scroll", table);
+}
+
+/** @param {[string, Content][]} fields A field without a value is omitted. */
+export function renderFields(fields) {
+  const rows = fields
+    .filter(([, value]) => value && !(Array.isArray(value) && value.length === 0))
+    .map(([name, value]) => [createElement("dt", name), createElement("dd", value)]);
+  return createElement("dl", rows);
+}
+
+/**
+ * @param {Page<unknown>} page
+ * @param {string} screen
+ * @param {URLSearchParams} parameters
+ */
+export function renderPager(page, screen, parameters) {
+  if (page.next === null && !parameters.has("after")) return null;
+  const current = Object.fromEntries(parameters);
+  return createElement("div.pager", [
+    createElement("span.muted", `${page.items.length} of ${formatCount(page.total_count)}`),
+    parameters.has("after") && renderLink("First page", screen, { ...current, after: null }),
+    page.next !== null && renderLink("Next page", screen, { ...current, after: page.next }),
+  ]);
+}

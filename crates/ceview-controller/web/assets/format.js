@@ -1,0 +1,48 @@
+// Formats numbers, times and API enumerations as text.
+
+/** @type {[string, number][]} */
+const UNITS_MS = [
+  ["d", 86_400_000],
+  ["h", 3_600_000],
+  ["min", 60_000],
+  ["s", 1000],
+];
+
+/** @param {number} count */
+export function formatCount(count) {
+  return count.toLocaleString("en-US");
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun In the singular.
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} durationMs */
+export function formatDuration(durationMs) {
+  const [unit, unitMs] = UNITS_MS.find(([, length]) => durationMs >= 2 * length) ?? ["ms", 1];
+  return `${formatCount(Math.round(durationMs / unitMs))} ${unit}`;
+}
+
+/** @param {number} unixMs */
+export function formatRelativeTime(unixMs) {
+  const offsetMs = unixMs - Date.now();
+  if (Math.abs(offsetMs) < 2000) return "just now";
+  return offsetMs < 0 ? `${formatDuration(-offsetMs)} ago` : `in ${formatDuration(offsetMs)}`;
+}
+
+/** @param {number} unixMs */
+export function formatTimestamp(unixMs) {
+  return `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/**
+ * Turns `key_rotation` into `Key rotation`.
+ * @param {string} identifier
+ */
+export function formatLabel(identifier) {
+  return identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll("_", " ");
+}

@@ -1,0 +1,78 @@
+// The first screen: totals, controllers and open changes.
+
+import { fetchJson } from "./api.js";
+import { renderChangeTable } from "./changes.js";
+import { renderBadge, renderCard, renderLink, renderNote } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { renderProgress } from "./progress.js";
+
+/** @import { Change, ChangeDetail, ClusterStatus, Overview, Page, View } from "../types.d.ts" */
+
+const MAX_CARD_COUNT = 6;
+const LIST_LIMIT = 3;
+const RECENT_CHANGE_COUNT = 5;
+
+/** @type {View} */
+export async function renderOverview(_parameters, overview) {
+  const openChanges = overview.open_changes;
+  /** @type {[ClusterStatus, Page<Change>, ChangeDetail[]]} */
+  const [cluster, recent, details] = await Promise.all([
+    fetchJson("controllers"),
+    fetchJson("changes", { limit: RECENT_CHANGE_COUNT }),
+    Promise.all(
+      openChanges
+        .slice(0, MAX_CARD_COUNT)
+        .map(({ id }) => fetchJson(`changes/${id}`, { limit: LIST_LIMIT })),
+    ),
+  ]);
+  const omittedCount = openChanges.length - details.length;
+  return [
+    renderTotals(overview),
+    renderControllers(cluster),
+    createElement("div.stack", [
+      details.map((change) => renderProgress(change, LIST_LIMIT)),
+      details.length === 0 && createElement("section.card", renderNote("No change is open.")),
+      omittedCount > 0 && renderLink(formatQuantity(omittedCount, "more open change"), "changes"),
+    ]),
+    renderCard("Recent changes", renderChangeTable(recent.items), renderLink("All", "changes")),
+  ];
+}
+
+/** @param {Overview} overview */
+function renderTotals(overview) {
+  /** @type {(label: string, value: string) => Element[]} */
+  const renderTotal = (label, value) => [
+    createElement("span.muted", label),
+    createElement("strong", value),
+  ];
+  const { live, offline, cut_off } = overview.node_counts;
+  return createElement("section.card.totals", [
+    renderLink(renderTotal("Live nodes", formatCount(live)), "nodes", { state: "live" }),
+    renderLink(renderTotal("Offline", formatCount(offline)), "nodes", { state: "offline" }),
+    renderLink(renderTotal("Cut off", formatCount(cut_off)), "nodes", { state: "cut_off" }),
+    renderLink(renderTotal("Rules", formatCount(overview.rule_count)), "policy"),
+    createElement("div", renderTotal("Peerings", formatCount(overview.peering_count))),
+    createElement("div", renderTotal("Generation", formatCount(overview.generation))),
+    createElement("div", renderTotal("Address range", overview.range ?? "none")),
+  ]);
+}
+
+/** @param {ClusterStatus} cluster */
+function renderControllers({ controllers, warnings }) {
+  const cards = controllers.map(({ id, role, api_address, status }) =>
+    createElement("div.card.controller", [
+      createElement("b", `Controller ${id}`),
+      renderBadge(role),
+      createElement("span.muted", [
+        api_address,
+        status && ` · term ${status.term} · applied ${formatCount(status.applied_index)}`,
+      ]),
+      status?.blocked_reason ? createElement("span.error", status.blocked_reason) : null,
+    ]),
+  );
+  return createElement("div.stack", [
+    createElement("section.controllers", cards, { "aria-label": "Controllers" }),
+    warnings.map((warning) => createElement("p.card.cause", warning)),
+  ]);
+}

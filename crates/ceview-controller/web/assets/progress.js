@@ -1,0 +1,110 @@
+// The card of one change: its steps, and what it waits for.
+
+import {
+  renderBadge,
+  renderCard,
+  renderLink,
+  renderNodeLink,
+  renderTable,
+  renderTime,
+} from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatLabel, formatQuantity } from "./format.js";
+import { renderPipeline } from "./pipeline.js";
+
+/** @import { ChangeDetail, Stragglers } from "../types.d.ts" */
+
+/**
+ * @param {ChangeDetail} change
+ * @param {number} tagLimit How many tags of stragglers are listed.
+ */
+export function renderProgress(change, tagLimit) {
+  const title = [
+    renderLink(`${formatLabel(change.kind)} #${change.id}`, "changes", { id: change.id }),
+    renderBadge(change.is_aborting && change.state !== "aborted" ? "aborting" : change.state),
+    createElement("span.description", change.description),
+  ];
+  const aside = [
+    `saved by ${change.actor} `,
+    renderTime(change.saved_unix_ms),
+    change.ended_unix_ms === null && [" · deadline ", renderTime(change.deadline_unix_ms)],
+  ];
+  const content = [
+    renderPipeline(change.steps),
+    renderCause(change),
+    renderStragglers(change.stragglers, tagLimit),
+    renderOpenFlows(change),
+  ];
+  return renderCard(title, content, aside);
+}
+
+/** @param {ChangeDetail} change */
+function renderCause({ hold, stragglers }) {
+  if (hold) {
+    return createElement("p.cause", [
+      createElement("b", "Waiting: "),
+      hold.message,
+      hold.until_unix_ms !== null && [". This ends ", renderTime(hold.until_unix_ms)],
+      ". ",
+      hold.command && createElement("code", hold.command),
+    ]);
+  }
+  if (stragglers.total_count === 0) return null;
+  const absentCount = stragglers.total_count - stragglers.live_count;
+  return createElement("p.cause", [
+    createElement("b", `Waiting for ${formatQuantity(stragglers.total_count, "node")}`),
+    absentCount > 0 && [
+      `, ${formatCount(absentCount)} not live. The wait ends at the latest `,
+      renderTime(stragglers.until_unix_ms),
+      ". For a machine that is powered off: ",
+      createElement("code", "ceview node confirm-down NAME"),
+    ],
+  ]);
+}
+
+/**
+ * @param {Stragglers} stragglers
+ * @param {number} tagLimit
+ */
+function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
+  if (total_count === 0) return null;
+  const tagRows = Object.entries(count_by_tag)
+    .sort(([, first], [, second]) => second - first)
+    .slice(0, tagLimit)
+    .map(([tag, count]) => [
+      renderLink(tag, "nodes", { tag }),
+      createElement("progress.warning", null, {
+        value: count,
+        max: total_count,
+        "aria-label": tag,
+      }),
+      formatCount(count),
+    ]);
+  const nodeRows = nodes.map((node) => [
+    [renderNodeLink(node.name), node.error && createElement("div.error", node.error)],
+    renderBadge(node.state),
+    formatLabel(node.owes),
+    renderTime(node.since_unix_ms),
+    renderTime(node.until_unix_ms),
+  ]);
+  return createElement("div.stragglers", [
+    renderTable(["Stragglers by tag", "", ">Nodes"], tagRows, "The stragglers have no tags."),
+    renderTable(["Awaited longest", "State", "Owes", "Since", "Wait ends"], nodeRows, ""),
+  ]);
+}
+
+/** @param {ChangeDetail} change */
+function renderOpenFlows({ open_flows, open_flow_count }) {
+  if (open_flow_count === 0) return null;
+  const rows = open_flows.map((flow) => [
+    renderNodeLink(flow.source),
+    renderNodeLink(flow.destination),
+    createElement("code", flow.services.join(", ")),
+    renderTime(flow.until_unix_ms),
+  ]);
+  const summary = `${formatQuantity(open_flow_count, "removed flow")} can still pass`;
+  return [
+    createElement("p.cause", [createElement("b", summary), ": neither end has acknowledged."]),
+    renderTable(["Source", "Destination", "Services", "Closes"], rows, ""),
+  ];
+}

@@ -1,0 +1,134 @@
+// The fields that the page reads from API version 1. /v1/openapi.json documents them.
+
+export interface Page<T> {
+  items: T[];
+  next: string | null;
+  total_count: number;
+}
+
+export interface Overview {
+  version: string;
+  range: string | null;
+  generation: number;
+  policy_id: number;
+  rule_count: number;
+  peering_count: number;
+  node_counts: Record<string, number>;
+  lagging_node_count: number;
+  open_changes: Change[];
+}
+
+export interface ClusterStatus {
+  is_healthy: boolean;
+  controllers: Controller[];
+  warnings: string[];
+}
+
+export interface Controller {
+  id: number;
+  api_address: string;
+  role: string;
+  status: { applied_index: number; term: number; blocked_reason: string | null } | null;
+}
+
+export interface Change {
+  id: number;
+  kind: string;
+  state: string;
+  actor: string;
+  description: string;
+  audience_count: number;
+  is_aborting: boolean;
+  saved_unix_ms: number;
+  enforced_unix_ms: number | null;
+  ended_unix_ms: number | null;
+  deadline_unix_ms: number;
+}
+
+export interface ChangeDetail extends Change {
+  steps: Step[];
+  hold: { message: string; until_unix_ms: number | null; command: string | null } | null;
+  stragglers: Stragglers;
+  open_flows: { source: string; destination: string; services: string[]; until_unix_ms: number }[];
+  open_flow_count: number;
+}
+
+export interface Step {
+  name: string;
+  done_count: number;
+  total_count: number;
+}
+
+export interface Stragglers {
+  total_count: number;
+  live_count: number;
+  count_by_tag: Record<string, number>;
+  until_unix_ms: number | null;
+  nodes: {
+    name: string;
+    state: string;
+    owes: string;
+    since_unix_ms: number;
+    until_unix_ms: number;
+    error: string | null;
+  }[];
+}
+
+export interface MeshNode {
+  name: string;
+  state: string;
+  addresses: string[];
+  public_keys: string[];
+  tags: string[];
+  user: string | null;
+  generation: number;
+  lag: number;
+  error: string | null;
+}
+
+export interface NodeDetail extends MeshNode {
+  cut_off_reason: string | null;
+  offline_since_unix_ms: number | null;
+  lease_expires_unix_ms: number | null;
+  cut_off_unix_ms: number | null;
+  keys_created_unix_ms: number | null;
+  awaited_by: number[];
+  endpoints: string[];
+  relay: string | null;
+  peer_count: number;
+  peers: string[];
+}
+
+export interface PolicyVersion {
+  id: number;
+  change: Change | null;
+}
+
+export interface PolicyDiff {
+  from: number;
+  to: number;
+  text_diff: string;
+  flows: { opened: FlowChange[]; closed: FlowChange[]; opened_count: number; closed_count: number };
+}
+
+export interface FlowChange {
+  source: string;
+  destination: string;
+  services: string[];
+  source_count: number;
+  destination_count: number;
+  pair_count: number;
+}
+
+export interface MeshEvent {
+  unix_ms: number;
+  actor: string | null;
+  change: number | null;
+  message: string;
+}
+
+/** What an element can contain. A string becomes a text node, and false and null nothing. */
+export type Content = Node | string | false | null | Content[];
+
+/** Fetches the data of one screen and returns its elements. Called again for each refresh. */
+export type View = (parameters: URLSearchParams, overview: Overview) => Promise<Content>;
