@@ -57,6 +57,17 @@ pub enum NodeMessage {
     SetEndpoints(Box<Endpoints>),
     /// Answers `ResyncRequired`, with keys if that message carried a `key_request`.
     Resync(Option<Box<KeyOffer>>),
+    /// Advisory, and not repeated after a `Welcome`.
+    ReportOldAddressUses(Vec<OldAddressUse>),
+}
+
+/// A local application opened a flow to the old address of `peer`, which is already switched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OldAddressUse {
+    pub peer: NodeId,
+    pub protocol: u8,
+    /// The destination port, or 0 for a protocol without ports.
+    pub port: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

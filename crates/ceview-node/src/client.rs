@@ -7,14 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::control::{ClusterInfo, NodeStatus, PeerTarget};
+use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{Endpoints, Generation, Head, NodeId, NodeView, UpdateError};
 use smol_str::SmolStr;
 
 pub use self::inbound::{ClientError, ClientEvent};
 use crate::key_ring::KeyRing;
 use crate::lease::LeaseState;
-use crate::outbox::{Confirmations, PeeringRequests};
+use crate::outbox::{Confirmations, OldAddressReports, PeeringRequests};
 use crate::persistence::Persistence;
 use crate::{
     Checkpoint, ClockReading, Header, KeyPair, LogRecord, Millis, StopReason, StoredNode, Write,
@@ -88,6 +88,7 @@ pub struct ControlClient {
     confirmations: Confirmations,
     peering_requests: PeeringRequests,
     unsent_idle_peers: BTreeSet<NodeId>,
+    old_address_reports: OldAddressReports,
     endpoints: Option<Arc<Endpoints>>,
     /// The newest generation that was not empty for this node.
     last_edit: Generation,
@@ -122,6 +123,7 @@ impl ControlClient {
             confirmations: Confirmations::default(),
             peering_requests: PeeringRequests::default(),
             unsent_idle_peers: BTreeSet::new(),
+            old_address_reports: OldAddressReports::default(),
             endpoints: None,
             last_edit: Generation(0),
             apply_error: None,
@@ -305,6 +307,11 @@ impl ControlClient {
         if matches!(self.phase, Phase::Established(_)) {
             self.unsent_idle_peers.insert(peer);
         }
+    }
+
+    /// Reports a flow to a peer's old address, at most once a minute for each peer.
+    pub fn report_old_address_use(&mut self, old_use: OldAddressUse, now: Millis) {
+        self.old_address_reports.add_use(old_use, now);
     }
 
     /// Makes a `Heartbeat` due, if a controller has welcomed the node.

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ceview_model::control::PeerTarget;
+use ceview_model::control::{OldAddressUse, PeerTarget};
 use ceview_model::{Generation, Keys, NodeId, NodeView, ViewChange};
+
+use crate::Millis;
 
 /// The most node IDs in one message, which keeps a hub's reports below the frame size limit.
 pub(crate) const MAX_IDS_PER_MESSAGE: usize = 2048;
@@ -105,5 +107,32 @@ impl PeeringRequests {
 
     pub fn take_target(&mut self) -> Option<PeerTarget> {
         self.unsent.pop_first()
+    }
+}
+
+/// Flows to old addresses, of which one for each peer is reported in each interval.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct OldAddressReports {
+    interval_ends_at: Millis,
+    reported_peers: BTreeSet<NodeId>,
+    unsent: BTreeMap<NodeId, OldAddressUse>,
+}
+
+impl OldAddressReports {
+    const INTERVAL_MS: Millis = 60_000;
+
+    pub fn add_use(&mut self, old_use: OldAddressUse, now: Millis) {
+        if now >= self.interval_ends_at {
+            self.interval_ends_at = now + Self::INTERVAL_MS;
+            self.reported_peers.clear();
+        }
+        if self.reported_peers.insert(old_use.peer) {
+            self.unsent.insert(old_use.peer, old_use);
+        }
+    }
+
+    pub fn take_uses(&mut self) -> Vec<OldAddressUse> {
+        let unsent = std::iter::from_fn(|| self.unsent.pop_first());
+        unsent.take(MAX_IDS_PER_MESSAGE).map(|(_, old_use)| old_use).collect()
     }
 }

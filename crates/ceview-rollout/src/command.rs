@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::control::{ClusterInfo, NodeStatus, PeerTarget};
+use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
     ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleSet, WireguardKey,
 };
@@ -100,6 +100,7 @@ pub enum Report {
         held_keys: Vec<IdentityKey>,
         offer: Option<Box<(Generation, PublicKeys)>>,
     },
+    OldAddressUses(Vec<OldAddressUse>),
 }
 
 /// A node's two public keys, which are generated and retired together.

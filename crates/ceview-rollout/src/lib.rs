@@ -22,6 +22,7 @@ mod leases;
 mod mesh;
 mod node;
 mod observer;
+mod old_addresses;
 mod peering;
 mod policy_store;
 mod prepeering;

@@ -11,6 +11,7 @@ use smol_str::SmolStr;
 use crate::clock::WaveTimer;
 use crate::generations::Draft;
 use crate::node::{Standing, iter_ids};
+use crate::old_addresses::OldAddressUses;
 use crate::policy_store::PolicyStore;
 use crate::{
     AddressPlan, ChangeKind, ClusterTime, Debt, DebtKind, Gate, Hold, Mesh, Observer, Refusal,
@@ -33,7 +34,8 @@ pub(crate) struct Renumber {
     waves: Vec<Generation>,
     wave_timer: WaveTimer,
     is_reverting: bool,
-    awaits_approval: bool,
+    pub awaits_approval: bool,
+    pub old_address_uses: OldAddressUses,
     drain_ends_at: Option<ClusterTime>,
     retire: Option<Generation>,
 }
@@ -124,6 +126,7 @@ impl Mesh {
             wave_timer: WaveTimer::new(self.now()),
             is_reverting: false,
             awaits_approval: request.is_retire_manual,
+            old_address_uses: OldAddressUses::new(),
             drain_ends_at: None,
             retire: None,
         });

@@ -56,6 +56,7 @@ impl Mesh {
                 Report::Idle(peers) => {
                     peers.iter().for_each(|&peer| self.mark_idle(&mut peerings, node_id, peer));
                 }
+                Report::OldAddressUses(uses) => self.record_old_address_uses(node_id, uses),
                 Report::SetEndpoints(endpoints) => {
                     self.set_endpoints(node_id, endpoints, &mut peerings, observer)
                 }

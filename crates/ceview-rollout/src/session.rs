@@ -160,6 +160,7 @@ impl Session {
             NodeMessage::RequestPeering(target) => Some(Report::RequestPeering(target)),
             NodeMessage::ReleaseLease { epoch } => Some(Report::ReleaseLease { epoch }),
             NodeMessage::ReportIdle(peers) => Some(Report::Idle(peers)),
+            NodeMessage::ReportOldAddressUses(uses) => Some(Report::OldAddressUses(uses)),
             NodeMessage::SetEndpoints(endpoints) => Some(Report::SetEndpoints(endpoints)),
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));

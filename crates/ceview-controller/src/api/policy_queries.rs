@@ -227,11 +227,16 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
         is_allowed,
         source: source.name().to_string(),
         destination: destination.name().to_string(),
-        service: match protocol {
-            ICMP => "icmp".into(),
-            _ => Service { protocol, first_port: port, last_port: port }.to_string(),
-        },
+        service: format_probe(protocol, port),
         rules: rules.into_iter().map(to_location).collect(),
         notes: notes.collect(),
     })
+}
+
+/// The inverse of [`policy::parse_probe`].
+pub fn format_probe(protocol: u8, port: u16) -> String {
+    match protocol {
+        ICMP => "icmp".into(),
+        _ => Service { protocol, first_port: port, last_port: port }.to_string(),
+    }
 }

@@ -4,16 +4,19 @@ use std::collections::HashMap;
 
 use axum::extract::State;
 use ceview_api::{
-    AddressMap, AddressMove, NodeSelection, Outcome, ReadQuery, RenumberRequest, RotationRequest,
-    WriteQuery,
+    AddressMap, AddressMove, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery,
+    RenumberRequest, RotationRequest, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
 use super::auth::Reader;
-use super::extract::Path;
+use super::extract::{Path, Query};
 use super::nodes::qualify_tag;
+use super::paging::{Order, build_page};
+use super::policy_queries::format_probe;
+use super::progress::get_known_node;
 use super::submission::Submission;
 use super::{Api, JsonResult, Routes};
 
@@ -22,6 +25,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(start_renumber))
         .routes(routes!(rotate_keys))
         .routes(routes!(get_address_map))
+        .routes(routes!(list_old_address_uses))
 }
 
 /// Move the mesh to a new range, or some nodes to new addresses
@@ -66,6 +70,33 @@ async fn get_address_map(
 ) -> JsonResult<AddressMap> {
     api.scan_to_json(move |mesh| Ok(describe_address_plan(mesh, find_address_plan(mesh, id)?)))
         .await
+}
+
+/// List the nodes that open flows to old addresses, while a renumber awaits approval to retire them
+#[utoipa::path(get, path = "/v1/changes/{id}/old-address-uses", tag = "changes", params(("id" = u64, Path), PageQuery, ReadQuery),
+    responses((status = OK, body = Page<OldAddressUse>)))]
+async fn list_old_address_uses(
+    _: Reader,
+    State(api): State<Api>,
+    Path(id): Path<ChangeId>,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<OldAddressUse>> {
+    api.scan_to_json(move |mesh| {
+        let uses = mesh.iter_old_address_uses(id)?.map(|entry @ (source, old_use, _)| {
+            ((u64::from(source.0) << 32) | u64::from(old_use.peer.0), entry)
+        });
+        build_page(&paging, Order::Ascending, uses, |(source, old_use, reported_at)| {
+            let destination = get_known_node(mesh, old_use.peer);
+            OldAddressUse {
+                source: get_known_node(mesh, source).name().to_string(),
+                destination: destination.name().to_string(),
+                old_address: destination.record.addresses.original(),
+                service: format_probe(old_use.protocol, old_use.port),
+                last_reported_unix_ms: mesh.to_unix_ms(reported_at),
+            }
+        })
+    })
+    .await
 }
 
 fn find_address_plan(mesh: &Mesh, id: ChangeId) -> Result<&AddressPlan, Refusal> {

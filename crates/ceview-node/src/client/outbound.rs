@@ -96,6 +96,7 @@ impl ControlClient {
             .or_else(|| self.poll_confirmations())
             .or_else(|| self.peering_requests.take_target().map(NodeMessage::RequestPeering))
             .or_else(|| self.poll_idle_peers())
+            .or_else(|| self.poll_old_address_uses())
             .or_else(|| {
                 std::mem::take(&mut sent.is_heartbeat_due).then_some(NodeMessage::Heartbeat)
             })
@@ -164,6 +165,11 @@ impl ControlClient {
         let generation = self.persisted_head().filter(|head| head.epoch == epoch)?.generation;
         let owners = self.confirmations.take_owners(generation);
         (!owners.is_empty()).then_some(NodeMessage::ConfirmKeys { epoch, generation, owners })
+    }
+
+    fn poll_old_address_uses(&mut self) -> Option<NodeMessage> {
+        let uses = self.old_address_reports.take_uses();
+        (!uses.is_empty()).then_some(NodeMessage::ReportOldAddressUses(uses))
     }
 
     fn poll_idle_peers(&mut self) -> Option<NodeMessage> {

@@ -2,7 +2,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::Addresses;
-use ceview_model::control::{PeerTarget, PeeringRefusal};
+use ceview_model::control::{OldAddressUse, PeerTarget, PeeringRefusal};
 use ceview_rollout::*;
 
 use crate::fleet::{Fleet, render_policy};
@@ -153,4 +153,21 @@ fn an_abort_waits_for_switched_nodes_and_restores_addresses_and_literals() {
     assert_eq!(fleet.get_state(id), ChangeState::Aborted);
     assert_eq!(list_addresses(&fleet, "server-1"), ["10.10.0.1"]);
     assert_eq!(*fleet.mesh.get_saved_policy().1.text, render_policy(&grants));
+}
+
+#[test]
+fn old_address_uses_are_recorded_only_between_peers_while_approval_is_awaited() {
+    let mut fleet = Fleet::new_site();
+    let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
+    let id = fleet.submit(Action::Renumber(request));
+    fleet.run_for(SETTLE);
+    let source = fleet.get_id("scanner-1");
+    let peer = fleet.mesh.get_node(source).unwrap().iter_peers().next().unwrap();
+    let peers = [peer, fleet.get_id("scanner-2"), ceview_model::NodeId(9999)];
+    let uses = peers.map(|peer| OldAddressUse { peer, protocol: 6, port: 443 });
+    fleet.report("scanner-1", Report::OldAddressUses(uses.into()));
+    let recorded = fleet.mesh.iter_old_address_uses(id).unwrap();
+    assert_eq!(recorded.map(|(node, it, _)| (node, it)).collect::<Vec<_>>(), [(source, uses[0])]);
+    fleet.submit(Action::ApproveRetire(id));
+    assert!(fleet.mesh.iter_old_address_uses(id).is_err());
 }

@@ -140,3 +140,18 @@ fn a_revocation_waits_only_for_the_peers_and_never_holds_the_queue() {
     assert_eq!(fleet.get_state(revocation), ChangeState::Complete);
     assert!(fleet.get_view("scanner-1").peers.is_empty());
 }
+
+#[test]
+fn a_committed_refusal_stops_a_late_attempt_and_yields_to_an_earlier_one() {
+    let mut fleet = Fleet::new_site();
+    let refusal = Refusal::conflict("refused on a retry");
+    let apply = Action::ApplyPolicy(fleet.make_policy_request(&[]));
+    assert_eq!(
+        fleet.operate_with_key(1 << 100, Action::Refuse(refusal.clone())),
+        Err(refusal.clone())
+    );
+    assert_eq!(fleet.operate_with_key(1 << 100, apply.clone()), Err(refusal.clone()));
+    let outcome = fleet.operate_with_key(2 << 100, apply);
+    assert!(matches!(outcome, Ok(Some(_))));
+    assert_eq!(fleet.operate_with_key(2 << 100, Action::Refuse(refusal)), outcome);
+}
