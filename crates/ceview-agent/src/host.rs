@@ -1,38 +1,229 @@
-//! What the nodes of one process share.
+//! What the nodes of one process share, and how a node starts.
 
+use std::collections::HashSet;
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use crate::{AgentError, NodeConfig, NodeHandle};
+use ceview_model::control::ClusterInfo;
+use ceview_node::{ClientConfig, ControlClient, Node, StopReason, StoredNode, Write};
+use ceview_proto::{EnrollmentToken, create_private_directory};
+use parking_lot::Mutex;
+use smol_str::SmolStr;
+use tokio::sync::{mpsc, watch};
+
+use crate::budget::CryptoBudget;
+use crate::clock::{read_clocks, read_now};
+use crate::control::{ControlLink, Dialer};
+use crate::store::{Mutation, Store, flatten_reply};
+use crate::task::NodeTask;
+use crate::udp::TunnelSocket;
+use crate::{AgentError, NodeConfig, NodeHandle, NodeState};
+
+const LOCK_FILE_NAME: &str = "lock";
+const COMMAND_QUEUE_LENGTH: usize = 256;
+/// A host logs at most this many warnings in each interval, however many nodes share a problem.
+const MAX_WARNING_COUNT: usize = 8;
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Everything that one node has on disk. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct DiskImage {}
+pub struct DiskImage(StoredNode);
 
-/// A locked data directory and the nodes that run from it.
+/// A locked data directory and the nodes that run from it. The lock lasts until every clone is
+/// dropped and every node has stopped.
 #[derive(Clone)]
-pub struct Host {
-    path: PathBuf,
+pub struct Host(Arc<HostState>);
+
+pub(crate) struct HostState {
+    pub store: Store,
+    pub budget: CryptoBudget,
+    pub dialer: Arc<Dialer>,
+    data_directory: PathBuf,
+    /// The names that may have state in `store`. Other nodes start without waiting for it.
+    stored_names: Mutex<HashSet<SmolStr>>,
+    running_names: Mutex<HashSet<SmolStr>>,
+    /// The start of the current interval, and the warnings in it.
+    warnings: Mutex<(Instant, usize)>,
+    _lock_file: File,
+}
+
+/// Keeps a second node from running under the same name.
+struct NameClaim {
+    host: Arc<HostState>,
+    name: SmolStr,
+}
+
+impl Drop for NameClaim {
+    fn drop(&mut self) {
+        self.host.running_names.lock().remove(&self.name);
+    }
 }
 
 impl Host {
     /// Creates or opens `data_directory` and locks it. Call it inside a tokio runtime.
     pub fn open(data_directory: &Path) -> Result<Self, AgentError> {
-        Ok(Self { path: data_directory.into() })
+        let path = data_directory.to_owned();
+        let to_storage_error = |cause: String| AgentError::Storage { path: path.clone(), cause };
+        let lock_file = lock_directory(data_directory).map_err(|error| match error {
+            TryLockError::WouldBlock => AgentError::DataDirectoryLocked { path: path.clone() },
+            TryLockError::Error(error) => to_storage_error(error.to_string()),
+        })?;
+        let (store, names) =
+            Store::open(data_directory).map_err(|error| to_storage_error(format!("{error:#}")))?;
+        let budget = CryptoBudget::new(tokio::runtime::Handle::current().metrics().num_workers());
+        Ok(Self(Arc::new(HostState {
+            store,
+            dialer: Arc::new(Dialer::new(budget.clone())),
+            budget,
+            data_directory: path,
+            stored_names: Mutex::new(names.into_iter().collect()),
+            running_names: Mutex::default(),
+            warnings: Mutex::new((Instant::now(), 0)),
+            _lock_file: lock_file,
+        })))
+    }
+
+    pub fn data_directory(&self) -> &Path {
+        &self.0.data_directory
     }
 
     /// Loads or creates the node's state, binds its socket and spawns its task. Returns without
     /// waiting for a controller. A name can be started again once its node has stopped.
-    pub async fn start_node(&self, config: NodeConfig) -> Result<NodeHandle, AgentError> {
-        Err(AgentError::Stopped { name: config.name })
+    pub async fn start_node(&self, mut config: NodeConfig) -> Result<NodeHandle, AgentError> {
+        let name = config.name.clone();
+        ceview_policy::validate_name(&name).map_err(AgentError::InvalidName)?;
+        let token = config.token.take().map(|text| text.parse::<EnrollmentToken>()).transpose();
+        let token = token.map_err(|error| AgentError::InvalidToken(error.to_string()))?;
+        let claim = self.claim_name(&name)?;
+        let stored = self.export_disk(&name).await?.0;
+        if token.is_none() && stored.header.keys.is_empty() {
+            return Err(AgentError::MissingToken { name });
+        }
+        let socket =
+            TunnelSocket::bind(config.listen, stored.header.listen_port).map_err(|error| {
+                AgentError::Bind { address: config.listen, cause: error.to_string() }
+            })?;
+        let listen = socket.local_address();
+        let mut client = self.restore_client(&config, stored, token)?;
+        client.set_listen_port(listen.port());
+        self.0.stored_names.lock().insert(name.clone());
+
+        let local = client.view().map(|view| &view.local);
+        let (state_sender, state) = watch::channel(NodeState {
+            node_id: local.map(|local| local.id),
+            addresses: local.map(|local| local.addresses),
+            forwarding: Err(StopReason::NoLease),
+            exit: None,
+        });
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let node = Node::new(client, rand::random(), read_now(), read_clocks().unix_ms);
+        let task = Box::new(NodeTask::new(
+            node,
+            self.0.clone(),
+            config,
+            socket,
+            command_receiver,
+            state_sender.clone(),
+        ));
+        tokio::spawn(async move {
+            let result = task.run().await;
+            drop(claim);
+            state_sender.send_modify(|state| {
+                state.forwarding = Err(StopReason::ShutDown);
+                state.exit = Some(result);
+            });
+        });
+        Ok(NodeHandle { name: Arc::new(name), listen, commands, state })
     }
 
     /// Copies what the node `name` has on disk. The node may be running.
-    pub async fn export_disk(&self, _name: &str) -> Result<DiskImage, AgentError> {
-        Err(AgentError::DataDirectoryLocked { path: self.path.clone() })
+    pub async fn export_disk(&self, name: &str) -> Result<DiskImage, AgentError> {
+        if !self.0.stored_names.lock().contains(name) {
+            return Ok(DiskImage::default());
+        }
+        let stored = self.0.store.load_node(name.into()).await;
+        stored.map(DiskImage).map_err(|cause| self.to_storage_error(cause))
     }
 
     /// Replaces what the stopped node `name` has on disk.
-    pub async fn import_disk(&self, _name: &str, _image: DiskImage) -> Result<(), AgentError> {
-        Err(AgentError::DataDirectoryLocked { path: self.path.clone() })
+    pub async fn import_disk(&self, name: &str, image: DiskImage) -> Result<(), AgentError> {
+        let claim = self.claim_name(&name.into())?;
+        self.0.stored_names.lock().insert(claim.name.clone());
+        let StoredNode { header, checkpoint, log } = image.0;
+        let write =
+            Write { header: Some(Box::new(header)), checkpoint: checkpoint.map(Box::new), log };
+        let reply =
+            self.0.store.submit_write(Mutation { name: claim.name.clone(), write, is_reset: true });
+        flatten_reply(reply.await).map_err(|cause| self.to_storage_error(cause))
     }
+
+    fn restore_client(
+        &self,
+        config: &NodeConfig,
+        stored: StoredNode,
+        token: Option<EnrollmentToken>,
+    ) -> Result<ControlClient, AgentError> {
+        let client_config = ClientConfig {
+            name: config.name.clone(),
+            token_secret: token.as_ref().map(|token| token.secret),
+            heartbeat_timeout: ControlLink::get_heartbeat_settings(config.is_metered).timeout,
+            defers_empty_acks: config.is_metered,
+            seed: rand::random(),
+        };
+        let mut client =
+            ControlClient::restore(client_config, stored, read_clocks()).map_err(|error| {
+                self.to_storage_error(format!(
+                    "the log of name={} is damaged: {error}",
+                    config.name
+                ))
+            })?;
+        client.set_has_listeners(!config.waits_for_listeners);
+        // An enrolled node has a newer description of the cluster than its token.
+        if let Some(EnrollmentToken { controllers, trust_anchors, .. }) =
+            token.filter(|_| client.view().is_none())
+        {
+            if controllers.is_empty() || trust_anchors.is_empty() {
+                return Err(AgentError::InvalidToken(
+                    "it names no controller or no trust anchor".into(),
+                ));
+            }
+            client.set_cluster(Arc::new(ClusterInfo { version: 0, controllers, trust_anchors }));
+        }
+        Ok(client)
+    }
+
+    fn claim_name(&self, name: &SmolStr) -> Result<NameClaim, AgentError> {
+        if !self.0.running_names.lock().insert(name.clone()) {
+            return Err(AgentError::AlreadyRunning { name: name.clone() });
+        }
+        Ok(NameClaim { host: self.0.clone(), name: name.clone() })
+    }
+
+    fn to_storage_error(&self, cause: impl ToString) -> AgentError {
+        AgentError::Storage { path: self.0.data_directory.clone(), cause: cause.to_string() }
+    }
+}
+
+impl HostState {
+    /// Returns whether the next problem is logged as a warning, and counts it.
+    pub fn should_warn(&self) -> bool {
+        let mut warnings = self.warnings.lock();
+        if warnings.0.elapsed() > WARNING_INTERVAL {
+            *warnings = (Instant::now(), 0);
+        }
+        warnings.1 += 1;
+        warnings.1 <= MAX_WARNING_COUNT
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, TryLockError> {
+    create_private_directory(directory).map_err(TryLockError::Error)?;
+    let file =
+        File::options().append(true).create(true).mode(0o600).open(directory.join(LOCK_FILE_NAME));
+    let file = file.map_err(TryLockError::Error)?;
+    file.try_lock()?;
+    Ok(file)
 }

@@ -4,13 +4,21 @@
 //! Applications talk to a node through its [`NodeHandle`].
 
 pub mod apps;
+mod budget;
+mod clock;
 mod config;
+mod control;
 mod error;
 mod handle;
 pub mod hooks;
 mod host;
 mod packet_port;
+mod shaper;
 mod status;
+mod store;
+mod task;
+mod udp;
+mod wakers;
 
 pub use ceview_node::{FlowRefusal, Refusal, StopReason};
 pub use config::NodeConfig;

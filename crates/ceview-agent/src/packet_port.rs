@@ -27,6 +27,11 @@ impl PacketBatch {
         &mut self.bytes[start..]
     }
 
+    pub fn reserve(&mut self, packet_count: usize, byte_count: usize) {
+        self.end_offsets.reserve(packet_count);
+        self.bytes.reserve(byte_count);
+    }
+
     pub fn len(&self) -> usize {
         self.end_offsets.len()
     }

@@ -43,6 +43,7 @@ pub struct PeerReport {
     pub public_keys: Vec<String>,
     pub is_cut_off: bool,
     pub has_session: bool,
+    pub is_relayed: bool,
     pub endpoint: Option<SocketAddr>,
 }
 

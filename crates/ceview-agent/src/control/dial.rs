@@ -1,0 +1,169 @@
+//! Opens one TLS connection to one controller.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::IdentityKey;
+use ceview_model::control::ClusterInfo;
+use ceview_node::KeyPair;
+use ceview_proto::{ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::budget::CryptoBudget;
+use crate::hooks::{Channel, Direction, Link, LinkShaper};
+
+/// Allows for one lost SYN, which Linux retransmits after a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
+const SYN_INTERVAL: Duration = Duration::from_secs(1);
+/// The handshakes that a host has in progress with one controller. More would only wait in the
+/// controller's queue until they time out.
+const MAX_HANDSHAKE_COUNT: usize = 96;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    #[error(transparent)]
+    Connect(#[from] io::Error),
+    #[error("timed out")]
+    Timeout,
+    #[error("this host has too many handshakes in progress")]
+    Busy,
+    #[error("the TLS handshake timed out")]
+    HandshakeTimeout,
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+}
+
+/// What the dials of one host share.
+pub struct Dialer {
+    budget: CryptoBudget,
+    connector: Mutex<Option<(Vec<Vec<u8>>, NodeConnector)>>,
+    handshake_slots: Mutex<HashMap<SocketAddr, Arc<Semaphore>>>,
+}
+
+pub struct DialRequest {
+    /// A `host:port`.
+    pub address: String,
+    pub cluster: Arc<ClusterInfo>,
+    pub keys: KeyPair,
+    pub source: Option<IpAddr>,
+    pub handshake_timeout: Duration,
+    pub link_shaper: Option<Arc<dyn LinkShaper>>,
+}
+
+pub struct Dialed {
+    pub controller: ConnectedController,
+    pub tls_key: IdentityKey,
+    pub local: SocketAddr,
+    pub remote: SocketAddr,
+    pub round_trip_time: Duration,
+}
+
+impl Dialer {
+    pub fn new(budget: CryptoBudget) -> Self {
+        Self { budget, connector: Mutex::default(), handshake_slots: Mutex::default() }
+    }
+
+    pub async fn dial(&self, request: DialRequest) -> Result<Box<Dialed>, DialError> {
+        let connector = self.get_connector(&request.cluster.trust_anchors)?;
+        let resolve = resolve_address(&request.address, request.source);
+        let remote =
+            timeout(request.handshake_timeout, resolve).await.map_err(|_| DialError::Timeout)??;
+        let shaped_round_trip = match &request.link_shaper {
+            Some(shaper) => wait_for_shaped_link(shaper.as_ref(), remote).await?,
+            None => Duration::ZERO,
+        };
+        let slots = self.get_handshake_slots(remote);
+        let _slot = timeout(CONNECT_TIMEOUT, slots.acquire()).await.map_err(|_| DialError::Busy)?;
+        let started_at = Instant::now();
+        let connect = connect_tcp(request.source, remote);
+        let stream = timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| DialError::Timeout)??;
+        let round_trip_time = started_at.elapsed() + shaped_round_trip;
+        let local = stream.local_addr()?;
+        let handshake = self.budget.run_future(async {
+            connector
+                .connect(stream, &IdentityKeyPair::from_seed(request.keys.secrets.identity))
+                .await
+        });
+        let handshake = timeout(request.handshake_timeout + 2 * round_trip_time, handshake);
+        let controller = handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
+        Ok(Box::new(Dialed {
+            controller,
+            tls_key: request.keys.identity_key,
+            local,
+            remote,
+            round_trip_time,
+        }))
+    }
+
+    fn get_connector(&self, trust_anchors: &[Vec<u8>]) -> Result<NodeConnector, HandshakeError> {
+        let mut cached = self.connector.lock();
+        if let Some((_, connector)) = cached.as_ref().filter(|cached| cached.0 == trust_anchors) {
+            return Ok(connector.clone());
+        }
+        let connector = NodeConnector::new(trust_anchors)?;
+        *cached = Some((trust_anchors.to_vec(), connector.clone()));
+        Ok(connector)
+    }
+
+    fn get_handshake_slots(&self, remote: SocketAddr) -> Arc<Semaphore> {
+        let mut slots = self.handshake_slots.lock();
+        slots.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
+        slots.entry(remote).or_insert_with(|| Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT))).clone()
+    }
+}
+
+async fn resolve_address(address: &str, source: Option<IpAddr>) -> io::Result<SocketAddr> {
+    let is_usable =
+        |remote: &SocketAddr| source.is_none_or(|source| source.is_ipv4() == remote.is_ipv4());
+    let remotes = tokio::net::lookup_host(address).await?.filter(is_usable);
+    let remote = remotes.choose(&mut rand::rng());
+    remote.ok_or_else(|| io::Error::other("it has no address of the source address's family"))
+}
+
+async fn connect_tcp(source: Option<IpAddr>, remote: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if remote.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    if let Some(source) = source {
+        // Defers the choice of a port to `connect`, where it has to be unique only per destination.
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::IpBindAddressNoPort,
+            &true,
+        )?;
+        socket.bind(SocketAddr::new(source, 0))?;
+    }
+    socket.connect(remote).await
+}
+
+/// Takes as long as the TCP and TLS handshakes would on the shaped link, and returns its round trip.
+async fn wait_for_shaped_link(
+    shaper: &dyn LinkShaper,
+    remote: SocketAddr,
+) -> Result<Duration, DialError> {
+    let get_conditions = || {
+        [Direction::Outbound, Direction::Inbound].map(|direction| {
+            shaper.get_condition(Link { channel: Channel::Control, direction, remote })
+        })
+    };
+    let wait_for_route = async {
+        while get_conditions().iter().any(|condition| condition.is_blackholed) {
+            sleep(SYN_INTERVAL).await;
+        }
+    };
+    timeout(CONNECT_TIMEOUT, wait_for_route).await.map_err(|_| DialError::Timeout)?;
+    let conditions = get_conditions();
+    let sample_round_trip =
+        || conditions.iter().map(|it| it.sample_segment_delay()).sum::<Duration>();
+    let round_trip_time = sample_round_trip();
+    if !round_trip_time.is_zero() {
+        sleep(round_trip_time + sample_round_trip()).await;
+    }
+    Ok(round_trip_time)
+}

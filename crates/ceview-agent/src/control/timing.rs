@@ -1,0 +1,135 @@
+//! When to send a heartbeat, suspect a controller, give it up, and dial again.
+
+use std::time::{Duration, Instant};
+
+/// The wait for a heartbeat's reply on a link without delay. It covers a busy controller.
+const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeartbeatSettings {
+    pub interval: Duration,
+    /// The silence after which either end gives the connection up.
+    pub timeout: Duration,
+}
+
+impl HeartbeatSettings {
+    pub const DEFAULT: Self =
+        Self { interval: Duration::from_secs(2), timeout: Duration::from_secs(10) };
+    pub const METERED: Self =
+        Self { interval: Duration::from_secs(25), timeout: Duration::from_secs(60) };
+}
+
+/// The health of one connection.
+#[derive(Clone, Debug)]
+pub struct Liveness {
+    settings: HeartbeatSettings,
+    last_received: Instant,
+    last_sent: Instant,
+    /// When the unanswered heartbeat, or the `Hello`, was sent.
+    probe_sent_at: Option<Instant>,
+    round_trip_time: Duration,
+    is_established: bool,
+}
+
+impl Liveness {
+    /// Starts at the `Hello`. `jitter`, from 0 to 1, shortens the interval by up to a tenth, which
+    /// spreads out nodes that one update has synchronized.
+    pub fn new(
+        mut settings: HeartbeatSettings,
+        round_trip_time: Duration,
+        jitter: f64,
+        now: Instant,
+    ) -> Self {
+        settings.interval -= settings.interval.mul_f64(jitter / 10.0);
+        Self {
+            settings,
+            last_received: now,
+            last_sent: now,
+            probe_sent_at: Some(now),
+            round_trip_time,
+            is_established: false,
+        }
+    }
+
+    pub fn record_received(&mut self, is_established: bool, now: Instant) {
+        self.last_received = now;
+        // The answer to a `Hello` can wait for a commit, so it is no measure of the link.
+        if let Some(sent_at) = self.probe_sent_at.take().filter(|_| self.is_established) {
+            self.round_trip_time = (self.round_trip_time * 3 + (now - sent_at)) / 4;
+        }
+        self.is_established = is_established;
+        if !is_established {
+            self.probe_sent_at = Some(now);
+        }
+    }
+
+    /// Counts bytes of an incomplete message as a sign of life.
+    pub fn record_progress(&mut self, now: Instant) {
+        self.last_received = now;
+        self.probe_sent_at = self.probe_sent_at.map(|_| now);
+    }
+
+    pub fn record_sent(&mut self, now: Instant) {
+        self.last_sent = now;
+    }
+
+    /// Returns whether to send a heartbeat now.
+    pub fn poll_heartbeat(&mut self, now: Instant) -> bool {
+        let is_due = self.is_established && self.get_heartbeat_time() <= now;
+        if is_due {
+            self.probe_sent_at.get_or_insert(now);
+            self.last_sent = now;
+        }
+        is_due
+    }
+
+    /// Any message proves liveness, so a heartbeat follows only silence in either direction.
+    fn get_heartbeat_time(&self) -> Instant {
+        match self.probe_sent_at {
+            Some(_) => self.last_sent + self.settings.interval,
+            None => self.last_sent.min(self.last_received) + self.settings.interval,
+        }
+    }
+
+    /// Returns the time from which the node dials another controller, while keeping this one.
+    pub fn get_suspicion_time(&self) -> Option<Instant> {
+        // A redial costs a metered node as much as ten heartbeats, so it waits longer.
+        let base = BASE_REPLY_TIMEOUT.max(self.settings.interval / 5);
+        let base = if self.is_established { base } else { base * 3 };
+        self.probe_sent_at.map(|sent_at| sent_at + base + 4 * self.round_trip_time)
+    }
+
+    pub fn get_expiry(&self) -> Instant {
+        self.last_received + self.settings.timeout
+    }
+
+    /// Returns the next of the three times that has not passed.
+    pub fn poll_timeout(&self, now: Instant) -> Instant {
+        let heartbeat_time = self.is_established.then(|| self.get_heartbeat_time());
+        let suspicion_time = self.get_suspicion_time().filter(|&time| time > now);
+        [heartbeat_time, suspicion_time].into_iter().flatten().fold(self.get_expiry(), Instant::min)
+    }
+}
+
+/// What a failed attempt cost, which decides how often it may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailureKind {
+    /// No TLS handshake took place.
+    Unreachable,
+    /// The controller may do better in a moment.
+    Temporary,
+    /// Only an operator can resolve it.
+    Persistent,
+}
+
+/// Returns the upper bound of the wait after `failure_count` consecutive failures.
+pub fn get_max_backoff(failure_count: u32, kind: FailureKind, is_metered: bool) -> Duration {
+    let limit = Duration::from_secs(match kind {
+        FailureKind::Unreachable => 2,
+        FailureKind::Temporary if is_metered && failure_count > 16 => 120,
+        FailureKind::Temporary => 4,
+        FailureKind::Persistent => 60,
+    });
+    (MIN_BACKOFF * (1 << failure_count.min(12))).min(limit)
+}

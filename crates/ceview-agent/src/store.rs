@@ -1,0 +1,171 @@
+//! The thread that commits the writes of all nodes of a host in groups.
+
+mod database;
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use ceview_node::StoredNode;
+use smol_str::{SmolStr, format_smolstr};
+use tokio::sync::oneshot;
+
+use self::database::Database;
+pub use self::database::Mutation;
+
+const FILE_NAME: &str = "nodes.redb";
+
+/// While this many writes arrive in each interval, a change is still reaching the host's nodes.
+/// The commit then waits, so that their acks do not compete with the other nodes' enforcement.
+const BURST_WRITE_COUNT: usize = 24;
+const BURST_INTERVAL: Duration = Duration::from_millis(3);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(60);
+
+pub type WriteResult = Result<(), SmolStr>;
+
+enum Request {
+    Write(Mutation, oneshot::Sender<WriteResult>),
+    Load(SmolStr, oneshot::Sender<Result<StoredNode, SmolStr>>),
+}
+
+/// The queue is bounded by the number of nodes, each of which has at most one request in it.
+/// Dropping the store finishes the queued requests and closes the file.
+pub struct Store {
+    requests: Option<mpsc::Sender<Request>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Store {
+    /// Opens the database in `directory`, and lists the nodes that it holds.
+    pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<SmolStr>)> {
+        let path = directory.join(FILE_NAME);
+        let database = Database::open(&path)?;
+        let names = database.list_names()?;
+        let (sender, requests) = mpsc::channel();
+        let writer = Writer {
+            path,
+            database: Some(database),
+            batch: Vec::new(),
+            batch_names: HashSet::new(),
+        };
+        let thread = std::thread::Builder::new()
+            .name("node-store".into())
+            .spawn(move || writer.run(&requests))?;
+        Ok((Self { requests: Some(sender), thread: Some(thread) }, names))
+    }
+
+    /// Queues `mutation`. The receiver gets the result once it is durable.
+    pub fn submit_write(&self, mutation: Mutation) -> oneshot::Receiver<WriteResult> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_request(Request::Write(mutation, reply));
+        receiver
+    }
+
+    /// Returns the node's state after every write that was submitted before.
+    pub async fn load_node(&self, name: SmolStr) -> Result<StoredNode, SmolStr> {
+        let (reply, receiver) = oneshot::channel();
+        self.send_request(Request::Load(name, reply));
+        flatten_reply(receiver.await)
+    }
+
+    fn send_request(&self, request: Request) {
+        // Without the thread the reply channel closes, which `flatten_reply` reports.
+        let _ = self.requests.as_ref().map(|requests| requests.send(request));
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.requests = None;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+pub fn flatten_reply<T>(
+    reply: Result<Result<T, SmolStr>, oneshot::error::RecvError>,
+) -> Result<T, SmolStr> {
+    reply.unwrap_or_else(|_| Err("the storage thread has ended".into()))
+}
+
+struct Writer {
+    path: PathBuf,
+    /// `None` after an error, until it is opened again.
+    database: Option<Database>,
+    batch: Vec<(Mutation, oneshot::Sender<WriteResult>)>,
+    batch_names: HashSet<SmolStr>,
+}
+
+impl Writer {
+    fn run(mut self, requests: &mpsc::Receiver<Request>) {
+        let mut previous_batch = (Instant::now(), 0);
+        while let Ok(request) = requests.recv() {
+            let started_at = Instant::now();
+            self.handle_request(request);
+            let mut arrival_count = 1 + self.drain_requests(requests);
+            // A burst starts with a few small batches in quick succession.
+            if started_at - previous_batch.0 < BURST_INTERVAL {
+                arrival_count += previous_batch.1;
+            }
+            while arrival_count >= BURST_WRITE_COUNT && started_at.elapsed() < MAX_COMMIT_DELAY {
+                std::thread::sleep(BURST_INTERVAL);
+                arrival_count = self.drain_requests(requests);
+            }
+            let write_count = self.batch.len();
+            self.commit_batch();
+            previous_batch = (Instant::now(), write_count);
+        }
+    }
+
+    /// Returns the number of writes that joined the batch.
+    fn drain_requests(&mut self, requests: &mpsc::Receiver<Request>) -> usize {
+        let previous_count = self.batch.len();
+        requests.try_iter().for_each(|request| self.handle_request(request));
+        self.batch.len().saturating_sub(previous_count)
+    }
+
+    fn handle_request(&mut self, request: Request) {
+        let (Request::Write(Mutation { name, .. }, _) | Request::Load(name, _)) = &request;
+        if self.batch_names.contains(name) {
+            self.commit_batch();
+        }
+        match request {
+            Request::Write(mutation, reply) => {
+                self.batch_names.insert(mutation.name.clone());
+                self.batch.push((mutation, reply));
+            }
+            Request::Load(name, reply) => {
+                let _ = reply.send(self.use_database(|database| database.load_node(&name)));
+            }
+        }
+    }
+
+    fn commit_batch(&mut self) {
+        let batch = std::mem::take(&mut self.batch);
+        self.batch_names.clear();
+        if batch.is_empty() {
+            return;
+        }
+        let mutations = batch.iter().map(|(mutation, _)| mutation);
+        let result = self.use_database(|database| database.commit_mutations(mutations));
+        let result = result.map_err(|cause| format_smolstr!("cannot write to disk: {cause}"));
+        for (_, reply) in batch {
+            let _ = reply.send(result.clone());
+        }
+    }
+
+    /// Closes the database if `operation` fails, because redb refuses all work after an I/O error.
+    fn use_database<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Database) -> anyhow::Result<T>,
+    ) -> Result<T, SmolStr> {
+        let database = self.database.take().map_or_else(|| Database::open(&self.path), Ok);
+        let result = database.and_then(|mut database| {
+            let value = operation(&mut database)?;
+            self.database = Some(database);
+            Ok(value)
+        });
+        result.map_err(|error| format_smolstr!("{error:#}"))
+    }
+}

@@ -1,0 +1,208 @@
+//! The file that holds the state of every node of a host.
+//!
+//! Headers and checkpoints have one row for each node. Log records of all nodes are packed into
+//! chunks at the end of one table, so a rule change on thousands of nodes is a short sequential
+//! write. A chunk is deleted once each node in it has a newer checkpoint.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use ceview_node::{Checkpoint, LogRecord, StoredNode, Write};
+use redb::{ReadableDatabase, ReadableTable, Table, TableDefinition};
+use smol_str::SmolStr;
+
+const FORMAT_VERSION: u64 = 1;
+const VERSION_KEY: &str = "format_version";
+/// Leaves room for redb's own fields in a 4 KiB page.
+const CHUNK_CAPACITY: usize = 4000;
+const CACHE_BYTES: usize = 16 << 20;
+
+const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
+const HEADERS: TableDefinition<&str, &[u8]> = TableDefinition::new("headers");
+/// The index of the first chunk that is newer than the checkpoint, and an `Option<Checkpoint>`.
+const CHECKPOINTS: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("checkpoints");
+/// Each chunk is a sequence of `(name, encoded Vec<LogRecord>)` entries.
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+
+pub struct Mutation {
+    pub name: SmolStr,
+    pub write: Write,
+    /// Discards the stored checkpoint and log, even if `write` has no checkpoint.
+    pub is_reset: bool,
+}
+
+/// After an error the index may differ from the file, and the database has to be opened again.
+pub struct Database {
+    file: redb::Database,
+    index: LogIndex,
+}
+
+#[derive(Default)]
+struct LogIndex {
+    /// The chunks that hold each node's records since its checkpoint, in order.
+    chunks_by_name: HashMap<SmolStr, Vec<u64>>,
+    reference_counts: HashMap<u64, usize>,
+    next_chunk: u64,
+}
+
+impl LogIndex {
+    fn add_reference(&mut self, name: SmolStr, chunk: u64) {
+        self.chunks_by_name.entry(name).or_default().push(chunk);
+        *self.reference_counts.entry(chunk).or_default() += 1;
+    }
+
+    fn delete_log(&mut self, name: &str, log: &mut Table<u64, &[u8]>) -> anyhow::Result<()> {
+        for chunk in self.chunks_by_name.remove(name).unwrap_or_default() {
+            let reference_count = self.reference_counts.entry(chunk).or_insert(1);
+            *reference_count -= 1;
+            if *reference_count == 0 {
+                self.reference_counts.remove(&chunk);
+                log.remove(chunk)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn append_chunk(
+        &mut self,
+        bytes: &mut Vec<u8>,
+        log: &mut Table<u64, &[u8]>,
+    ) -> anyhow::Result<()> {
+        if !bytes.is_empty() {
+            log.insert(self.next_chunk, bytes.as_slice())?;
+            self.next_chunk += 1;
+            bytes.clear();
+        }
+        Ok(())
+    }
+}
+
+impl Database {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        File::options().append(true).create(true).mode(0o600).open(path)?;
+        let mut builder = redb::Builder::new();
+        let file =
+            builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+        if file.begin_read()?.list_tables()?.next().is_none() {
+            create_tables(&file)?;
+            File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        }
+        let version =
+            file.begin_read()?.open_table(METADATA)?.get(VERSION_KEY)?.map_or(0, |row| row.value());
+        ensure!(
+            version == FORMAT_VERSION,
+            "format_version={version} differs from this program's format_version={FORMAT_VERSION}"
+        );
+        Ok(Self { index: build_index(&file)?, file })
+    }
+
+    pub fn list_names(&self) -> anyhow::Result<Vec<SmolStr>> {
+        let headers = self.file.begin_read()?.open_table(HEADERS)?;
+        headers.iter()?.map(|row| Ok(row?.0.value().into())).collect()
+    }
+
+    pub fn load_node(&self, name: &str) -> anyhow::Result<StoredNode> {
+        let transaction = self.file.begin_read()?;
+        let mut stored = StoredNode::default();
+        if let Some(row) = transaction.open_table(HEADERS)?.get(name)? {
+            stored.header = postcard::from_bytes_exact(row.value())?;
+        }
+        if let Some(row) = transaction.open_table(CHECKPOINTS)?.get(name)? {
+            stored.checkpoint = postcard::from_bytes_exact(row.value().1)?;
+        }
+        let log = transaction.open_table(LOG)?;
+        for &chunk in self.index.chunks_by_name.get(name).into_iter().flatten() {
+            let row = log.get(chunk)?.with_context(|| format!("log chunk={chunk} is missing"))?;
+            for (_, records) in decode_chunk(row.value())?.iter().filter(|entry| entry.0 == name) {
+                stored.log.extend(postcard::from_bytes_exact::<Vec<LogRecord>>(records)?);
+            }
+        }
+        Ok(stored)
+    }
+
+    /// Durably performs all of `mutations` or none. They must have distinct names.
+    pub fn commit_mutations<'a>(
+        &mut self,
+        mutations: impl Iterator<Item = &'a Mutation>,
+    ) -> anyhow::Result<()> {
+        let transaction = self.file.begin_write()?;
+        {
+            let mut headers = transaction.open_table(HEADERS)?;
+            let mut checkpoints = transaction.open_table(CHECKPOINTS)?;
+            let mut log = transaction.open_table(LOG)?;
+            let (mut chunk, mut records) = (Vec::new(), Vec::new());
+            for Mutation { name, write, is_reset } in mutations {
+                if let Some(header) = &write.header {
+                    let bytes = zeroize::Zeroizing::new(postcard::to_vec(header)?);
+                    headers.insert(name.as_str(), bytes.as_slice())?;
+                }
+                if write.checkpoint.is_some() || *is_reset {
+                    let checkpoint: Option<&Checkpoint> = write.checkpoint.as_deref();
+                    let bytes = postcard::to_vec(&checkpoint)?;
+                    checkpoints.insert(name.as_str(), (self.index.next_chunk, bytes.as_slice()))?;
+                    self.index.delete_log(name, &mut log)?;
+                }
+                if !write.log.is_empty() {
+                    records.clear();
+                    postcard::to_extend(&write.log, &mut records)?;
+                    if chunk.len() + name.len() + records.len() > CHUNK_CAPACITY {
+                        self.index.append_chunk(&mut chunk, &mut log)?;
+                    }
+                    postcard::to_extend(&(name.as_str(), records.as_slice()), &mut chunk)?;
+                    self.index.add_reference(name.clone(), self.index.next_chunk);
+                }
+            }
+            self.index.append_chunk(&mut chunk, &mut log)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    #[cfg(test)]
+    pub fn count_chunks(&self) -> usize {
+        self.file.begin_read().unwrap().open_table(LOG).unwrap().iter().unwrap().count()
+    }
+}
+
+fn create_tables(file: &redb::Database) -> anyhow::Result<()> {
+    let transaction = file.begin_write()?;
+    transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?;
+    transaction.open_table(HEADERS)?;
+    transaction.open_table(CHECKPOINTS)?;
+    transaction.open_table(LOG)?;
+    Ok(transaction.commit()?)
+}
+
+fn build_index(file: &redb::Database) -> anyhow::Result<LogIndex> {
+    let transaction = file.begin_read()?;
+    let mut first_chunks = HashMap::<SmolStr, u64>::new();
+    for row in transaction.open_table(CHECKPOINTS)?.iter()? {
+        let (name, value) = row?;
+        first_chunks.insert(name.value().into(), value.value().0);
+    }
+    let next_chunk = first_chunks.values().copied().max().unwrap_or(0);
+    let mut index = LogIndex { next_chunk, ..LogIndex::default() };
+    for row in transaction.open_table(LOG)?.iter()? {
+        let (key, bytes) = row?;
+        let chunk = key.value();
+        index.next_chunk = index.next_chunk.max(chunk + 1);
+        for (name, _) in decode_chunk(bytes.value())? {
+            if first_chunks.get(name).is_some_and(|&first_chunk| chunk >= first_chunk) {
+                index.add_reference(name.into(), chunk);
+            }
+        }
+    }
+    Ok(index)
+}
+
+fn decode_chunk(mut bytes: &[u8]) -> anyhow::Result<Vec<(&str, &[u8])>> {
+    let mut entries = Vec::new();
+    while !bytes.is_empty() {
+        let (entry, remainder) = postcard::take_from_bytes(bytes)?;
+        entries.push(entry);
+        bytes = remainder;
+    }
+    Ok(entries)
+}

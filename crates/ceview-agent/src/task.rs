@@ -1,0 +1,355 @@
+//! The task that runs one node: it connects the pure [`Node`] to sockets, the disk and timers.
+
+mod commands;
+mod control_events;
+mod packets;
+mod report;
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use ceview_model::Generation;
+use ceview_node::{KeyPair, Node, Now, SecretKeys};
+use ceview_proto::IdentityKeyPair;
+use ceview_tunnel::{Output, PrivateKey};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Sleep;
+
+use self::commands::Lookup;
+use self::packets::{DelayedDatagram, DriverDrops};
+use crate::budget::{Turn, TurnFuture};
+use crate::clock::{read_clocks, read_now};
+use crate::control::ControlLink;
+use crate::handle::Command;
+use crate::hooks::NodeEvent;
+use crate::host::HostState;
+use crate::shaper::DelayQueue;
+use crate::store::{Mutation, WriteResult, flatten_reply};
+use crate::udp::{ReceiveBuffer, TunnelSocket};
+use crate::wakers::{Source, Wakers};
+use crate::{AgentError, NodeConfig, NodeState, PacketBatch, PortEvent};
+
+thread_local! {
+    /// Empty between turns, so the nodes of a thread share them.
+    static BUFFERS: RefCell<(Output, ReceiveBuffer)> = RefCell::default();
+}
+
+/// What the handlers of one turn share.
+struct TurnContext<'a> {
+    now: Now,
+    output: &'a mut Output,
+    /// Outbound packets that the packet handler produced.
+    replies: PacketBatch,
+}
+
+enum Budget {
+    Idle,
+    Waiting(TurnFuture),
+    Running(Turn),
+}
+
+enum TurnOutcome {
+    /// A permit is held and work is left. Other tasks and the I/O driver run first.
+    Yield,
+    Exit(Result<(), AgentError>),
+}
+
+pub struct NodeTask {
+    node: Node,
+    host: Arc<HostState>,
+    config: NodeConfig,
+    wakers: Wakers,
+    socket: TunnelSocket,
+    link: ControlLink,
+    commands: mpsc::Receiver<Command>,
+    port: Option<mpsc::Sender<PortEvent>>,
+    state: watch::Sender<NodeState>,
+    /// A copy of what `state` holds, which is cheaper to compare against.
+    published: NodeState,
+    timer: Pin<Box<Sleep>>,
+    /// When `timer` fires, or `None` if it has fired.
+    timer_deadline: Option<Instant>,
+    budget: Budget,
+    write: Option<oneshot::Receiver<WriteResult>>,
+    lookups: Vec<Lookup>,
+    delayed_datagrams: DelayQueue<DelayedDatagram>,
+    drops: DriverDrops,
+    is_connected: bool,
+    is_disk_full: bool,
+    /// A peer said that this node is cut off, and no controller has answered since.
+    has_cut_off_notice: bool,
+    shutdown_deadline: Option<Instant>,
+    exit: Option<Result<(), AgentError>>,
+}
+
+impl NodeTask {
+    pub fn new(
+        node: Node,
+        host: Arc<HostState>,
+        config: NodeConfig,
+        socket: TunnelSocket,
+        commands: mpsc::Receiver<Command>,
+        state: watch::Sender<NodeState>,
+    ) -> Self {
+        let now = Instant::now();
+        let published = state.borrow().clone();
+        Self {
+            link: ControlLink::new(host.dialer.clone(), &config, now),
+            node,
+            host,
+            config,
+            wakers: Wakers::new(),
+            socket,
+            commands,
+            port: None,
+            state,
+            published,
+            timer: Box::pin(tokio::time::sleep_until(now.into())),
+            timer_deadline: Some(now),
+            budget: Budget::Idle,
+            write: None,
+            lookups: Vec::new(),
+            delayed_datagrams: DelayQueue::default(),
+            drops: DriverDrops::default(),
+            is_connected: false,
+            is_disk_full: false,
+            has_cut_off_notice: false,
+            shutdown_deadline: None,
+            exit: None,
+        }
+    }
+
+    /// Runs the node until it is stopped or cannot continue, and closes its sockets.
+    pub async fn run(mut self: Box<Self>) -> Result<(), AgentError> {
+        if let Some(view) = self.node.client().view() {
+            self.notify_observer(NodeEvent::Restored { view });
+        }
+        loop {
+            match poll_fn(|context| self.poll_turn(context)).await {
+                TurnOutcome::Yield => tokio::task::yield_now().await,
+                TurnOutcome::Exit(result) => return result,
+            }
+        }
+    }
+
+    /// Handles a bounded amount of work from each ready source. Updates come before packets.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<TurnOutcome> {
+        let ready = self.wakers.take_ready(context.waker());
+        BUFFERS.with_borrow_mut(|(output, receive_buffer)| {
+            let turn =
+                &mut TurnContext { now: read_now(), output, replies: PacketBatch::default() };
+            let is_timer_due = ready.contains(Source::Timer) && self.poll_timer();
+            if ready.contains(Source::Store) {
+                self.poll_write_result(turn.now);
+            }
+            if ready.contains(Source::Control) || is_timer_due {
+                self.poll_control(turn);
+            }
+            if ready.contains(Source::Socket) {
+                self.poll_socket(turn, receive_buffer);
+            }
+            if ready.contains(Source::Commands) {
+                self.poll_commands(turn);
+            }
+            if is_timer_due {
+                self.handle_timeout(turn);
+            }
+            self.run_budgeted_step(turn, ready.contains(Source::Budget));
+            self.finish_turn(turn);
+        });
+        match (self.exit.take(), &self.budget) {
+            (Some(result), _) => Poll::Ready(TurnOutcome::Exit(result)),
+            (None, Budget::Running(_)) => Poll::Ready(TurnOutcome::Yield),
+            (None, _) => Poll::Pending,
+        }
+    }
+
+    fn finish_turn(&mut self, turn: &mut TurnContext<'_>) {
+        // Packets leave before any ack does, because they were filtered under earlier rules (R4).
+        self.flush_output(turn);
+        self.start_write(turn.now);
+        self.send_messages(turn.now);
+        self.request_budget();
+        if let Some(deadline) = self.shutdown_deadline {
+            let is_complete = self.node.client().is_shutdown_complete() && self.write.is_none();
+            if is_complete || deadline <= turn.now.instant {
+                self.exit = Some(Ok(()));
+            }
+        }
+        self.arm_timer(turn.now);
+    }
+
+    fn handle_timeout(&mut self, turn: &mut TurnContext<'_>) {
+        self.node.handle_timeout(turn.now, turn.output);
+        self.release_delayed_datagrams(turn);
+        self.answer_lookups(turn.now);
+    }
+
+    /// Returns whether the timer has fired.
+    fn poll_timer(&mut self) -> bool {
+        let has_fired =
+            self.timer.as_mut().poll(&mut self.wakers.get_context(Source::Timer)).is_ready();
+        if has_fired {
+            self.timer_deadline = None;
+        }
+        has_fired
+    }
+
+    /// Moves the timer only to an earlier time. Most turns postpone a deadline, and one early
+    /// wakeup is cheaper than a reset for each of them.
+    fn arm_timer(&mut self, now: Now) {
+        let deadlines = [
+            self.node.poll_timeout(now),
+            self.link.poll_timeout(self.node.client(), now.instant),
+            self.delayed_datagrams.get_next_arrival(),
+            self.lookups.first().map(|lookup| lookup.deadline),
+            self.shutdown_deadline,
+        ];
+        let Some(deadline) = deadlines.into_iter().flatten().min() else { return };
+        if self.timer_deadline.is_none_or(|armed| deadline < armed) {
+            self.timer_deadline = Some(deadline);
+            self.timer.as_mut().reset(deadline.into());
+            if self.timer.as_mut().poll(&mut self.wakers.get_context(Source::Timer)).is_ready() {
+                self.wakers.mark_ready(Source::Timer);
+            }
+        }
+    }
+
+    fn start_write(&mut self, now: Now) {
+        let client = self.node.client_mut();
+        let Some(write) =
+            client.is_write_due(now.boot_ms).then(|| client.poll_write(read_clocks())).flatten()
+        else {
+            return;
+        };
+        if self.is_disk_full {
+            let cause = std::io::Error::from_raw_os_error(libc::ENOSPC);
+            return self
+                .handle_write_result(Err(format!("cannot write to disk: {cause}").into()), now);
+        }
+        let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
+        let mut receiver = self.host.store.submit_write(mutation);
+        match Pin::new(&mut receiver).poll(&mut self.wakers.get_context(Source::Store)) {
+            Poll::Ready(reply) => {
+                self.handle_write_result(flatten_reply(reply), now);
+                self.wakers.mark_ready(Source::Store);
+            }
+            Poll::Pending => self.write = Some(receiver),
+        }
+    }
+
+    fn poll_write_result(&mut self, now: Now) {
+        if let Some(receiver) = &mut self.write
+            && let Poll::Ready(reply) =
+                Pin::new(receiver).poll(&mut self.wakers.get_context(Source::Store))
+        {
+            self.write = None;
+            self.handle_write_result(flatten_reply(reply), now);
+        }
+    }
+
+    fn handle_write_result(&mut self, result: WriteResult, now: Now) {
+        let previous_head = self.node.client().persisted_head();
+        if let Err(cause) = &result
+            && self.node.client().get_error() != Some(cause)
+        {
+            self.log_problem(cause);
+        }
+        self.node.client_mut().handle_write_result(result, now.boot_ms);
+        if let Some(head) =
+            self.node.client().persisted_head().filter(|&head| previous_head != Some(head))
+        {
+            self.notify_observer(NodeEvent::Persisted(head));
+        }
+    }
+
+    fn has_budgeted_work(&self) -> bool {
+        self.node.has_handshake_work() || self.node.client().get_key_request().is_some()
+    }
+
+    /// Joins the budget's queue if there is work, and gives up a turn if there is none.
+    fn request_budget(&mut self) {
+        match (&self.budget, self.has_budgeted_work()) {
+            (Budget::Idle, false) | (Budget::Waiting(_), true) => {}
+            (Budget::Running(turn), true) if turn.remaining_step_count > 0 => {}
+            (_, false) => self.budget = Budget::Idle,
+            (_, true) => {
+                let peer_count = self.node.client().view().map_or(0, |view| view.peers.len());
+                self.budget =
+                    Budget::Waiting(Box::pin(self.host.budget.clone().acquire_turn(peer_count)));
+                self.poll_budget();
+            }
+        }
+    }
+
+    fn poll_budget(&mut self) {
+        if let Budget::Waiting(future) = &mut self.budget
+            && let Poll::Ready(turn) =
+                future.as_mut().poll(&mut self.wakers.get_context(Source::Budget))
+        {
+            self.budget = Budget::Running(turn);
+        }
+    }
+
+    fn run_budgeted_step(&mut self, turn: &mut TurnContext<'_>, is_budget_ready: bool) {
+        if is_budget_ready {
+            self.poll_budget();
+        }
+        let Budget::Running(budget_turn) = &mut self.budget else { return };
+        budget_turn.remaining_step_count -= 1;
+        // The packets of this turn do not wait for the arithmetic.
+        self.flush_output(turn);
+        if let Some(request) = self.node.client().get_key_request() {
+            self.node.client_mut().add_keys(generate_keys(request));
+        } else if self.node.has_handshake_work() {
+            self.node.step_handshake(turn.now, turn.output);
+        }
+    }
+
+    /// Publishes the node's addresses and forwarding state if they changed.
+    fn publish_state(&mut self, now: Now) {
+        let client = self.node.client();
+        let local = client.view().map(|view| &view.local);
+        let addresses = local.map(|local| local.addresses);
+        let forwarding = client.check_forwarding(now.boot_ms);
+        if (addresses, forwarding) == (self.published.addresses, self.published.forwarding) {
+            return;
+        }
+        if forwarding != self.published.forwarding {
+            self.notify_observer(NodeEvent::Forwarding(forwarding));
+        }
+        self.published =
+            NodeState { node_id: local.map(|local| local.id), addresses, forwarding, exit: None };
+        self.state.send_replace(self.published.clone());
+        self.answer_lookups(now);
+    }
+
+    fn notify_observer(&self, event: NodeEvent<'_>) {
+        if let Some(observer) = &self.config.hooks.observer {
+            observer.observe(event);
+        }
+    }
+
+    fn log_problem(&self, problem: &str) {
+        if self.host.should_warn() {
+            tracing::warn!(name = %self.config.name, "{problem}");
+        } else {
+            tracing::debug!(name = %self.config.name, "{problem}");
+        }
+    }
+}
+
+fn generate_keys(request: Generation) -> KeyPair {
+    let (wireguard, identity) =
+        (PrivateKey::from_bytes(rand::random()), IdentityKeyPair::generate());
+    KeyPair {
+        request,
+        wireguard_key: wireguard.public_key(),
+        identity_key: identity.get_public_key(),
+        secrets: SecretKeys { wireguard: *wireguard.as_bytes(), identity: *identity.get_seed() },
+    }
+}

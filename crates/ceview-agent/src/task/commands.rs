@@ -1,0 +1,118 @@
+//! Requests from a node's handles.
+
+use std::net::Ipv4Addr;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use ceview_model::control::PeerTarget;
+use ceview_node::{Now, Refusal, StopReason};
+use tokio::sync::oneshot;
+
+use super::{NodeTask, TurnContext};
+use crate::handle::Command;
+use crate::wakers::Source;
+
+/// A turn takes commands until it has handled this many packets, or this many other commands.
+const MAX_PACKETS_PER_TURN: usize = 128;
+/// Longer than a failover from a silent leader.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_LOOKUP_COUNT: usize = 1 << 14;
+/// How long a clean shutdown waits for the release of the lease.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A `resolve` call that waits for a peering, or for the node to start forwarding.
+pub(super) struct Lookup {
+    target: PeerTarget,
+    reply: oneshot::Sender<Result<Ipv4Addr, Refusal>>,
+    is_requested: bool,
+    pub deadline: Instant,
+}
+
+impl NodeTask {
+    pub(super) fn poll_commands(&mut self, turn: &mut TurnContext<'_>) {
+        let mut packet_count = 0;
+        while packet_count < MAX_PACKETS_PER_TURN {
+            // When every handle is gone, the node keeps running without commands.
+            let Poll::Ready(Some(command)) =
+                self.commands.poll_recv(&mut self.wakers.get_context(Source::Commands))
+            else {
+                return;
+            };
+            packet_count += match &command {
+                Command::SendPackets { batch, .. } => batch.len().max(1),
+                _ => 1,
+            };
+            self.handle_command(command, turn);
+        }
+        self.wakers.mark_ready(Source::Commands);
+    }
+
+    fn handle_command(&mut self, command: Command, turn: &mut TurnContext<'_>) {
+        match command {
+            Command::SendPackets { batch, is_egress_checked: true } => {
+                self.send_packets(&batch, turn)
+            }
+            Command::SendPackets { batch, is_egress_checked: false } => {
+                self.node.set_egress_check_skipped(true);
+                self.send_packets(&batch, turn);
+                self.node.set_egress_check_skipped(false);
+            }
+            Command::OpenPort(port) => self.port = Some(port),
+            Command::Resolve(target, reply) => {
+                let deadline = turn.now.instant + LOOKUP_TIMEOUT;
+                self.answer_lookup(
+                    Lookup { target, reply, is_requested: false, deadline },
+                    turn.now,
+                );
+            }
+            Command::ReadView(read) => read(self.node.client().view()),
+            Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
+            Command::SetListenersBound => {
+                self.node.client_mut().set_has_listeners(true);
+                self.flush_output(turn);
+            }
+            Command::SetDiskFull(is_full) => self.is_disk_full = is_full,
+            Command::ShutDown => {
+                self.flush_output(turn);
+                self.node.shut_down();
+                self.shutdown_deadline.get_or_insert(turn.now.instant + SHUTDOWN_TIMEOUT);
+            }
+            Command::Crash => self.exit = Some(Ok(())),
+        }
+    }
+
+    /// Answers the lookups that have a result or have timed out. The rest stay ordered by deadline.
+    pub(super) fn answer_lookups(&mut self, now: Now) {
+        for lookup in std::mem::take(&mut self.lookups) {
+            self.answer_lookup(lookup, now);
+        }
+    }
+
+    pub(super) fn refuse_lookups(&mut self, target: &PeerTarget, refusal: Refusal) {
+        for lookup in self.lookups.extract_if(.., |lookup| lookup.target == *target) {
+            let _ = lookup.reply.send(Err(refusal));
+        }
+    }
+
+    fn answer_lookup(&mut self, mut lookup: Lookup, now: Now) {
+        let can_wait = now.instant < lookup.deadline && self.lookups.len() < MAX_LOOKUP_COUNT;
+        let result = match self.node.find_address(&lookup.target, now) {
+            Ok(Some(address)) => Ok(address),
+            Ok(None) if can_wait => {
+                if !std::mem::replace(&mut lookup.is_requested, true) {
+                    self.node.client_mut().request_peering(lookup.target.clone());
+                }
+                return self.lookups.push(lookup);
+            }
+            Ok(None) => Err(Refusal::PeeringTimeout),
+            // The node is starting, which usually takes a few milliseconds.
+            Err(Refusal::Stopped(StopReason::NoLease | StopReason::ListenersNotBound))
+                if can_wait =>
+            {
+                return self.lookups.push(lookup);
+            }
+            Err(refusal) => Err(refusal),
+        };
+        let _ = lookup.reply.send(result);
+    }
+}

@@ -1,0 +1,169 @@
+//! The packet path between the UDP socket, the data plane and the applications.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use ceview_tunnel::{Event, Transmit};
+use tokio::sync::mpsc::error::TrySendError;
+
+use super::{NodeTask, TurnContext};
+use crate::hooks::{Channel, Direction, Link};
+use crate::udp::ReceiveBuffer;
+use crate::wakers::Source;
+use crate::{PacketBatch, PortEvent};
+
+/// A packet handler that answers its own node's packets would otherwise never let the turn end.
+const MAX_REPLY_ROUND_COUNT: usize = 4;
+
+/// Packets that were lost outside the data plane.
+#[derive(Default)]
+pub(super) struct DriverDrops {
+    pub send_failed: u64,
+    pub port_full: u64,
+}
+
+/// A datagram on a shaped link.
+pub(super) struct DelayedDatagram {
+    link: Link,
+    bytes: Box<[u8]>,
+}
+
+impl NodeTask {
+    pub(super) fn poll_socket(&mut self, turn: &mut TurnContext<'_>, buffer: &mut ReceiveBuffer) {
+        if self
+            .socket
+            .poll_receive(&mut self.wakers.get_context(Source::Socket), buffer)
+            .is_pending()
+        {
+            return;
+        }
+        for (source, bytes) in buffer.iter_datagrams() {
+            if self.pass_shaper(Direction::Inbound, source, bytes, turn.now.instant) {
+                self.node.handle_datagram(source, bytes, turn.now, turn.output);
+            }
+        }
+        if buffer.is_full() {
+            self.wakers.mark_ready(Source::Socket);
+        }
+    }
+
+    pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
+        for packet in batch.iter() {
+            self.node.handle_packet(packet, turn.now, turn.output);
+        }
+    }
+
+    /// Sends, delivers and reports everything in the turn's output, and empties it.
+    pub(super) fn flush_output(&mut self, turn: &mut TurnContext<'_>) {
+        for round_index in 0.. {
+            self.node.reconcile(turn.now, turn.output);
+            self.publish_state(turn.now);
+            if turn.output.is_empty() {
+                return;
+            }
+            for transmit in turn.output.iter_transmits() {
+                self.send_transmit(transmit, turn.now.instant);
+            }
+            // A refusal goes first, so that it explains the reset that follows it.
+            for event in turn.output.events.drain(..) {
+                match event {
+                    Event::FlowRefused(refusal) => {
+                        self.send_to_port(PortEvent::Refused(refusal.into()))
+                    }
+                    _ => self.handle_cut_off_notice(),
+                }
+            }
+            self.deliver_packets(turn);
+            turn.output.clear();
+            if turn.replies.is_empty() {
+                return;
+            }
+            let replies = std::mem::take(&mut turn.replies);
+            if round_index < MAX_REPLY_ROUND_COUNT {
+                self.send_packets(&replies, turn);
+            }
+        }
+    }
+
+    fn deliver_packets(&mut self, turn: &mut TurnContext<'_>) {
+        let mut batch = PacketBatch::default();
+        if let Some(handler) = &self.config.hooks.packet_handler {
+            for packet in turn.output.iter_packets() {
+                if !handler.handle_packet(packet, &mut turn.replies) {
+                    batch.push(packet);
+                }
+            }
+        } else if self.port.is_some() {
+            let byte_count = turn.output.iter_packets().map(<[u8]>::len).sum();
+            batch.reserve(turn.output.iter_packets().len(), byte_count);
+            turn.output.iter_packets().for_each(|packet| batch.push(packet));
+        }
+        if !batch.is_empty() {
+            self.send_to_port(PortEvent::Packets(batch));
+        }
+    }
+
+    fn send_to_port(&mut self, event: PortEvent) {
+        match self.port.as_ref().map(|port| port.try_send(event)) {
+            Some(Err(TrySendError::Full(PortEvent::Packets(batch)))) => {
+                self.drops.port_full += batch.len() as u64
+            }
+            Some(Err(TrySendError::Closed(_))) => self.port = None,
+            _ => {}
+        }
+    }
+
+    fn send_transmit(&mut self, transmit: Transmit<'_>, now: Instant) {
+        let link = Link {
+            channel: Channel::Tunnel,
+            direction: Direction::Outbound,
+            remote: transmit.destination,
+        };
+        let shaper = self.config.hooks.link_shaper.as_ref();
+        if shaper.is_none_or(|shaper| shaper.get_condition(link) == Default::default()) {
+            self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
+            return;
+        }
+        for bytes in transmit.iter_datagrams() {
+            if self.pass_shaper(Direction::Outbound, transmit.destination, bytes, now) {
+                self.send_datagram(transmit.destination, bytes);
+            }
+        }
+    }
+
+    fn send_datagram(&mut self, destination: SocketAddr, contents: &[u8]) {
+        let transmit = Transmit { destination, contents, segment_size: contents.len() };
+        self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
+    }
+
+    /// Returns whether the datagram passes at once. Otherwise it is lost or delayed.
+    fn pass_shaper(
+        &mut self,
+        direction: Direction,
+        remote: SocketAddr,
+        bytes: &[u8],
+        now: Instant,
+    ) -> bool {
+        let Some(shaper) = &self.config.hooks.link_shaper else { return true };
+        let link = Link { channel: Channel::Tunnel, direction, remote };
+        let Some(delay) = shaper.get_condition(link).sample_datagram_delay() else { return false };
+        if !delay.is_zero() && !self.delayed_datagrams.is_full() {
+            self.delayed_datagrams
+                .insert(now + delay, DelayedDatagram { link, bytes: bytes.into() });
+        }
+        delay.is_zero()
+    }
+
+    pub(super) fn release_delayed_datagrams(&mut self, turn: &mut TurnContext<'_>) {
+        while let Some(DelayedDatagram { link, bytes }) =
+            self.delayed_datagrams.pop_arrived(turn.now.instant)
+        {
+            match link.direction {
+                Direction::Inbound => {
+                    self.node.handle_datagram(link.remote, &bytes, turn.now, turn.output)
+                }
+                Direction::Outbound => self.send_datagram(link.remote, &bytes),
+            }
+        }
+    }
+}

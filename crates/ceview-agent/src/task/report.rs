@@ -1,0 +1,90 @@
+//! Builds a node's [`StatusReport`].
+
+use std::collections::BTreeMap;
+
+use ceview_model::{NodeRecord, Peer};
+use ceview_node::Now;
+
+use super::NodeTask;
+use crate::{PeerReport, StatusReport};
+
+pub(super) const CUT_OFF_NOTICE: &str =
+    "a peer says that this node was cut off; it resyncs when it reaches a controller";
+
+impl NodeTask {
+    pub(super) fn build_report(&self, now: Now) -> StatusReport {
+        let client = self.node.client();
+        let view = client.view();
+        let local = view.map(|view| &view.local);
+        let peers = view.iter().flat_map(|view| view.peers.values());
+        let peers: Vec<_> = peers.map(|peer| self.build_peer_report(peer, now)).collect();
+        StatusReport {
+            name: self.config.name.clone(),
+            node_id: local.map(|local| local.id),
+            tags: local.map(|local| local.identity.tags.clone()).unwrap_or_default(),
+            addresses: local.iter().flat_map(|local| local.addresses.iter()).collect(),
+            public_keys: local.map(list_public_keys).unwrap_or_default(),
+            generation: view.map(|view| view.head.generation).unwrap_or_default(),
+            persisted_generation: client.persisted_head().unwrap_or_default().generation,
+            stop_reason: client.check_forwarding(now.boot_ms).err(),
+            lease_remaining_ms: client
+                .get_lease_expiry(now.boot_ms)
+                .map(|expiry| expiry - now.boot_ms),
+            controller: self
+                .link
+                .connection()
+                .filter(|_| self.is_connected)
+                .map(|connection| connection.remote),
+            error: self.describe_errors(),
+            listen: self.socket.local_address(),
+            rule_count: view.map_or(0, |view| view.rules.as_slice().len()),
+            tunnel_count: peers.iter().filter(|peer| peer.has_session).count(),
+            peers,
+            drops: self.count_drops(),
+            control: self.link.get_counters(),
+        }
+    }
+
+    fn build_peer_report(&self, peer: &Peer, now: Now) -> PeerReport {
+        let session = self
+            .node
+            .data_plane()
+            .and_then(|plane| plane.get_peer_status(peer.record.id, now.instant));
+        let known_endpoint = peer.endpoints.direct.first().copied();
+        PeerReport {
+            name: peer.record.identity.name.clone(),
+            addresses: peer.record.addresses.iter().collect(),
+            public_keys: list_public_keys(&peer.record),
+            is_cut_off: peer.record.is_cut_off,
+            has_session: session.is_some(),
+            is_relayed: session.as_ref().is_some_and(|session| session.is_relayed),
+            endpoint: session.map(|session| session.endpoint).or(known_endpoint),
+        }
+    }
+
+    fn describe_errors(&self) -> Option<String> {
+        let errors = [
+            self.has_cut_off_notice.then_some(CUT_OFF_NOTICE),
+            self.node.client().get_error().map(|error| error.as_str()),
+            self.link.error.as_deref(),
+        ];
+        let errors: Vec<_> = errors.into_iter().flatten().collect();
+        (!errors.is_empty()).then(|| errors.join("; "))
+    }
+
+    fn count_drops(&self) -> BTreeMap<String, u64> {
+        let data_plane = self.node.data_plane();
+        let drops = data_plane.iter().flat_map(|plane| plane.get_counters().iter_drops());
+        let driver_drops =
+            [("send_failed", self.drops.send_failed), ("port_full", self.drops.port_full)];
+        drops
+            .map(|(reason, count)| (reason.to_string(), count))
+            .chain(driver_drops.map(|(reason, count)| (reason.to_owned(), count)))
+            .filter(|&(_, count)| count > 0)
+            .collect()
+    }
+}
+
+fn list_public_keys(record: &NodeRecord) -> Vec<String> {
+    record.keys.iter().map(|key| key.to_string()).collect()
+}

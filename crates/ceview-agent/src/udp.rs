@@ -1,0 +1,129 @@
+//! The tunnel's UDP socket, with batched receives and segmentation offload.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::task::{Context, Poll, ready};
+
+use ceview_tunnel::Transmit;
+use quinn_udp::{RecvMeta, UdpSocketState};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const RECEIVE_BATCH_SIZE: usize = 16;
+/// The most that generic receive offload returns in one message.
+const MESSAGE_CAPACITY: usize = 1 << 16;
+/// A limit and not an allocation, so every node can have what a hub needs. Linux caps it at
+/// `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+
+/// Shared by the nodes of one thread. Pages that no datagram has touched are not resident.
+pub struct ReceiveBuffer {
+    bytes: Box<[u8]>,
+    messages: [RecvMeta; RECEIVE_BATCH_SIZE],
+    message_count: usize,
+}
+
+impl Default for ReceiveBuffer {
+    fn default() -> Self {
+        Self {
+            bytes: vec![0; RECEIVE_BATCH_SIZE * MESSAGE_CAPACITY].into(),
+            messages: [RecvMeta::default(); RECEIVE_BATCH_SIZE],
+            message_count: 0,
+        }
+    }
+}
+
+impl ReceiveBuffer {
+    /// Returns whether the socket may hold more datagrams.
+    pub fn is_full(&self) -> bool {
+        self.message_count == RECEIVE_BATCH_SIZE
+    }
+
+    /// Iterates over the datagrams of the last receive, with their sources.
+    pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        let messages = self.messages[..self.message_count].iter();
+        messages.zip(self.bytes.chunks(MESSAGE_CAPACITY)).flat_map(|(message, bytes)| {
+            let source = SocketAddr::new(message.addr.ip().to_canonical(), message.addr.port());
+            bytes[..message.len].chunks(message.stride.max(1)).map(move |bytes| (source, bytes))
+        })
+    }
+}
+
+pub struct TunnelSocket {
+    /// Registered only for reading: write readiness would cost a wakeup for each datagram sent.
+    socket: AsyncFd<UdpSocket>,
+    state: UdpSocketState,
+    local_address: SocketAddr,
+}
+
+impl TunnelSocket {
+    /// Binds `address`. If its port is 0, tries `previous_port` first, which peers still know.
+    pub fn bind(address: SocketAddr, previous_port: u16) -> io::Result<Self> {
+        let previous_address = SocketAddr::new(address.ip(), previous_port);
+        let socket = match address.port() {
+            0 => UdpSocket::bind(previous_address).or_else(|_| UdpSocket::bind(address)),
+            _ => UdpSocket::bind(address),
+        }?;
+        let state = UdpSocketState::new((&socket).into())?;
+        state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        let local_address = socket.local_addr()?;
+        Ok(Self {
+            socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
+            state,
+            local_address,
+        })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Fills `buffer` with one system call. Unless it is then full, `context` is woken for more.
+    pub fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()> {
+        let Ok(mut readiness) = ready!(self.socket.poll_read_ready(context)) else {
+            // The runtime is shutting down.
+            return Poll::Pending;
+        };
+        let mut chunks = buffer.bytes.chunks_mut(MESSAGE_CAPACITY);
+        let mut slices: [_; RECEIVE_BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let result =
+            self.state.recv(self.socket.get_ref().into(), &mut slices, &mut buffer.messages);
+        let is_drained = match &result {
+            Ok(message_count) => *message_count < RECEIVE_BATCH_SIZE,
+            Err(error) => error.kind() == io::ErrorKind::WouldBlock,
+        };
+        buffer.message_count = result.unwrap_or(0);
+        // A short batch proves that the queue was empty, which saves the call that would fail.
+        if is_drained {
+            readiness.clear_ready();
+        }
+        if !buffer.is_full() && self.socket.poll_read_ready(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Ready(())
+    }
+
+    /// Sends without waiting, and returns the number of datagrams that the kernel refused.
+    pub fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
+        let Transmit { mut destination, contents, segment_size } = transmit;
+        if let (true, IpAddr::V4(address)) = (self.local_address.is_ipv6(), destination.ip()) {
+            destination.set_ip(address.to_ipv6_mapped().into());
+        }
+        let send_chunk = |contents: &[u8]| {
+            let segment_size = Some(segment_size);
+            let transmit = quinn_udp::Transmit {
+                destination,
+                ecn: None,
+                contents,
+                segment_size,
+                src_ip: None,
+            };
+            self.state.try_send(self.socket.get_ref().into(), &transmit)
+        };
+        let chunks = contents.chunks(segment_size * self.state.max_gso_segments());
+        let refused_chunks = chunks.filter(|chunk| send_chunk(chunk).is_err());
+        refused_chunks.map(|chunk| chunk.len().div_ceil(segment_size)).sum()
+    }
+}
