@@ -12,6 +12,7 @@ mod error;
 mod handle;
 pub mod hooks;
 mod host;
+pub mod local;
 mod packet_port;
 mod shaper;
 mod status;

@@ -20,7 +20,7 @@ impl LinkCondition {
     pub(crate) fn sample_segment_delay(&self) -> Duration {
         let timeout = MIN_RETRANSMISSION_TIMEOUT + 2 * self.delay + self.jitter;
         let losses = (0..MAX_RETRANSMISSION_COUNT).take_while(|_| self.sample_loss());
-        self.sample_delay() + losses.map(|attempt| timeout * (1 << attempt)).sum()
+        self.sample_delay() + losses.map(|attempt| timeout * (1 << attempt)).sum::<Duration>()
     }
 
     fn sample_loss(&self) -> bool {

@@ -68,11 +68,9 @@ impl TunnelSocket {
         state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
         let local_address = socket.local_addr()?;
-        Ok(Self {
-            socket: AsyncFd::with_interest(socket, Interest::READABLE)?,
-            state,
-            local_address,
-        })
+        // SAFETY: `socket` owns its descriptor, and nothing replaces or closes it.
+        let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
+        Ok(Self { socket, state, local_address })
     }
 
     pub fn local_address(&self) -> SocketAddr {

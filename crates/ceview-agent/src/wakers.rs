@@ -60,8 +60,9 @@ impl Wakers {
     /// Every source starts ready.
     pub fn new() -> Self {
         let shared = Arc::new(Shared { ready_bits: u8::MAX.into(), task: AtomicWaker::new() });
-        let create_waker =
-            |index| Arc::new(SourceWaker { shared: shared.clone(), bit: 1 << index }).into();
+        let create_waker = |index: usize| {
+            Arc::new(SourceWaker { shared: shared.clone(), bit: 1u8 << index }).into()
+        };
         Self { by_source: std::array::from_fn(create_waker), shared }
     }
 

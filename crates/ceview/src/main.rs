@@ -57,6 +57,10 @@ enum Command {
     Audit(commands::events::AuditArguments),
     /// Print or follow what happens in the mesh
     Events(commands::events::Arguments),
+    /// Run a node in the foreground
+    Agent(Box<commands::agent::Arguments>),
+    /// Show the state of the node on this machine
+    Status(commands::status::Arguments),
     /// Create, run and administer controllers
     Controller(commands::controller::Arguments),
     /// Start local clusters, and run scenarios of traffic, changes and faults
@@ -82,6 +86,8 @@ fn main() -> ExitCode {
         Command::Settings(arguments) => commands::settings::run(arguments, &options),
         Command::Audit(arguments) => commands::events::run_audit(arguments, &options),
         Command::Events(arguments) => commands::events::run(arguments, &options),
+        Command::Agent(arguments) => commands::agent::run(*arguments),
+        Command::Status(arguments) => commands::status::run(arguments, &options),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Lab(arguments) => commands::lab::run(arguments, &options),
         Command::Demo(arguments) => commands::demo::run(arguments, &options),

@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Arguments` and a synchronous `run`.
 
+pub mod agent;
 pub mod change;
 pub mod completions;
 pub mod controller;
@@ -13,4 +14,5 @@ pub mod overview;
 pub mod policy;
 pub mod renumber;
 pub mod settings;
+pub mod status;
 pub mod token;

@@ -1,0 +1,145 @@
+//! The Unix socket in the data directory, through which `ceview status` and `ceview ping` reach a
+//! running agent. A connection carries one JSON request line and one JSON reply.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+
+use crate::apps::{Apps, PingRequest};
+use crate::{Host, NodeHandle, StatusReport};
+
+const SOCKET_NAME: &str = "agent.sock";
+const MAX_REQUEST_BYTES: u64 = 4096;
+const MAX_CLIENT_COUNT: usize = 256;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Answered with a [`StatusReport`] of the named node, or of each node.
+    Status { name: Option<String> },
+    /// Answered with a `Result<PingReply, String>`.
+    Ping(PingRequest),
+}
+
+/// What an agent process runs.
+pub struct Services {
+    pub nodes: Vec<NodeHandle>,
+    /// Present if there is exactly one node.
+    pub apps: Option<Apps>,
+}
+
+/// Removes the socket file when dropped.
+pub struct Server {
+    listener: UnixListener,
+    /// Holds the lock that makes the socket file this process's own.
+    host: Host,
+}
+
+impl Server {
+    pub fn bind(host: &Host) -> anyhow::Result<Self> {
+        let path = host.data_directory().join(SOCKET_NAME);
+        // A crashed agent leaves the file behind. If it cannot be removed, `bind` says why.
+        let _ = std::fs::remove_file(&path);
+        let bind = |short_path| {
+            let listener = UnixListener::bind(short_path)?;
+            std::fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+            Ok(listener)
+        };
+        let listener = use_socket_path(host.data_directory(), bind)
+            .with_context(|| format!("cannot bind {path:?}"))?;
+        Ok(Self { listener, host: host.clone() })
+    }
+
+    /// Answers requests until it is cancelled.
+    pub async fn serve(&self, services: Arc<Services>) {
+        let mut clients = JoinSet::new();
+        loop {
+            while clients.try_join_next().is_some() {}
+            match self.listener.accept().await {
+                Ok((stream, _)) if clients.len() < MAX_CLIENT_COUNT => {
+                    let answer = answer_client(stream, services.clone());
+                    clients.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
+                }
+                _ => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,
+            }
+        }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(self.host.data_directory().join(SOCKET_NAME));
+    }
+}
+
+/// Sends `request` to the agent that runs from `data_directory`, and waits for its reply.
+pub fn send_request<Reply: DeserializeOwned>(
+    data_directory: &Path,
+    request: &Request,
+) -> anyhow::Result<Reply> {
+    let mut stream = use_socket_path(data_directory, std::os::unix::net::UnixStream::connect)
+        .with_context(|| format!("no agent answers in data_dir={data_directory:?}"))?;
+    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+    stream.write_all(format!("{}\n", serde_json::to_string(request)?).as_bytes())?;
+    let reply: Result<Reply, String> = serde_json::from_reader(io::BufReader::new(stream))
+        .context("the agent sent no valid reply")?;
+    reply.map_err(anyhow::Error::msg)
+}
+
+/// Reaches the socket through a descriptor of its directory, since a socket path has 107 bytes.
+fn use_socket_path<T>(
+    data_directory: &Path,
+    operation: impl FnOnce(PathBuf) -> io::Result<T>,
+) -> io::Result<T> {
+    let directory = File::open(data_directory)?;
+    operation(format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd()).into())
+}
+
+async fn answer_client(mut stream: UnixStream, services: Arc<Services>) -> anyhow::Result<()> {
+    let mut line = Vec::new();
+    BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).read_until(b'\n', &mut line).await?;
+    let reply = match (serde_json::from_slice(&line), &services.apps) {
+        (Ok(Request::Status { name }), _) => {
+            serde_json::to_vec(&list_statuses(&services.nodes, name).await)
+        }
+        (Ok(Request::Ping(request)), Some(apps)) => {
+            serde_json::to_vec(&Ok::<_, String>(apps.ping(&request).await))
+        }
+        (Ok(Request::Ping(_)), None) => encode_error("ping needs an agent with one node".into()),
+        (Err(error), _) => encode_error(format!("invalid request: {error}")),
+    };
+    Ok(stream.write_all(&reply?).await?)
+}
+
+fn encode_error(message: String) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec(&Err::<(), _>(message))
+}
+
+async fn list_statuses(
+    nodes: &[NodeHandle],
+    name: Option<String>,
+) -> Result<Vec<StatusReport>, String> {
+    let mut reports = Vec::new();
+    for node in nodes.iter().filter(|node| name.as_ref().is_none_or(|name| name == node.name())) {
+        reports.push(node.get_status().await.map_err(|error| error.to_string())?);
+    }
+    match name {
+        Some(name) if reports.is_empty() => {
+            Err(format!("this agent runs no node with name={name:?}"))
+        }
+        _ => Ok(reports),
+    }
+}

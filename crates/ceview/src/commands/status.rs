@@ -1,0 +1,95 @@
+//! `ceview status`: shows what the agent on this machine enforces.
+
+use std::path::PathBuf;
+
+use ceview_agent::local::{Request, send_request};
+use ceview_agent::{PeerReport, StatusReport};
+
+use crate::operator::format::{
+    format_count, format_fields, format_list, format_ms, format_omitted, format_quantity,
+    format_table,
+};
+use crate::options::GlobalOptions;
+use crate::output::print_result;
+
+/// `--json` lists every peer.
+const MAX_SHOWN_PEER_COUNT: usize = 50;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The data directory of a running agent
+    #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// One node of an agent that runs many
+    #[arg(long)]
+    name: Option<String>,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let request = Request::Status { name: arguments.name };
+    let reports: Vec<StatusReport> = send_request(&arguments.data_directory, &request)?;
+    match reports.as_slice() {
+        [report] => print_result(options.json, report, format_report),
+        _ => print_result(options.json, &reports, |reports| format_summary(reports)),
+    }
+}
+
+fn format_state(report: &StatusReport) -> String {
+    report.stop_reason.map_or("forwarding".into(), |reason| format!("not forwarding: {reason}"))
+}
+
+fn format_summary(reports: &[StatusReport]) -> String {
+    let rows = reports.iter().map(|report| {
+        [
+            report.name.to_string(),
+            format_list(&report.addresses),
+            report.generation.to_string(),
+            report.tunnel_count.to_string(),
+            format_state(report),
+        ]
+    });
+    format_table(["NAME", "ADDRESSES", "GENERATION", "TUNNELS", "STATE"], rows)
+}
+
+fn format_report(report: &StatusReport) -> String {
+    let generation = format!("{} ({} on disk)", report.generation, report.persisted_generation);
+    let lease = report.lease_remaining_ms.map(|ms| format!("expires in {}", format_ms(ms)));
+    let drops = report.drops.iter().map(|(reason, count)| format!("{reason}={count}"));
+    let traffic = format!(
+        "{} bytes over {}",
+        format_count(report.control.count_metered_bytes()),
+        format_quantity(report.control.connection_count, "connection")
+    );
+    let fields = format_fields([
+        ("name", Some(report.name.to_string())),
+        ("state", Some(format_state(report))),
+        ("error", report.error.clone()),
+        ("addresses", Some(format_list(&report.addresses))),
+        ("tags", Some(format_list(&report.tags))),
+        ("public keys", Some(format_list(&report.public_keys))),
+        ("generation", Some(generation)),
+        ("lease", lease.or(Some("none".into()))),
+        ("controller", Some(report.controller.map_or("none".into(), |it| it.to_string()))),
+        ("control traffic", Some(traffic)),
+        ("listen", Some(report.listen.to_string())),
+        ("rules", Some(report.rule_count.to_string())),
+        ("peers", Some(format!("{} ({} with a session)", report.peers.len(), report.tunnel_count))),
+        ("drops", Some(format_list(drops))),
+    ]);
+    if report.peers.is_empty() {
+        return fields;
+    }
+    let rows = report.peers.iter().take(MAX_SHOWN_PEER_COUNT).map(format_peer);
+    let table = format_table(["PEER", "ADDRESSES", "ENDPOINT", "STATE"], rows);
+    format!("{fields}\n{table}{}", format_omitted(MAX_SHOWN_PEER_COUNT, report.peers.len() as u64))
+}
+
+fn format_peer(peer: &PeerReport) -> [String; 4] {
+    let state = match peer {
+        PeerReport { is_cut_off: true, .. } => "cut off",
+        PeerReport { is_relayed: true, .. } => "relayed",
+        PeerReport { has_session: true, .. } => "direct",
+        _ => "idle",
+    };
+    [peer.name.to_string(), format_list(&peer.addresses), format_list(peer.endpoint), state.into()]
+}
