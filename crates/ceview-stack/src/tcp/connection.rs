@@ -11,7 +11,9 @@ use tokio::time::Instant;
 
 use super::engine::Engine;
 use super::segment::Tuple;
+use super::transport::Transport;
 use crate::SocketError;
+use crate::ip::Outbox;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
@@ -19,6 +21,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Limits how long a dropped stream waits for the peer's FIN.
 const FIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Drained buffers keep their memory for this long, in case more data follows.
+const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(1);
+/// Long enough for the delayed acknowledgement of a FIN, and far below smoltcp's 10 s TIME-WAIT.
+const FINAL_ACK_DELAY: Duration = Duration::from_secs(1);
 
 /// Who will read from the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,30 +40,37 @@ pub(super) enum Owner {
 pub(super) struct Connection {
     pub tuple: Tuple,
     pub owner: Owner,
-    engine: Engine,
+    transport: Transport,
     is_established: bool,
-    has_received_reset: bool,
     error: Option<SocketError>,
     abort_at: Option<Instant>,
+    /// Data has passed through the buffers since their memory was last released.
+    has_used_buffers: bool,
+    release_at: Option<Instant>,
+    /// Meaningful only in TIME-WAIT.
+    time_wait_started_at: Instant,
 }
 
 impl Connection {
     /// Starts an active open if `owner` is `Stream`, or else waits for the SYN.
-    pub fn new(tuple: Tuple, owner: Owner, mut engine: Engine) -> io::Result<Self> {
+    pub fn new(tuple: Tuple, owner: Owner, mut engine: Engine, now: Instant) -> io::Result<Self> {
         let socket = engine.get_socket_mut();
         socket.set_timeout(Some(HANDSHAKE_TIMEOUT.into()));
         match owner {
             Owner::Stream => engine.connect(tuple)?,
             _ => socket.listen(tuple.local).map_err(io::Error::other)?,
         }
+        engine.get_socket_mut().set_keep_alive(Some(KEEPALIVE_INTERVAL.into()));
         Ok(Self {
             tuple,
             owner,
-            engine,
+            transport: Transport::new(tuple, engine, now),
             is_established: false,
-            has_received_reset: false,
             error: None,
             abort_at: None,
+            has_used_buffers: false,
+            release_at: None,
+            time_wait_started_at: now,
         })
     }
 
@@ -67,7 +80,7 @@ impl Connection {
 
     /// Returns whether the connection neither sends nor accepts any more segments.
     pub fn is_finished(&self) -> bool {
-        self.engine.get_socket().remote_endpoint().is_none()
+        self.transport.get_socket().remote_endpoint().is_none()
     }
 
     /// Returns whether a new SYN may take over the tuple.
@@ -76,49 +89,68 @@ impl Connection {
     }
 
     fn get_state(&self) -> State {
-        self.engine.get_socket().state()
+        self.transport.get_socket().state()
     }
 
-    /// Processes `segment`, which was parsed from `packet`. Returns the immediate reply, if any.
+    /// Processes `segment`, which was parsed from `packet`.
     pub fn handle_segment(
         &mut self,
         packet: &[u8],
         segment: &TcpRepr,
+        outbox: &mut Outbox,
         now: Instant,
-    ) -> Option<Vec<u8>> {
+    ) {
         let previous_state = self.get_state();
-        let reply = self.engine.handle_packet(packet, now);
-        self.has_received_reset = segment.control == TcpControl::Rst;
-        self.handle_transition(previous_state);
-        self.has_received_reset = false;
-        reply
+        if previous_state != State::TimeWait {
+            self.time_wait_started_at = now;
+        }
+        self.transport.handle_segment(packet, segment, outbox, now);
+        self.handle_transition(previous_state, segment.control == TcpControl::Rst);
     }
 
     /// Appends packets to `output`. Returns `false` if it stopped because of `max_count`.
     pub fn transmit(&mut self, output: &mut Vec<Vec<u8>>, max_count: usize, now: Instant) -> bool {
         self.abort_if_abandoned(now);
+        self.release_idle_memory(now);
         let previous_state = self.get_state();
-        while output.len() < max_count && self.engine.transmit(output, now) {}
-        self.handle_transition(previous_state);
+        if !self.is_suspended(now) {
+            self.transport.transmit(output, max_count, now);
+        }
+        self.handle_transition(previous_state, false);
         output.len() < max_count
     }
 
     pub fn get_deadline(&mut self, now: Instant) -> Option<Instant> {
-        [self.engine.get_deadline(now), self.abort_at].into_iter().flatten().min()
+        let abort_at = self.abort_at.filter(|_| self.get_state() == State::FinWait2);
+        let deadline = self.transport.get_deadline(now).filter(|_| !self.is_suspended(now));
+        [deadline, abort_at, self.release_at].into_iter().flatten().min()
     }
 
-    fn handle_transition(&mut self, previous_state: State) {
+    /// smoltcp discards unread data when TIME-WAIT ends, so its timers stop until the stream is dropped.
+    fn is_suspended(&self, now: Instant) -> bool {
+        self.owner == Owner::Stream
+            && self.is_in_time_wait()
+            && now > self.time_wait_started_at + FINAL_ACK_DELAY
+    }
+
+    fn release_idle_memory(&mut self, now: Instant) {
+        if self.release_at.take_if(|release_at| *release_at <= now).is_some() {
+            self.has_used_buffers = !self.transport.release_memory();
+        } else if self.has_used_buffers && self.transport.is_drained() {
+            self.release_at.get_or_insert(now + MEMORY_RELEASE_DELAY);
+        }
+    }
+
+    fn handle_transition(&mut self, previous_state: State, is_reset: bool) {
         let state = self.get_state();
         if !self.is_established && matches!(state, State::Established | State::CloseWait) {
             self.is_established = true;
-            let socket = self.engine.get_socket_mut();
-            socket.set_timeout(Some(SILENCE_TIMEOUT.into()));
-            socket.set_keep_alive(Some(KEEPALIVE_INTERVAL.into()));
+            self.transport.get_socket_mut().set_timeout(Some(SILENCE_TIMEOUT.into()));
         }
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
         if was_open && state == State::Closed {
             let remote = self.tuple.remote;
-            let (kind, reason) = match (self.has_received_reset, self.is_established) {
+            let (kind, reason) = match (is_reset, self.is_established) {
                 (true, false) => (ErrorKind::ConnectionRefused, "refused the connection"),
                 (true, true) => (ErrorKind::ConnectionReset, "reset the connection"),
                 (false, _) => (ErrorKind::TimedOut, "did not answer before the timeout"),
@@ -134,8 +166,8 @@ impl Connection {
         }
         let has_expired = self.get_state() == State::FinWait2
             && *self.abort_at.get_or_insert(now + FIN_TIMEOUT) <= now;
-        if has_expired || self.engine.get_socket().can_recv() {
-            self.engine.get_socket_mut().abort();
+        if has_expired || self.transport.get_socket().can_recv() {
+            self.transport.get_socket_mut().abort();
         }
     }
 
@@ -144,29 +176,25 @@ impl Connection {
         if !matches!(self.get_state(), State::Closed | State::TimeWait) {
             self.error = Some(error);
         }
-        self.engine.get_socket_mut().abort();
+        self.transport.get_socket_mut().abort();
     }
 
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
-        self.engine.get_socket_mut().close();
+        self.transport.get_socket_mut().close();
     }
 
     pub fn check_error(&self) -> io::Result<()> {
         self.error.clone().map_or(Ok(()), |error| Err(error.into()))
     }
 
-    /// Ready once the connection has failed.
-    pub fn poll_error(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
-        if let Err(error) = self.check_error() {
-            return Poll::Ready(error);
-        }
-        self.engine.get_socket_mut().register_send_waker(context.waker());
-        Poll::Pending
-    }
-
     pub fn poll_established(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.is_established { Poll::Ready(Ok(())) } else { self.poll_error(context).map(Err) }
+        if self.is_established {
+            return Poll::Ready(Ok(()));
+        }
+        self.check_error()?;
+        self.transport.get_socket_mut().register_send_waker(context.waker());
+        Poll::Pending
     }
 
     pub fn poll_read(
@@ -174,21 +202,19 @@ impl Connection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let socket = self.engine.get_socket_mut();
         let initial_remaining = buffer.remaining();
         loop {
-            let result = socket.recv(|bytes| {
-                let length = bytes.len().min(buffer.remaining());
-                buffer.put_slice(&bytes[..length]);
-                (length, length)
-            });
+            let result = self.transport.receive_bytes(buffer);
             let is_done = buffer.remaining() < initial_remaining || initial_remaining == 0;
             return match result {
                 // The ring buffer can hold a second contiguous part.
-                Ok(1..) => continue,
+                Ok(1..) => {
+                    self.has_used_buffers = true;
+                    continue;
+                }
                 _ if is_done => Poll::Ready(Ok(())),
                 Ok(0) => {
-                    socket.register_recv_waker(context.waker());
+                    self.transport.get_socket_mut().register_recv_waker(context.waker());
                     Poll::Pending
                 }
                 Err(RecvError::Finished) => Poll::Ready(Ok(())),
@@ -205,12 +231,13 @@ impl Connection {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.check_error()?;
-        let socket = self.engine.get_socket_mut();
+        let socket = self.transport.get_socket_mut();
         let length = socket.send_slice(bytes).map_err(|_| ErrorKind::BrokenPipe)?;
         if length == 0 && !bytes.is_empty() {
             socket.register_send_waker(context.waker());
             return Poll::Pending;
         }
+        self.has_used_buffers = true;
         Poll::Ready(Ok(length))
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use smoltcp::iface::{Config, Interface, PollResult, SocketHandle, SocketSet};
+use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::phy::{self, Checksum, DeviceCapabilities, Medium};
 use smoltcp::socket::tcp::{CongestionControl, Socket};
 use smoltcp::wire::{HardwareAddress, IpCidr};
@@ -63,12 +63,10 @@ impl Engine {
         replies.pop()
     }
 
-    /// Appends the socket's next packet to `output`. Returns `false` if it has none.
-    pub fn transmit(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) -> bool {
+    /// Appends the socket's next packet, if it has one, to `output`.
+    pub fn transmit(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) {
         let mut device = Device { input: None, output, mtu: 0 };
-        let result =
-            self.interface.poll_egress(self.convert_time(now), &mut device, &mut self.sockets);
-        result == PollResult::SocketStateChanged
+        self.interface.poll_egress(self.convert_time(now), &mut device, &mut self.sockets);
     }
 
     pub fn get_deadline(&mut self, now: Instant) -> Option<Instant> {
@@ -76,15 +74,8 @@ impl Engine {
         Some(now + Duration::from(delay))
     }
 
-    /// Returns the memory of both buffers to the kernel, if they are empty.
-    ///
-    /// # Safety
-    /// The socket must hold no segment that it received out of order.
-    pub unsafe fn release_empty_buffers(&mut self) {
-        if self.get_socket().recv_queue() == 0 && self.get_socket().send_queue() == 0 {
-            // SAFETY: both queues are empty, and the caller vouches for out-of-order data.
-            unsafe { self.buffers.release_pages() };
-        }
+    pub fn get_buffers(&self) -> &Buffers {
+        &self.buffers
     }
 
     fn convert_time(&self, now: Instant) -> smoltcp::time::Instant {

@@ -32,12 +32,11 @@ impl Tuple {
     }
 }
 
-pub(super) fn parse_segment<'a>(
-    packet: &Ipv4Packet<&'a [u8]>,
-    checksums: &ChecksumCapabilities,
-) -> Option<TcpRepr<'a>> {
+/// Returns `None` if the segment is malformed or its checksum is wrong.
+pub(super) fn parse_segment<'a>(packet: &Ipv4Packet<&'a [u8]>) -> Option<TcpRepr<'a>> {
     let segment = TcpPacket::new_checked(packet.payload()).ok()?;
-    TcpRepr::parse(&segment, &packet.src_addr().into(), &packet.dst_addr().into(), checksums).ok()
+    let (source, destination) = (packet.src_addr().into(), packet.dst_addr().into());
+    TcpRepr::parse(&segment, &source, &destination, &ChecksumCapabilities::default()).ok()
 }
 
 /// Returns a segment without payload or options. [`Tuple::build_packet`] sets its ports.

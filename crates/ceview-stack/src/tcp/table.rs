@@ -7,7 +7,6 @@ use std::task::{Context, Poll, Waker};
 
 use foldhash::{HashMap, HashSet};
 use slab::Slab;
-use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{Ipv4Packet, TcpControl};
 use tokio::time::Instant;
 
@@ -62,7 +61,7 @@ pub(crate) struct TcpTable {
 
 impl TcpTable {
     pub fn handle_packet(&mut self, packet: &Ipv4Packet<&[u8]>, outbox: &mut Outbox, now: Instant) {
-        let Some(segment) = parse_segment(packet, &ChecksumCapabilities::default()) else { return };
+        let Some(segment) = parse_segment(packet) else { return };
         let tuple = Tuple {
             local: SocketAddrV4::new(packet.dst_addr(), segment.dst_port),
             remote: SocketAddrV4::new(packet.src_addr(), segment.src_port),
@@ -87,9 +86,7 @@ impl TcpTable {
             }
         };
         let connection = &mut self.entries[id].connection;
-        if let Some(reply) = connection.handle_segment(packet.as_ref(), &segment, now) {
-            outbox.push_packet(reply);
-        }
+        connection.handle_segment(packet.as_ref(), &segment, outbox, now);
         if connection.owner == Owner::Listener && connection.is_established() {
             self.queue_for_accept(id);
         }
@@ -206,7 +203,7 @@ impl TcpTable {
             }
         };
         let engine = Engine::new(*tuple.local.ip(), mtu, capacity, now)?;
-        let connection = Connection::new(tuple, owner, engine)?;
+        let connection = Connection::new(tuple, owner, engine, now)?;
         let holds_port = owner == Owner::Stream;
         let entry = Entry { connection, holds_port, is_scheduled: false, timer: None };
         let id = self.entries.insert(Box::new(entry));

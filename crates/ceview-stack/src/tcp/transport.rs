@@ -1,0 +1,300 @@
+//! What lies between the link and smoltcp's socket: loss recovery, and corrections to inbound
+//! segments that smoltcp 0.14 would mishandle.
+
+use smoltcp::socket::tcp::{RecvError, Socket, State};
+use smoltcp::wire::{Ipv4Packet, TcpControl, TcpPacket, TcpRepr, TcpSeqNumber};
+use tokio::io::ReadBuf;
+use tokio::time::Instant;
+
+use super::engine::Engine;
+use super::recovery::Recovery;
+use super::segment::{Tuple, build_empty_segment};
+use crate::ip::Outbox;
+
+/// smoltcp reduces its window and retransmits on this many duplicate acknowledgements.
+const DUPLICATE_ACK_THRESHOLD: usize = 3;
+/// The most acknowledgements that one is split into, which bounds the cost on a fast link.
+const MAX_ACK_SPLIT_COUNT: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Acknowledgement {
+    number: TcpSeqNumber,
+    window: u16,
+}
+
+pub(super) struct Transport {
+    tuple: Tuple,
+    engine: Engine,
+    recovery: Recovery,
+    /// The sequence number of the next byte that the application reads.
+    read_position: TcpSeqNumber,
+    highest_received_end: TcpSeqNumber,
+    last_received_ack: Option<Acknowledgement>,
+    last_sent_ack: Option<Acknowledgement>,
+    /// The acknowledgement number at which smoltcp last entered fast recovery.
+    fast_recovery_ack: Option<TcpSeqNumber>,
+}
+
+impl Transport {
+    pub fn new(tuple: Tuple, engine: Engine, now: Instant) -> Self {
+        Self {
+            tuple,
+            engine,
+            recovery: Recovery::new(now),
+            read_position: TcpSeqNumber(0),
+            highest_received_end: TcpSeqNumber(0),
+            last_received_ack: None,
+            last_sent_ack: None,
+            fast_recovery_ack: None,
+        }
+    }
+
+    pub fn get_socket(&self) -> &Socket<'static> {
+        self.engine.get_socket()
+    }
+
+    /// The caller must read through [`Self::receive_bytes`], and not from this socket.
+    pub fn get_socket_mut(&mut self) -> &mut Socket<'static> {
+        self.engine.get_socket_mut()
+    }
+
+    /// Moves one contiguous part of the received data to `buffer`, and returns its length.
+    pub fn receive_bytes(&mut self, buffer: &mut ReadBuf<'_>) -> Result<usize, RecvError> {
+        let length = self.engine.get_socket_mut().recv(|bytes| {
+            let length = bytes.len().min(buffer.remaining());
+            buffer.put_slice(&bytes[..length]);
+            (length, length)
+        })?;
+        self.read_position += length;
+        Ok(length)
+    }
+
+    /// Returns the sequence number that the socket expects next.
+    fn get_receive_position(&self) -> TcpSeqNumber {
+        let socket = self.get_socket();
+        let has_received_fin = matches!(
+            socket.state(),
+            State::CloseWait | State::LastAck | State::Closing | State::TimeWait
+        );
+        self.read_position + socket.recv_queue() + usize::from(has_received_fin)
+    }
+
+    /// Processes `segment`, which was parsed from `packet`.
+    pub fn handle_segment(
+        &mut self,
+        packet: &[u8],
+        segment: &TcpRepr,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) {
+        if segment.control == TcpControl::Rst {
+            return self.feed_packet(packet, outbox, now);
+        }
+        if matches!(self.get_socket().state(), State::Listen | State::SynSent) {
+            return self.handle_opening_segment(packet, segment, outbox, now);
+        }
+        let (Some(number), Some(sent_ack)) = (segment.ack_number, self.last_sent_ack) else {
+            return;
+        };
+        // smoltcp scales the unscaled window of its SYN. It would accept data beyond its buffer,
+        // and then panic. A segment that is far out of the window can also overflow its arithmetic.
+        let (end, capacity) =
+            (segment.seq_number + segment.payload.len(), self.get_socket().recv_capacity());
+        if !(sent_ack.number - 2 * capacity..=sent_ack.number + capacity + 1).contains(&end) {
+            return;
+        }
+        if end > self.highest_received_end && !segment.payload.is_empty() {
+            self.highest_received_end = end;
+        }
+        let ack = Acknowledgement { number, window: segment.window_len };
+        if self.recovery.was_sent(number) {
+            self.split_acknowledgement(ack, now);
+        }
+        self.recovery.handle_acknowledgement(segment, now);
+        if self.is_hidden_duplicate(segment, ack) {
+            return;
+        }
+        let previous_ack = self.last_received_ack;
+        let corrected = self.correct_segment(segment, ack);
+        // smoltcp ignores the acknowledgement of data that is out of its window.
+        let is_in_order = segment.seq_number == self.get_receive_position() && sent_ack.window > 0;
+        if !segment.payload.is_empty() && !is_in_order && self.last_received_ack != previous_ack {
+            self.feed_acknowledgement(ack, now);
+        }
+        if corrected == *segment {
+            self.feed_packet(packet, outbox, now);
+        } else {
+            self.feed_segment(&corrected, outbox, now);
+        }
+        if corrected.control != segment.control {
+            let fin =
+                TcpRepr { control: TcpControl::Fin, seq_number: end, payload: &[], ..corrected };
+            self.feed_segment(&fin, outbox, now);
+        }
+    }
+
+    fn handle_opening_segment(
+        &mut self,
+        packet: &[u8],
+        segment: &TcpRepr,
+        outbox: &mut Outbox,
+        now: Instant,
+    ) {
+        self.feed_packet(packet, outbox, now);
+        if matches!(self.get_socket().state(), State::SynReceived | State::Established) {
+            self.read_position = segment.seq_number + 1;
+            self.highest_received_end = self.read_position;
+            self.last_sent_ack = Some(Acknowledgement { number: self.read_position, window: 0 });
+            self.recovery.handle_acknowledgement(segment, now);
+        }
+    }
+
+    /// smoltcp takes any three duplicates for a loss, even if they come from reordering or from a
+    /// loss that it knows. It sees them only during fast recovery, where each releases a new
+    /// segment, and only if no retransmission needs that turn.
+    fn is_hidden_duplicate(&self, segment: &TcpRepr, ack: Acknowledgement) -> bool {
+        segment.segment_len() == 0
+            && segment.sack_ranges[0].is_some()
+            && self.last_received_ack == Some(ack)
+            && (self.fast_recovery_ack != Some(ack.number) || self.recovery.has_lost_segments())
+    }
+
+    /// Returns `segment` in a form that smoltcp handles properly. The caller feeds a removed FIN.
+    fn correct_segment<'a>(&mut self, segment: &TcpRepr<'a>, ack: Acknowledgement) -> TcpRepr<'a> {
+        let mut corrected = *segment;
+        // smoltcp drops the data of a reordered segment along with its old acknowledgement.
+        match self.last_received_ack {
+            Some(last) if ack.number < last.number => {
+                (corrected.ack_number, corrected.window_len) = (Some(last.number), last.window);
+            }
+            _ if self.recovery.was_sent(ack.number) => self.last_received_ack = Some(ack),
+            _ => {}
+        }
+        // After a timeout smoltcp sends acknowledgements with an old sequence number, and it
+        // ignores such acknowledgements. Two ends that time out together would never recover.
+        let position = self.get_receive_position();
+        let is_keepalive = segment.seq_number + 1 == position;
+        if segment.segment_len() == 0 && !is_keepalive {
+            corrected.seq_number = position;
+        }
+        // smoltcp accepts a FIN even if it trims the data before it, which truncates the stream.
+        if segment.control == TcpControl::Fin && !segment.payload.is_empty() {
+            corrected.control = TcpControl::None;
+        }
+        corrected
+    }
+
+    fn feed_segment(&mut self, segment: &TcpRepr, outbox: &mut Outbox, now: Instant) {
+        self.feed_packet(&self.tuple.reverse().build_packet(segment), outbox, now);
+    }
+
+    fn feed_packet(&mut self, packet: &[u8], outbox: &mut Outbox, now: Instant) {
+        if let Some(reply) = self.engine.handle_packet(packet, now) {
+            self.record_packet(&reply, now);
+            outbox.push_packet(reply);
+        }
+    }
+
+    /// Appends packets to `output` until it holds `max_count`.
+    pub fn transmit(&mut self, output: &mut Vec<Vec<u8>>, max_count: usize, now: Instant) {
+        let is_open = self.get_socket().is_active();
+        if is_open && self.recovery.take_congestion_event(now) {
+            self.enter_fast_recovery(now);
+            // smoltcp now retransmits the first segment itself.
+            self.transmit_next_packet(output, now);
+        }
+        while is_open
+            && output.len() < max_count
+            && let Some(packet) = self.recovery.poll_retransmission(now)
+        {
+            output.push(self.refresh_acknowledgement(packet));
+        }
+        while output.len() < max_count && self.transmit_next_packet(output, now) {}
+    }
+
+    fn transmit_next_packet(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) -> bool {
+        let index = output.len();
+        self.engine.transmit(output, now);
+        output.get(index).inspect(|packet| self.record_packet(packet, now)).is_some()
+    }
+
+    fn record_packet(&mut self, packet: &[u8], now: Instant) {
+        let segment = TcpPacket::new_unchecked(Ipv4Packet::new_unchecked(packet).payload());
+        if segment.ack() && !segment.syn() && !segment.rst() {
+            let (number, window) = (segment.ack_number(), segment.window_len());
+            self.last_sent_ack = Some(Acknowledgement { number, window });
+        }
+        if segment.segment_len() > 0 {
+            let start = segment.seq_number();
+            self.recovery.record_transmission(start, start + segment.segment_len(), packet, now);
+        }
+    }
+
+    /// Duplicate acknowledgements are the only way to report a loss to smoltcp's congestion control.
+    fn enter_fast_recovery(&mut self, now: Instant) {
+        let Some(ack) = self.last_received_ack else { return };
+        for _ in 0..DUPLICATE_ACK_THRESHOLD {
+            self.feed_acknowledgement(ack, now);
+        }
+        self.fast_recovery_ack = Some(ack.number);
+    }
+
+    /// smoltcp grows its window by the count of acknowledgements, and not by the bytes that they
+    /// cover (RFC 3465). A peer that acknowledges a whole batch at once would keep it small.
+    fn split_acknowledgement(&mut self, ack: Acknowledgement, now: Instant) {
+        for index in 0..MAX_ACK_SPLIT_COUNT {
+            let Some(number) =
+                self.recovery.get_in_order_end(index).filter(|&end| end < ack.number)
+            else {
+                return;
+            };
+            self.feed_acknowledgement(Acknowledgement { number, ..ack }, now);
+        }
+    }
+
+    fn feed_acknowledgement(&mut self, ack: Acknowledgement, now: Instant) {
+        let position = self.get_receive_position();
+        let segment = TcpRepr {
+            window_len: ack.window,
+            ..build_empty_segment(TcpControl::None, position, Some(ack.number))
+        };
+        self.engine.handle_packet(&self.tuple.reverse().build_packet(&segment), now);
+    }
+
+    fn refresh_acknowledgement(&self, mut packet: Vec<u8>) -> Vec<u8> {
+        let mut ip_packet = Ipv4Packet::new_unchecked(&mut packet[..]);
+        let mut segment = TcpPacket::new_unchecked(ip_packet.payload_mut());
+        if let Some(ack) = self.last_sent_ack.filter(|_| !segment.syn()) {
+            segment.set_ack_number(ack.number);
+            segment.set_window_len(ack.window);
+            segment
+                .fill_checksum(&(*self.tuple.local.ip()).into(), &(*self.tuple.remote.ip()).into());
+        }
+        packet
+    }
+
+    pub fn get_deadline(&mut self, now: Instant) -> Option<Instant> {
+        let recovery_deadline =
+            self.recovery.get_deadline().filter(|_| self.get_socket().is_active());
+        [self.engine.get_deadline(now), recovery_deadline].into_iter().flatten().min()
+    }
+
+    /// Returns whether neither buffer holds data, including data that arrived out of order.
+    pub fn is_drained(&self) -> bool {
+        let socket = self.get_socket();
+        socket.recv_queue() == 0
+            && socket.send_queue() == 0
+            && self.highest_received_end <= self.read_position
+    }
+
+    /// Frees the memory of the buffers if they are drained. Returns whether it did.
+    pub fn release_memory(&mut self) -> bool {
+        let is_drained = self.is_drained();
+        if is_drained {
+            self.recovery.release_memory();
+            // SAFETY: the buffers hold no data.
+            unsafe { self.engine.get_buffers().release_pages() };
+        }
+        is_drained
+    }
+}

@@ -1,0 +1,91 @@
+mod common;
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use ceview_stack::{Stack, UdpSocket};
+use common::{CLIENT_ADDRESS, Conditions, MTU, Network, SERVER_ADDRESS, generate_bytes};
+use tokio::time::timeout;
+
+const SERVER: SocketAddrV4 = SocketAddrV4::new(SERVER_ADDRESS, 53);
+
+#[tokio::test(start_paused = true)]
+async fn datagrams_of_every_size_survive_reordered_and_duplicated_fragments() {
+    let conditions = Conditions {
+        jitter: Duration::from_millis(20),
+        duplicate_probability: 0.2,
+        ..Conditions::default()
+    };
+    for length in [0, 1, MTU - 28, MTU - 27, 9000, UdpSocket::MAX_PAYLOAD_LENGTH] {
+        let network = Network::start(conditions, length as u64);
+        let (client, server) =
+            (network.client.bind_udp(0).unwrap(), network.server.bind_udp(53).unwrap());
+        let payload = generate_bytes(length, 0);
+        client.send_to(&payload, SERVER).await.unwrap();
+        let datagram = server.recv_from().await.unwrap();
+        assert_eq!(datagram.source, SocketAddrV4::new(CLIENT_ADDRESS, client.local_port()));
+        assert!(datagram.payload == payload, "length={length}");
+        assert!(network.link.lock().max_packet_length <= MTU, "length={length}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_fragments_never_corrupt_a_datagram() {
+    let network = Network::start(Conditions { loss_probability: 0.2, ..Conditions::default() }, 0);
+    let (client, server) =
+        (network.client.bind_udp(0).unwrap(), network.server.bind_udp(53).unwrap());
+    for value in 0..=u8::MAX {
+        client.send_to(&[value; 4000], SERVER).await.unwrap();
+    }
+    let mut received_count = 0;
+    while let Ok(datagram) = timeout(Duration::from_secs(1), server.recv_from()).await {
+        let payload = datagram.unwrap().payload;
+        assert!(payload == [payload[0]; 4000]);
+        received_count += 1;
+    }
+    assert!((50..200).contains(&received_count), "received_count={received_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_connected_socket_keeps_its_address_through_a_renumber() {
+    let network = Network::start(Conditions::default(), 0);
+    let server = network.server.bind_udp(53).unwrap();
+    let [connected, unconnected] = [(); 2].map(|()| network.client.bind_udp(0).unwrap());
+    connected.connect(SERVER).unwrap();
+    let new_address = Ipv4Addr::new(100, 64, 0, 1);
+    network.client.set_address(new_address);
+    for (socket, expected_address) in [(connected, CLIENT_ADDRESS), (unconnected, new_address)] {
+        socket.send_to(b"", SERVER).await.unwrap();
+        assert_eq!(*server.recv_from().await.unwrap().source.ip(), expected_address);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_port_refuses_a_connected_socket() {
+    let network = Network::start(Conditions::default(), 0);
+    let socket = network.client.bind_udp(0).unwrap();
+    socket.connect(SERVER).unwrap();
+    socket.send(b"query").await.unwrap();
+    assert_eq!(socket.recv_from().await.unwrap_err().kind(), ErrorKind::ConnectionRefused);
+}
+
+#[test]
+fn stalled_link_and_oversized_payload_refuse_a_send() {
+    let (stack, _driver) = Stack::new(MTU);
+    stack.set_address(CLIENT_ADDRESS);
+    let socket = stack.bind_udp(0).unwrap();
+    let oversized = vec![0; UdpSocket::MAX_PAYLOAD_LENGTH + 1];
+    assert_eq!(socket.try_send_to(&oversized, SERVER).unwrap_err().kind(), ErrorKind::InvalidInput);
+    let error = (0..100_000).find_map(|_| socket.try_send_to(b"", SERVER).err());
+    assert_eq!(error.unwrap().kind(), ErrorKind::WouldBlock);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ping_measures_the_round_trip() {
+    let delay = Duration::from_millis(45);
+    let network = Network::start(Conditions { delay, ..Conditions::default() }, 0);
+    for payload_length in [0, 56, 8000] {
+        assert_eq!(network.client.ping(SERVER_ADDRESS, payload_length).await.unwrap(), 2 * delay);
+    }
+}
