@@ -26,8 +26,9 @@ pub enum ChangeKind {
 }
 
 /// States only advance, in this order. `Complete` and `Aborted` are final.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Display, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
+)]
 pub enum ChangeState {
     #[display("queued")]
     Queued,

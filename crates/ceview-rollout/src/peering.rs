@@ -74,6 +74,9 @@ impl Mesh {
             Some(&Peering { is_dropped: false, .. }) => return,
             Some(&Peering { created, .. }) => {
                 Arc::make_mut(&mut self.dropped_peerings).remove(&sort_pair(first, second));
+                if let Some(renumber) = &mut self.renumber {
+                    renumber.observe_restored_peering(self.log.get_next_generation());
+                }
                 created
             }
         };

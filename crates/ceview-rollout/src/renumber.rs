@@ -30,7 +30,7 @@ pub(crate) struct Renumber {
     users: RoaringBitmap,
     unswitched: RoaringBitmap,
     accept: Generation,
-    /// The switch generations that are not fully acknowledged, or the one that reverted them.
+    /// The generations that switch, revert or restore peerings and are not fully acknowledged.
     waves: Vec<Generation>,
     wave_timer: WaveTimer,
     is_reverting: bool,
@@ -55,6 +55,14 @@ impl Renumber {
     pub fn observe_peering(&mut self, node_id: NodeId, peer: &NodeRecord) {
         if peer.addresses.iter().count() > 1 {
             self.users.insert(node_id.0);
+        }
+    }
+
+    /// Records that `generation` restores a dropped peering. An end that has not applied the drop
+    /// has missed its peer's waves since, so this generation stands in for those (R2, R15).
+    pub fn observe_restored_peering(&mut self, generation: Generation) {
+        if self.retire.is_none() && self.waves.last() != Some(&generation) {
+            self.waves.push(generation);
         }
     }
 
