@@ -1,11 +1,13 @@
 //! Drives the production state machines through many schedules, and checks the promises in each
-//! state. [`model_check`] visits every schedule of a small configuration. `docs/testing.md` says
+//! state. [`model_check`] visits every schedule of a small configuration, and [`simulation`]
+//! runs long random ones with real packets. `docs/testing.md` says
 //! what each layer covers.
 
 pub mod model_check;
 mod operation;
 mod oracle;
 mod policy;
+pub mod simulation;
 
 pub use operation::Operation;
 pub use policy::{Grant, PORTS, RuleChange, Selector, Slot};

@@ -1,8 +1,10 @@
-//! What a simulated operator asks for.
+//! What a simulated operator asks for, and the credentials that simulated nodes present.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use ceview_model::control::IdentityProof;
+use ceview_node::KeyPair;
 use ceview_rollout::{
     Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Request,
     Settings, Token, TokenHash, TokenScope,
@@ -32,6 +34,11 @@ pub enum Operation {
 /// Returns the secret of the token that enrolls nodes with `tag`.
 pub(crate) fn get_token_secret(tag: u8) -> [u8; 32] {
     [tag; 32]
+}
+
+/// Signatures are verified by the I/O layer, so they are empty here.
+pub(crate) fn create_proof(pair: &KeyPair) -> IdentityProof {
+    IdentityProof { key: pair.identity_key, signature: Vec::new() }
 }
 
 impl Operation {

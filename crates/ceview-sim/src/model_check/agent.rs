@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ceview_model::control::{ControllerMessage, IdentityProof};
+use ceview_model::control::ControllerMessage;
 use ceview_model::{Head, IdentityKey, WireguardKey};
 use ceview_node::{ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, StoredNode};
 use ceview_rollout::{Notice, Report, Session, SessionOutput};
 
 use crate::Slot;
-use crate::operation::get_token_secret;
+use crate::operation::{create_proof, get_token_secret};
 use crate::policy::{format_name, get_initial_tag};
 
 #[derive(Clone, Hash)]
@@ -22,11 +22,6 @@ pub(super) struct Agent {
     pub session: Option<Session>,
     /// What the session has sent and the client has not received.
     pub inbox: VecDeque<ControllerMessage>,
-}
-
-/// Signatures are verified by the I/O layer, so they are empty here.
-pub(crate) fn create_proof(pair: &KeyPair) -> IdentityProof {
-    IdentityProof { key: pair.identity_key, signature: Vec::new() }
 }
 
 fn read_clock(now_ms: u64) -> ClockReading {

@@ -32,8 +32,10 @@ pub struct Configuration {
     pub settings: Settings,
     /// The first policy.
     pub grants: Vec<Grant>,
-    /// The first peerings, which are also the ones that can be dropped and requested.
+    /// The peerings that can be dropped and requested.
     pub peerings: Vec<(Slot, Slot)>,
+    /// Whether they exist from the start.
+    pub is_peered: bool,
     /// Submitted in this order, at any time.
     pub script: Vec<Operation>,
     /// The deadline of each change.
@@ -65,6 +67,7 @@ impl Configuration {
             settings,
             grants: vec![Grant::between(0, 1, 1), Grant::between(0, 1, 2)],
             peerings: vec![(0, 1)],
+            is_peered: true,
             script: script.into(),
             deadline: None,
             reorders_grants: false,
@@ -82,6 +85,10 @@ impl Configuration {
 
     fn with_two_faulty_nodes(self) -> Self {
         Self { faulty_node_count: 2, ..self }
+    }
+
+    fn without_peerings(self) -> Self {
+        Self { is_peered: false, ..self }
     }
 
     fn with_deadline(self) -> Self {
@@ -166,6 +173,11 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             &[Move(0, Ipv4Addr::new(10, 10, 9, 9))],
             budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
         ),
+        new(
+            "addresses-restored-peering",
+            &renumber,
+            budget!(ticks: 2, peering_drops: 1, peering_requests: 1),
+        ),
         new("addresses-deadline", &renumber, budget!(ticks: 2)).with_deadline(),
     ]
 }
@@ -177,6 +189,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
     let close_twice = [allow_ports(&[1]), allow_ports(&[2])];
     let (rotate, renumber) = (Rotate(Some(0)), Renumber(NEW_RANGE));
     let renumber_twice = [renumber.clone(), Renumber(crate::operation::INITIAL_RANGE)];
+    let move_and_abort = [Move(0, Ipv4Addr::new(10, 10, 9, 9)), Abort(ChangeKind::Renumber)];
     let peering = budget!(ticks: 2, peering_drops: 1, peering_requests: 1);
     vec![
         new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
@@ -220,6 +233,30 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             budget!(ticks: 2, rollbacks: 1),
         )
         .with_deadline(),
+        new(
+            "keys-first-contact",
+            &[Rotate(None)],
+            budget!(ticks: 2, peering_requests: 1, crashes: 1),
+        )
+        .without_peerings(),
+        new(
+            "keys-peering-restart",
+            std::slice::from_ref(&rotate),
+            budget!(ticks: 1, peering_drops: 1, peering_requests: 1, shutdowns: 1),
+        )
+        .with_two_faulty_nodes(),
+        new(
+            "keys-abort-rollback",
+            &[rotate.clone(), Abort(ChangeKind::KeyRotation), rotate.clone()],
+            budget!(ticks: 1, rollbacks: 1),
+        ),
+        new(
+            "move-first-contact",
+            &move_and_abort,
+            budget!(ticks: 2, peering_requests: 1, peering_drops: 1, heartbeats: 1),
+        )
+        .without_peerings(),
+        new("move-abort-peering", &move_and_abort, peering),
         new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
     ]
 }

@@ -14,8 +14,9 @@ use ceview_rollout::{
 };
 use foldhash::quality::FixedState;
 
-use super::agent::{Agent, create_proof};
+use super::agent::Agent;
 use super::{Budget, Configuration, Step};
+use crate::operation::create_proof;
 use crate::oracle::{Oracle, RunningNode, check_projection};
 use crate::policy::format_name;
 use crate::{Operation, RuleChange, Slot};
@@ -115,7 +116,7 @@ impl State {
         (0..configuration.node_count).try_for_each(|slot| state.connect(slot))?;
         let policy = Operation::ChangeRules(RuleChange::from_grants(configuration.grants.clone()));
         ensure!(state.operate(configuration, &policy, 2000)?, "the first policy was refused");
-        for &(slot, peer) in &configuration.peerings {
+        for &(slot, peer) in configuration.peerings.iter().filter(|_| configuration.is_peered) {
             state.agents[slot]
                 .get_mut()
                 .client

@@ -6,9 +6,9 @@ use ceview_model::control::{ControllerMessage, PeerTarget};
 use ceview_rollout::{Command, Report};
 
 use super::Configuration;
-use super::agent::create_proof;
 use super::state::{StalledReports, State};
 use crate::Slot;
+use crate::operation::create_proof;
 use crate::policy::format_name;
 
 /// The most that the replicated clock advances with one entry.

@@ -27,6 +27,10 @@ impl<'a> RunningNode<'a> {
         })
     }
 
+    pub fn is_peered_with(&self, other: &Self) -> bool {
+        self.get_peer(other).and(other.get_peer(self)).is_some()
+    }
+
     /// Returns this node's record of `other`, if it would exchange traffic with it.
     fn get_peer(&self, other: &Self) -> Option<&'a NodeRecord> {
         let peer = self.view.peers.get(&other.view.local.id);
@@ -55,7 +59,7 @@ impl Oracle {
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
                     self.check_rules(node, remote, other, local)?;
-                    if self.is_tunnel_promised(node, other) {
+                    if self.are_current_members(node, other) {
                         check_tunnel(node, remote, other, local)?;
                     }
                 }
@@ -133,12 +137,12 @@ impl Oracle {
 
     /// Returns whether P3 and P4 cover the two nodes: neither is cut off, and each knows of the
     /// other's current incarnation.
-    pub fn is_tunnel_promised(&self, first: &RunningNode, second: &RunningNode) -> bool {
+    pub fn are_current_members(&self, first: &RunningNode, second: &RunningNode) -> bool {
         let generation = first.view.head.generation.min(second.view.head.generation);
         [first, second].iter().all(|node| {
             let member = self.members[&node.view.local.id];
             member.is_active && member.joined <= generation
-        }) && first.get_peer(second).and(second.get_peer(first)).is_some()
+        })
     }
 }
 

@@ -1,0 +1,397 @@
+//! One machine: the production `Node` with a simulated disk, clocks and sockets.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use ceview_model::control::{NodeMessage, Rejection};
+use ceview_model::{Generation, IdentityKey, NodeView};
+use ceview_node::{
+    ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, KeyPair, Node, Now,
+    SecretKeys, StoredNode, Write,
+};
+use ceview_tunnel::{Output, PrivateKey};
+use rand::RngExt;
+
+use super::HEARTBEAT_TIMEOUT_MS;
+use super::cluster::Cluster;
+use super::network::{Datagram, Environment, Stream, get_endpoint};
+use super::replica::Replica;
+use crate::Slot;
+use crate::operation::{create_proof, get_token_secret};
+use crate::oracle::{RunningNode, check_projection};
+use crate::policy::{format_name, get_initial_tag};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 1000;
+const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
+
+struct Process {
+    node: Node,
+    stream: Option<Rc<RefCell<Stream>>>,
+    last_heard_ms: u64,
+    /// The time of the next heartbeat, or of the next connection attempt.
+    next_contact_ms: u64,
+    /// The write in flight, its due time, and the generation that it makes durable.
+    write: Option<(Write, u64, Generation)>,
+    durable_generation: Generation,
+}
+
+/// Each `*_until_ms` field is a fault that lasts until that virtual time.
+pub struct Machine {
+    pub down_until_ms: u64,
+    pub paused_until_ms: u64,
+    pub uplink_blocked_until_ms: u64,
+    pub downlink_blocked_until_ms: u64,
+    /// Datagrams from this machine are lost.
+    pub tunnel_egress_blocked_until_ms: u64,
+    pub tunnel_ingress_blocked_until_ms: u64,
+    pub disk_full_until_ms: u64,
+    /// The machine skips its egress check.
+    pub is_hostile: bool,
+    /// The last final answer of a controller, until the node is welcomed again.
+    pub rejection: Option<Rejection>,
+    /// The generations of each update that the node has applied: its first, and its last.
+    pub applied_ranges: Vec<(Generation, Generation)>,
+    pub snapshot_count: u32,
+    pub(super) disk: StoredNode,
+    pub(super) token_secret: [u8; 32],
+    pub(super) clock: ClockReading,
+    pub(super) unix_offset_ms: u64,
+    pub(super) booted_at_ms: u64,
+    /// The rate of the machine's clocks in thousandths.
+    pub(super) clock_rate: u64,
+    pub(super) inbox: Vec<Datagram>,
+    pub(super) output: Output,
+    slot: Slot,
+    epoch: Instant,
+    process: Option<Process>,
+}
+
+impl Machine {
+    pub(super) fn new(slot: Slot) -> Self {
+        Self {
+            down_until_ms: 0,
+            paused_until_ms: 0,
+            uplink_blocked_until_ms: 0,
+            downlink_blocked_until_ms: 0,
+            tunnel_egress_blocked_until_ms: 0,
+            tunnel_ingress_blocked_until_ms: 0,
+            disk_full_until_ms: 0,
+            is_hostile: false,
+            rejection: None,
+            applied_ranges: Vec::new(),
+            snapshot_count: 0,
+            disk: StoredNode::default(),
+            token_secret: get_token_secret(get_initial_tag(slot)),
+            clock: ClockReading::default(),
+            unix_offset_ms: INITIAL_UNIX_MS,
+            booted_at_ms: 0,
+            clock_rate: 1000,
+            inbox: Vec::new(),
+            output: Output::default(),
+            slot,
+            // Only differences between instants matter, so this reading cannot affect a run.
+            epoch: Instant::now(),
+            process: None,
+        }
+    }
+
+    pub fn get_client(&self) -> Option<&ControlClient> {
+        self.process.as_ref().map(|process| process.node.client())
+    }
+
+    pub fn get_view(&self) -> Option<&NodeView> {
+        self.get_client()?.view()
+    }
+
+    pub(super) fn get_running_node(&self) -> Option<RunningNode<'_>> {
+        RunningNode::new(self.get_client()?, self.clock.boot_ms)
+    }
+
+    pub fn block_control(&mut self, until_ms: u64) {
+        (self.uplink_blocked_until_ms, self.downlink_blocked_until_ms) = (until_ms, until_ms);
+    }
+
+    pub fn block_tunnels(&mut self, until_ms: u64) {
+        (self.tunnel_egress_blocked_until_ms, self.tunnel_ingress_blocked_until_ms) =
+            (until_ms, until_ms);
+    }
+
+    /// Returns the time until which a fault keeps the node from following the controllers.
+    pub(super) fn get_control_fault_end_ms(&self) -> u64 {
+        let blocked_until_ms = self.uplink_blocked_until_ms.max(self.downlink_blocked_until_ms);
+        blocked_until_ms
+            .max(self.down_until_ms)
+            .max(self.paused_until_ms)
+            .max(self.disk_full_until_ms)
+    }
+
+    pub(super) fn get_tunnel_fault_end_ms(&self) -> u64 {
+        let blocked_until_ms =
+            self.tunnel_egress_blocked_until_ms.max(self.tunnel_ingress_blocked_until_ms);
+        blocked_until_ms.max(self.down_until_ms).max(self.paused_until_ms)
+    }
+
+    /// Ends the process. A write in flight is durable or not.
+    pub(super) fn crash(&mut self, environment: &mut Environment) {
+        if let Some(Process { write: Some((write, ..)), .. }) = self.process.take()
+            && environment.flip_coin(0.5)
+        {
+            self.disk.apply_write(write);
+        }
+        self.output.clear();
+    }
+
+    /// Stops forwarding and releases the lease. The process ends then, or at `down_until_ms`.
+    pub(super) fn shut_down(&mut self) {
+        self.process.iter_mut().for_each(|process| process.node.shut_down());
+    }
+
+    pub(super) fn update_clock(&mut self, now_ms: u64) {
+        self.clock.boot_ms = (now_ms - self.booted_at_ms) * self.clock_rate / 1000;
+        self.clock.unix_ms = self.unix_offset_ms + now_ms * self.clock_rate / 1000;
+    }
+
+    fn get_now(&self) -> Now {
+        let boot_ms = self.clock.boot_ms;
+        Now { instant: self.epoch + Duration::from_millis(boot_ms), boot_ms }
+    }
+
+    /// Hands the node a packet from an application.
+    pub(super) fn send_packet(&mut self, packet: &[u8]) {
+        let now = self.get_now();
+        if let Some(process) = &mut self.process {
+            process.node.set_egress_check_skipped(self.is_hostile);
+            process.node.handle_packet(packet, now, &mut self.output);
+            process.node.reconcile(now, &mut self.output);
+        }
+    }
+
+    pub(super) fn report_idle(&mut self, peer: ceview_model::NodeId) {
+        self.process.iter_mut().for_each(|process| process.node.client_mut().report_idle(peer));
+    }
+
+    /// Runs the data plane, and leaves its datagrams and packets in `output`.
+    pub(super) fn advance_data_plane(&mut self, now_ms: u64) {
+        let now = self.get_now();
+        let datagrams = self.inbox.extract_if(.., |datagram| datagram.due_ms <= now_ms);
+        let Some(Process { node, .. }) = &mut self.process else { return datagrams.for_each(drop) };
+        for datagram in datagrams {
+            node.handle_datagram(
+                get_endpoint(datagram.source),
+                &datagram.bytes,
+                now,
+                &mut self.output,
+            );
+        }
+        if node.poll_timeout(now).is_some_and(|deadline| deadline <= now.instant) {
+            node.handle_timeout(now, &mut self.output);
+        }
+        while node.has_handshake_work() {
+            node.step_handshake(now, &mut self.output);
+        }
+        node.reconcile(now, &mut self.output);
+    }
+
+    /// Runs the control connection and the disk. `output` must be empty.
+    pub(super) fn advance_control(
+        &mut self,
+        environment: &mut Environment,
+        cluster: &Cluster,
+        replicas: &mut [Replica],
+    ) -> Result<()> {
+        let mut process = match self.process.take() {
+            Some(process) => process,
+            None if environment.now_ms < self.down_until_ms => return Ok(()),
+            None => self.start_process(environment)?,
+        };
+        if environment.now_ms >= self.downlink_blocked_until_ms {
+            self.read_messages(environment, cluster, &mut process)?;
+        }
+        self.advance_disk(environment, &mut process);
+        process.node.reconcile(self.get_now(), &mut self.output);
+        self.maintain_connection(environment, replicas, &mut process);
+        self.write_messages(environment, &mut process)?;
+        let client = process.node.client();
+        let is_stopping =
+            client.check_forwarding(self.clock.boot_ms) == Err(ceview_node::StopReason::ShutDown);
+        let has_exited = client.is_shutdown_complete()
+            || (is_stopping && environment.now_ms >= self.down_until_ms);
+        self.process = Some(process);
+        if has_exited {
+            self.crash(environment);
+        }
+        Ok(())
+    }
+
+    fn start_process(&mut self, environment: &mut Environment) -> Result<Process> {
+        environment.trace(|| format!("n{} starts", self.slot));
+        let config = ClientConfig {
+            name: format_name(self.slot),
+            token_secret: Some(self.token_secret),
+            heartbeat_timeout: Duration::from_millis(HEARTBEAT_TIMEOUT_MS),
+            defers_empty_acks: environment.flip_coin(0.3),
+            seed: environment.random.random(),
+        };
+        let client = ControlClient::restore(config, self.disk.clone(), self.clock)?;
+        let durable_generation = client.persisted_head().unwrap_or_default().generation;
+        let node =
+            Node::new(client, environment.random.random(), self.get_now(), self.clock.unix_ms);
+        Ok(Process {
+            node,
+            stream: None,
+            last_heard_ms: 0,
+            next_contact_ms: 0,
+            write: None,
+            durable_generation,
+        })
+    }
+
+    fn read_messages(
+        &mut self,
+        environment: &mut Environment,
+        cluster: &Cluster,
+        process: &mut Process,
+    ) -> Result<()> {
+        let (slot, now_ms) = (self.slot, environment.now_ms);
+        // One update for each step, since the packets of the old view have to leave first (R4).
+        while self.output.is_empty()
+            && let Some(message) =
+                process.stream.as_ref().and_then(|it| it.borrow_mut().to_node.receive(now_ms))
+        {
+            process.last_heard_ms = now_ms;
+            let Some(message) = message else {
+                process.disconnect(environment);
+                break;
+            };
+            let event = process.node.handle_message(message, self.get_now(), &mut self.output);
+            if event != Ok(None) {
+                environment.trace(|| format!("n{slot} {event:?}"));
+            }
+            match event {
+                Ok(Some(ClientEvent::Welcomed { .. })) => {
+                    self.rejection = None;
+                    process.node.set_network(vec![get_endpoint(slot)], None);
+                    continue;
+                }
+                Ok(Some(ClientEvent::Applied { update, .. })) => {
+                    self.applied_ranges.push((update.from.generation, update.to.generation))
+                }
+                Ok(Some(ClientEvent::SnapshotApplied(_))) => self.snapshot_count += 1,
+                Ok(_) => continue,
+                Err(ClientError::Rejected(rejection)) => {
+                    self.rejection = Some(rejection).filter(|it| *it != Rejection::Unavailable);
+                    process.disconnect(environment);
+                    break;
+                }
+                Err(error) => bail!("P1: n{slot} refused a message: {error}"),
+            }
+            let Some(view) = process.node.client().view() else { bail!("n{slot} has no view") };
+            if let Some(projection) =
+                cluster.projections.get(&(view.head.generation, view.local.id))
+            {
+                check_projection(view, projection)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_disk(&mut self, environment: &mut Environment, process: &mut Process) {
+        let client = process.node.client_mut();
+        if let Some(request) = client.get_key_request() {
+            let secrets = SecretKeys { wireguard: environment.random.random(), identity: [0; 32] };
+            let wireguard_key = PrivateKey::from_bytes(secrets.wireguard).public_key();
+            client.add_keys(KeyPair {
+                request,
+                wireguard_key,
+                identity_key: IdentityKey(wireguard_key.0),
+                secrets,
+            });
+        }
+        if let Some((write, _, generation)) =
+            process.write.take_if(|write| write.1 <= environment.now_ms)
+        {
+            let is_full = environment.now_ms < self.disk_full_until_ms;
+            // A write that reports an error can be durable all the same.
+            if !is_full || environment.flip_coin(0.2) {
+                self.disk.apply_write(write);
+                process.durable_generation = generation;
+            }
+            client.handle_write_result(
+                if is_full { Err("disk full".into()) } else { Ok(()) },
+                self.clock.boot_ms,
+            );
+        }
+        if let Some(write) = client.poll_write(self.clock) {
+            let generation = client.view().map_or(Generation(0), |view| view.head.generation);
+            process.write = Some((write, environment.draw_due_time(), generation));
+        }
+    }
+
+    fn maintain_connection(
+        &self,
+        environment: &mut Environment,
+        replicas: &mut [Replica],
+        process: &mut Process,
+    ) {
+        let now_ms = environment.now_ms;
+        let is_silent = now_ms >= process.last_heard_ms + HEARTBEAT_TIMEOUT_MS;
+        if process.stream.is_some() && (is_silent || process.node.client().needs_reconnect()) {
+            process.disconnect(environment);
+        }
+        if now_ms < process.next_contact_ms {
+            return;
+        }
+        let client = process.node.client_mut();
+        if process.stream.is_some() {
+            client.request_heartbeat();
+            process.next_contact_ms = now_ms + HEARTBEAT_INTERVAL_MS;
+            return;
+        }
+        let is_blocked = now_ms < self.uplink_blocked_until_ms.max(self.downlink_blocked_until_ms);
+        let replica = &mut replicas[environment.draw_index(replicas.len())];
+        process.next_contact_ms = now_ms + environment.draw(100..=500);
+        if let Some(tls_key) = client.get_tls_keys().map(|pair| pair.identity_key)
+            && replica.is_healthy(now_ms)
+            && !is_blocked
+        {
+            let stream = Rc::new(RefCell::new(Stream::default()));
+            stream
+                .borrow_mut()
+                .to_controller
+                .send(environment, Some(client.handle_connect(tls_key, create_proof)));
+            replica.accept(self.slot, tls_key, stream.clone(), now_ms);
+            (process.stream, process.last_heard_ms) = (Some(stream), now_ms);
+        }
+    }
+
+    fn write_messages(&self, environment: &mut Environment, process: &mut Process) -> Result<()> {
+        while let Some(stream) = &process.stream
+            && let Some(message) =
+                process.node.client_mut().poll_message(self.clock.boot_ms, create_proof)
+        {
+            if let NodeMessage::Ack { generation, .. }
+            | NodeMessage::ConfirmKeys { generation, .. } = message
+            {
+                ensure!(
+                    generation <= process.durable_generation,
+                    "P5: n{} sent {message:?} before it was on disk",
+                    self.slot
+                );
+            }
+            stream.borrow_mut().to_controller.send(environment, Some(message));
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    fn disconnect(&mut self, environment: &mut Environment) {
+        self.node.client_mut().handle_disconnect();
+        if let Some(stream) = self.stream.take() {
+            stream.borrow_mut().to_controller.send(environment, None);
+        }
+        self.next_contact_ms = environment.now_ms + environment.draw(0..=300);
+    }
+}

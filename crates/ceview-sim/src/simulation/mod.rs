@@ -1,0 +1,307 @@
+//! A deterministic simulation of a small mesh in virtual time.
+//!
+//! The production `Mesh`, `Session` and `Node` run with real WireGuard packets. Raft, sockets, disks
+//! and clocks are simulated. A [`Simulation`] checks the promises at every step; a script or
+//! [`run_seed`] decides what happens in it.
+
+mod cluster;
+mod faults;
+mod machine;
+mod network;
+mod replica;
+mod schedule;
+mod traffic;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ceview_model::ChangeId;
+use ceview_model::control::Rejection;
+use ceview_rollout::{Mesh, NodeState, ReplicaId, Reply, Settings};
+use rand::SeedableRng;
+
+use self::cluster::{Cluster, Proposal};
+pub use self::machine::Machine;
+use self::network::Environment;
+use self::replica::Replica;
+pub use self::schedule::{Coverage, run_seed};
+pub use self::traffic::Flow;
+use crate::policy::format_name;
+use crate::{Operation, Slot};
+
+const HEARTBEAT_TIMEOUT_MS: u64 = 3000;
+/// How long after its last fault a node or flow has to work again.
+const RECOVERY_TIMEOUT_MS: u64 = 12_000;
+
+pub struct Simulation {
+    pub machines: Vec<Machine>,
+    pub flows: Vec<Flow>,
+    /// The resolution of virtual time.
+    pub step_ms: u64,
+    pub probe_interval_ms: u64,
+    environment: Environment,
+    cluster: Cluster,
+    replicas: Vec<Replica>,
+    /// When the last fault of a controller ends.
+    controller_fault_end_ms: u64,
+    /// The version of the rules that each node enforces.
+    versions_by_slot: Vec<usize>,
+    /// What the invariants depend on, as of their last check.
+    checked_state: Vec<u64>,
+    last_id: u64,
+    delivery_count: u64,
+}
+
+impl Simulation {
+    /// Returns a mesh without a policy, whose nodes enroll in its first steps.
+    pub fn new(seed: u64, node_count: usize, settings: &Settings) -> Result<Self> {
+        let random = SeedableRng::seed_from_u64(seed);
+        let mut simulation = Self {
+            machines: (0..node_count).map(Machine::new).collect(),
+            flows: Vec::new(),
+            step_ms: 25,
+            probe_interval_ms: 200,
+            environment: Environment {
+                now_ms: 0,
+                random,
+                max_delay_ms: 0,
+                datagram_loss_rate: 0.0,
+                is_tracing: false,
+            },
+            cluster: Cluster::default(),
+            replicas: vec![Replica::new(ReplicaId(1), 0), Replica::new(ReplicaId(2), 100)],
+            controller_fault_end_ms: 0,
+            versions_by_slot: vec![0; node_count],
+            checked_state: Vec::new(),
+            last_id: 2,
+            delivery_count: 0,
+        };
+        for operation in Operation::list_setup(settings) {
+            simulation.operate(operation, None)?;
+        }
+        Ok(simulation)
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.environment.now_ms
+    }
+
+    /// Returns the state after the last committed entry.
+    pub fn mesh(&self) -> &Mesh {
+        &self.cluster.mesh
+    }
+
+    pub fn get_node_state(&self, slot: Slot) -> Option<NodeState> {
+        self.mesh().find_node(&format_name(slot)).ok().map(|node| node.get_state(self.mesh().now()))
+    }
+
+    fn build_proposal(
+        &mut self,
+        operation: Operation,
+        deadline: Option<Duration>,
+    ) -> Option<Proposal> {
+        self.last_id += 1;
+        let command = operation.to_command(&self.cluster.mesh, self.last_id.into(), deadline)?;
+        Some(Proposal {
+            due_ms: self.environment.draw_due_time(),
+            command,
+            operation: Some(Rc::new(operation)),
+            proposer: None,
+        })
+    }
+
+    /// Commits `operation` at once, and returns its change.
+    pub fn operate(
+        &mut self,
+        operation: Operation,
+        deadline: Option<Duration>,
+    ) -> Result<Option<ChangeId>> {
+        ensure!(self.cluster.has_quorum(self.now_ms()), "the controllers have no majority");
+        let proposal =
+            self.build_proposal(operation, deadline).context("the operation is invalid")?;
+        match self.commit(proposal)? {
+            Reply::Operated(outcome) => Ok(outcome?),
+            reply => bail!("an operation was answered with {reply:?}"),
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<()> {
+        let end_ms = self.now_ms() + duration.as_millis() as u64;
+        self.run_until(duration, |simulation| simulation.now_ms() >= end_ms)
+    }
+
+    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        let end_ms = self.now_ms() + timeout.as_millis() as u64;
+        while !is_done(self) {
+            ensure!(self.now_ms() < end_ms, "the condition is false after timeout={timeout:?}");
+            self.advance().with_context(|| format!("at {} ms", self.now_ms()))?;
+        }
+        Ok(())
+    }
+
+    /// Runs until [`Self::find_unfinished_work`] finds none.
+    pub fn converge(&mut self, timeout: Duration) -> Result<()> {
+        let result =
+            self.run_until(timeout, |simulation| simulation.find_unfinished_work().is_none());
+        result.with_context(|| {
+            format!("while {}", self.find_unfinished_work().unwrap_or_default())
+        })?;
+        for replica in self.replicas.iter().filter(|replica| replica.applied_count > 0) {
+            let mut mesh = replica.mesh.clone();
+            self.cluster.log[replica.applied_count..]
+                .iter()
+                .for_each(|entry| drop(mesh.apply(&entry.1, &mut ())));
+            ensure!(
+                mesh.encode() == self.cluster.mesh.encode(),
+                "P1: {:?} has another state than the leader",
+                replica.id
+            );
+        }
+        Ok(())
+    }
+
+    /// Describes something that keeps the mesh from being final everywhere, with every allowed flow
+    /// between members working.
+    pub fn find_unfinished_work(&self) -> Option<String> {
+        let (mesh, oracle) = (self.mesh(), &self.cluster.oracle);
+        if let Some(change) = mesh.iter_open_changes().next() {
+            return Some(format!(
+                "change {} is {}: {:?}",
+                change.id,
+                change.state,
+                mesh.get_progress(change.id)
+            ));
+        }
+        if self.cluster.has_pending_operation() || mesh.is_reconciling_peerings() {
+            return Some("an operation or peering is pending".into());
+        }
+        let is_member = |slot: Slot| self.get_node_state(slot) != Some(NodeState::Revoked);
+        for (slot, machine) in self.machines.iter().enumerate().filter(|entry| is_member(entry.0)) {
+            let is_current = machine.get_running_node().is_some_and(|node| {
+                node.is_forwarding
+                    && node.view.head == mesh.head()
+                    && node.client.keys().len() == 1
+                    && node.view.local.addresses.iter().count() == 1
+            });
+            if !is_current || self.get_node_state(slot) != Some(NodeState::Live) {
+                return Some(format!(
+                    "n{slot} is {:?} with {:?}",
+                    self.get_node_state(slot),
+                    machine.get_client()
+                ));
+            }
+        }
+        let newest = oracle.get_newest_version();
+        let is_waiting = |flow: &&Flow| {
+            is_member(flow.source)
+                && is_member(flow.destination)
+                && oracle
+                    .iter_verdicts(newest..=newest, flow.get_key())
+                    .all(|is_allowed| is_allowed)
+                && flow
+                    .last_reply_ms
+                    .is_none_or(|time_ms| time_ms + 2 * self.probe_interval_ms < self.now_ms())
+        };
+        self.flows
+            .iter()
+            .find(is_waiting)
+            .map(|flow| format!("flow={:?} has no replies", flow.get_key()))
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        self.environment.now_ms += self.step_ms;
+        let now_ms = self.now_ms();
+        self.machines.iter_mut().for_each(|machine| machine.update_clock(now_ms));
+        while let Some(proposal) = self.cluster.poll_proposal(now_ms) {
+            // An operator confirms only a machine that really is down.
+            let is_true = |operation: &Operation| !matches!(*operation, Operation::ConfirmDown(slot) if self.machines[slot].get_client().is_some());
+            if proposal.operation.as_deref().is_none_or(is_true) {
+                self.commit(proposal)?;
+            }
+        }
+        for replica in &mut self.replicas {
+            replica.advance(&mut self.environment, &mut self.cluster, &self.machines)?;
+        }
+        for slot in 0..self.machines.len() {
+            if now_ms >= self.machines[slot].paused_until_ms {
+                self.advance_machine(slot)?;
+            }
+        }
+        self.check_invariants()?;
+        self.check_availability()?;
+        self.check_gaps()
+    }
+
+    fn advance_machine(&mut self, slot: Slot) -> Result<()> {
+        self.machines[slot].advance_control(
+            &mut self.environment,
+            &self.cluster,
+            &mut self.replicas,
+        )?;
+        let generation = self.machines[slot].get_view().map(|view| view.head.generation);
+        self.drain_output(slot)?;
+        self.versions_by_slot[slot] =
+            self.cluster.oracle.get_version_at(generation.unwrap_or_default());
+        self.send_probes(slot);
+        self.machines[slot].advance_data_plane(self.environment.now_ms);
+        self.drain_output(slot)
+    }
+
+    fn commit(&mut self, proposal: Proposal) -> Result<Reply> {
+        let reply = self.cluster.commit(&self.environment, proposal)?;
+        self.check_invariants()?;
+        Ok(reply)
+    }
+
+    fn check_invariants(&mut self) -> Result<()> {
+        let Cluster { mesh, oracle, .. } = &self.cluster;
+        let nodes = || self.machines.iter().filter_map(Machine::get_running_node);
+        let node_states =
+            nodes().map(|node| node.view.head.generation.0 * u64::from(node.is_forwarding));
+        let state = node_states.chain([mesh.head().generation.0, mesh.last_event_sequence()]);
+        if !state.clone().eq(self.checked_state.iter().copied()) {
+            self.checked_state = state.collect();
+            oracle.check_nodes(mesh, &nodes().collect::<Vec<_>>())?;
+        }
+        for node in nodes().filter(|node| node.is_forwarding) {
+            let is_leased =
+                mesh.get_node(node.view.local.id).is_some_and(|node| node.is_leased(mesh.now()));
+            ensure!(
+                is_leased,
+                "R17: {} forwards without a lease on the controllers",
+                node.view.local.identity.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether `slot` has been able to follow the controllers for [`RECOVERY_TIMEOUT_MS`].
+    fn has_recovered(&self, slot: Slot) -> bool {
+        let fault_end_ms =
+            self.machines[slot].get_control_fault_end_ms().max(self.controller_fault_end_ms);
+        self.now_ms() >= fault_end_ms.saturating_add(RECOVERY_TIMEOUT_MS)
+    }
+
+    /// Checks P4: a node without a recent fault is live, unless it has been told why it cannot be.
+    fn check_availability(&self) -> Result<()> {
+        for (slot, machine) in
+            self.machines.iter().enumerate().filter(|entry| self.has_recovered(entry.0))
+        {
+            let node = machine.get_running_node();
+            let state = node
+                .and_then(|node| self.mesh().get_node(node.view.local.id))
+                .map(|node| node.get_state(self.mesh().now()));
+            let is_live =
+                state == Some(NodeState::Live) && node.is_some_and(|node| node.is_forwarding);
+            let is_excused = state == Some(NodeState::Revoked)
+                || machine.rejection == Some(Rejection::UnknownKey);
+            ensure!(
+                is_live || is_excused,
+                "P4: n{slot} has no fault, but is {state:?} with {:?}",
+                machine.get_client()
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,345 @@
+//! Derives a whole run from a seed: settings, operations and faults, then a phase without faults in
+//! which everything has to converge.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ceview_model::control::Rejection;
+use ceview_node::StoredNode;
+use ceview_rollout::{Action, ChangeKind, ChangeState, NodeState, Settings};
+use ipnet::Ipv4Net;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::{Flow, Simulation};
+use crate::operation::INITIAL_RANGE;
+use crate::policy::{TAG_COUNT, format_name, format_tag, get_slot};
+use crate::{Grant, Operation, PORTS, RuleChange, Selector, Slot};
+
+const FAULT_PHASE_MS: u64 = 20_000;
+const MAX_FAULT_MS: u64 = 12_000;
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const RANGES: [Ipv4Net; 3] = [
+    INITIAL_RANGE,
+    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
+    Ipv4Net::new_assert(Ipv4Addr::new(10, 20, 0, 0), 28),
+];
+
+/// What runs reached, so that a schedule that stops exercising something fails its test.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
+pub struct Coverage {
+    pub virtual_ms: u64,
+    pub delivery_count: u64,
+    pub fault_count: u64,
+    pub rule_change_count: u64,
+    pub renumber_count: u64,
+    pub rotation_count: u64,
+    pub revocation_count: u64,
+    pub abort_count: u64,
+    pub cut_off_count: u64,
+    pub resync_count: u64,
+}
+
+struct Schedule {
+    simulation: Simulation,
+    /// Some nodes resume from disk, which is safe only without the faults that R19 excludes.
+    has_offline_start: bool,
+    /// The kinds of operation and of fault that this run uses. Runs that lack some kinds reach
+    /// deeper into the others.
+    operation_mask: u64,
+    fault_mask: u64,
+    backups: Vec<StoredNode>,
+    has_old_disk: Vec<bool>,
+    fault_count: u64,
+}
+
+/// Runs the simulation of `seed`. The same seed gives the same run on every machine.
+pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
+    let mut schedule = Schedule::new(seed)?;
+    schedule.simulation.environment.is_tracing = is_tracing;
+    schedule.run_fault_phase()?;
+    schedule.run_convergence_phase()?;
+    Ok(schedule.measure_coverage())
+}
+
+fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
+    let mut choose_ms = |values: &[u64]| {
+        Duration::from_millis(values[random.random_range(0..values.len() as u32) as usize])
+    };
+    Settings {
+        offline_deadline: choose_ms(&[6000, 10_000, 86_400_000]),
+        step_timeout: choose_ms(&[0, 500, 2000]),
+        drain: choose_ms(&[0, 500, 2000]),
+        grace: choose_ms(&[3000, 5000]),
+        replica_timeout: choose_ms(&[3000, 10_000]),
+        peering_idle_timeout: choose_ms(&[5000, 3_600_000]),
+        is_overlapping: random.random_bool(0.1),
+        offline_start_tags: (0..TAG_COUNT)
+            .filter(|_| random.random_bool(0.05))
+            .map(format_tag)
+            .collect(),
+        prepeer_small_group_size: if random.random_bool(0.3) { 1 } else { 0 },
+        ..Settings::default()
+    }
+}
+
+impl Schedule {
+    fn new(seed: u64) -> Result<Self> {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
+        let (settings, node_count) =
+            (draw_settings(&mut random), random.random_range(2..=5u32) as usize);
+        let mut simulation = Simulation::new(seed, node_count, &settings)?;
+        let environment = &mut simulation.environment;
+        environment.max_delay_ms = [0, 30, 100][environment.draw_index(3)];
+        environment.datagram_loss_rate = [0.0, 0.0, 0.01][environment.draw_index(3)];
+        simulation.cluster.duplicate_rate = [0.0, 0.02, 0.2][environment.draw_index(3)];
+        for machine in &mut simulation.machines {
+            machine.clock_rate = environment.draw(995..=1005);
+            machine.is_hostile = environment.flip_coin(0.1);
+        }
+        if environment.flip_coin(0.3) {
+            simulation.machines[node_count - 1].down_until_ms =
+                environment.draw(0..=FAULT_PHASE_MS);
+        }
+        for _ in 0..node_count + 2 {
+            let source = environment.draw_index(node_count);
+            let destination = (source + 1 + environment.draw_index(node_count - 1)) % node_count;
+            simulation.flows.push(Flow::new(
+                source,
+                destination,
+                PORTS.start + environment.draw_index(PORTS.len()) as u16,
+            ));
+        }
+        let mut draw_mask = || random.random::<u64>() | random.random::<u64>() | 1;
+        Ok(Self {
+            simulation,
+            has_offline_start: !settings.offline_start_tags.is_empty(),
+            operation_mask: draw_mask(),
+            fault_mask: draw_mask(),
+            backups: vec![StoredNode::default(); node_count],
+            has_old_disk: vec![false; node_count],
+            fault_count: 0,
+        })
+    }
+
+    fn draw(&mut self, max: u64) -> u64 {
+        self.simulation.environment.draw(0..=max)
+    }
+
+    fn draw_slot(&mut self) -> Slot {
+        self.draw(self.simulation.machines.len() as u64 - 1) as Slot
+    }
+
+    fn run_fault_phase(&mut self) -> Result<()> {
+        self.simulation.operate(
+            Operation::ChangeRules(RuleChange::from_grants([Grant::allow_all(PORTS.start)])),
+            None,
+        )?;
+        let (max_pause_ms, fault_percent) = (500 + self.draw(2000), self.draw(60));
+        while self.simulation.now_ms() < FAULT_PHASE_MS {
+            // Short pauses put a fault between the steps of the operation before it.
+            let max_ms = if self.draw(2) == 0 { max_pause_ms / 5 } else { max_pause_ms };
+            let pause = Duration::from_millis(self.draw(max_ms));
+            self.simulation.run_for(pause)?;
+            let slot = self.draw_slot();
+            if self.simulation.machines[slot].disk.checkpoint.is_some() {
+                self.backups[slot] = self.simulation.machines[slot].disk.clone();
+            }
+            if self.draw(99) < fault_percent {
+                self.inject_fault()?;
+            } else if let Some(operation) = self.draw_operation() {
+                let deadline = (self.draw(1) == 0).then(|| Duration::from_millis(self.draw(8000)));
+                let simulation = &mut self.simulation;
+                if let Some(proposal) = simulation.build_proposal(operation, deadline) {
+                    simulation.cluster.propose(&mut simulation.environment, proposal);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn draw_operation(&mut self) -> Option<Operation> {
+        let (kind, slot) = (self.draw(15), self.draw_slot());
+        let change_kind = [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]
+            [self.draw(2) as usize];
+        let range = self.simulation.mesh().get_range()?;
+        let operation = match kind {
+            0..=4 => Operation::ChangeRules(self.draw_rule_change()),
+            5 | 6 => Operation::Renumber(RANGES[self.draw(2) as usize]),
+            7 => Operation::Move(
+                slot,
+                Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.draw(8) as u32),
+            ),
+            8 | 9 => Operation::Rotate(None),
+            10 => Operation::Rotate(Some(slot)),
+            11 | 12 => Operation::Abort(change_kind),
+            13 if !self.has_offline_start => Operation::ConfirmDown(slot),
+            14 if self.draw(2) == 0 => Operation::Revoke(slot),
+            15 if self.draw(4) == 0 => {
+                self.simulation.record_controller_fault(MAX_FAULT_MS);
+                Operation::Other(Action::StartRecoveryEpoch)
+            }
+            _ => return None,
+        };
+        (self.operation_mask >> kind & 1 == 1).then_some(operation)
+    }
+
+    fn draw_rule_change(&mut self) -> RuleChange {
+        let draw_grant = |schedule: &mut Self| {
+            let port = PORTS.start + schedule.draw(PORTS.len() as u64 - 1) as u16;
+            Grant { source: schedule.draw_selector(), destination: schedule.draw_selector(), port }
+        };
+        let mut grants: Vec<_> = (0..self.draw(4)).map(|_| draw_grant(self)).collect();
+        grants.extend((self.draw(1) == 0).then(|| Grant::allow_all(PORTS.start)));
+        let retag_count = self.draw(4).saturating_sub(2);
+        let retags: Vec<_> = (0..retag_count)
+            .map(|_| (self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8))
+            .collect();
+        let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
+        RuleChange { grants, retags, is_overlapping: self.draw(5) == 0 }
+    }
+
+    fn draw_selector(&mut self) -> Selector {
+        let (kind, slot, tag) =
+            (self.draw(6), self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8);
+        let mesh = self.simulation.mesh();
+        let Ok(node) = mesh.find_node(&format_name(slot)) else { return Selector::Any };
+        let pair = Ipv4Net::new_assert(node.record.addresses.target(), 31).trunc();
+        let members =
+            mesh.iter_nodes().filter(|node| pair.contains(&node.record.addresses.target()));
+        let members: Vec<_> = members.map(|node| get_slot(&node.record)).collect();
+        match kind {
+            0 => Selector::Name(slot),
+            1 => Selector::Network(node.record.addresses.active().into(), vec![slot]),
+            // A network with a free address would also select a node that enrolls later.
+            2 if members.len() == 2 => Selector::Network(pair, members),
+            2..=4 => Selector::Tag(tag),
+            _ => Selector::Any,
+        }
+    }
+
+    fn inject_fault(&mut self) -> Result<()> {
+        let (kind, slot, other) = (self.draw(18), self.draw_slot(), self.draw_slot());
+        let max_ms = [500, 4000, MAX_FAULT_MS][self.draw(2) as usize];
+        let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(7_200_000));
+        if self.fault_mask >> kind & 1 == 0 {
+            return Ok(());
+        }
+        let simulation = &mut self.simulation;
+        simulation.environment.trace(|| {
+            format!("fault kind={kind} slot={slot} other={other} duration_ms={duration_ms}")
+        });
+        let until_ms = simulation.now_ms() + duration_ms;
+        let machine = &mut simulation.machines[slot];
+        let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
+        match kind {
+            0 | 1 => {
+                for slot in [slot, other].into_iter().take(1 + kind as usize) {
+                    let machine = &mut simulation.machines[slot];
+                    machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
+                }
+            }
+            2 => extend(&mut machine.uplink_blocked_until_ms),
+            3 => extend(&mut machine.downlink_blocked_until_ms),
+            4 => extend(&mut machine.tunnel_egress_blocked_until_ms),
+            5 => extend(&mut machine.tunnel_ingress_blocked_until_ms),
+            6 => {
+                machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
+                machine.block_tunnels(until_ms.max(machine.get_tunnel_fault_end_ms()));
+            }
+            7 => extend(&mut machine.paused_until_ms),
+            8 => extend(&mut machine.disk_full_until_ms),
+            9 => {
+                extend(&mut machine.down_until_ms);
+                machine.shut_down();
+            }
+            10 => simulation.crash_machine(slot, duration_ms),
+            11 => simulation.reboot_machine(slot, duration_ms),
+            12 if !self.has_offline_start && self.backups[slot].checkpoint.is_some() => {
+                simulation.crash_machine(slot, duration_ms);
+                simulation.machines[slot].disk = self.backups[slot].clone();
+                self.has_old_disk[slot] = true;
+            }
+            13 if !self.has_offline_start => {
+                machine.unix_offset_ms = machine.unix_offset_ms + step_ms - 3_600_000
+            }
+            14 => simulation.stop_controllers(duration_ms),
+            15 => simulation.crash_replica(slot % 2, duration_ms)?,
+            16 => simulation.isolate_replica(slot % 2, duration_ms),
+            17 if slot != other => simulation.idle_peering(slot, other, duration_ms),
+            18 if self.is_replaceable(slot) => self.replace_machine(slot)?,
+            _ => return Ok(()),
+        }
+        self.fault_count += 1;
+        Ok(())
+    }
+
+    fn is_replaceable(&self, slot: Slot) -> bool {
+        let simulation = &self.simulation;
+        simulation.machines[slot].disk.checkpoint.is_some()
+            && simulation.cluster.has_quorum(simulation.now_ms())
+    }
+
+    fn replace_machine(&mut self, slot: Slot) -> Result<()> {
+        (self.backups[slot], self.has_old_disk[slot]) = (StoredNode::default(), false);
+        self.simulation.replace_machine(slot)
+    }
+
+    /// Waits for the faults to end, replaces the nodes that have lost all their keys or were
+    /// revoked, and requires everything to become final.
+    fn run_convergence_phase(&mut self) -> Result<()> {
+        let machines = &self.simulation.machines;
+        let fault_ends = machines
+            .iter()
+            .map(|it| it.get_control_fault_end_ms().max(it.get_tunnel_fault_end_ms()));
+        let end_ms = fault_ends.fold(self.simulation.controller_fault_end_ms, u64::max);
+        self.simulation
+            .run_until(CONVERGENCE_TIMEOUT, |simulation| simulation.now_ms() >= end_ms)?;
+        let find_rejected = |simulation: &Simulation| {
+            simulation.machines.iter().position(|it| {
+                matches!(it.rejection, Some(Rejection::UnknownKey | Rejection::Revoked))
+            })
+        };
+        loop {
+            let is_decided = |simulation: &Simulation| {
+                find_rejected(simulation).is_some() || simulation.find_unfinished_work().is_none()
+            };
+            let result = self.simulation.run_until(CONVERGENCE_TIMEOUT, is_decided);
+            let work = self.simulation.find_unfinished_work().unwrap_or_default();
+            result.map_err(|error| error.context(format!("while {work}")))?;
+            let Some(slot) = find_rejected(&self.simulation) else { break };
+            let is_revoked = self.simulation.get_node_state(slot) == Some(NodeState::Revoked);
+            ensure!(
+                is_revoked || self.has_old_disk[slot],
+                "P4: n{slot} kept its disk, and is locked out"
+            );
+            self.replace_machine(slot)?;
+        }
+        self.simulation.converge(Duration::ZERO)
+    }
+
+    fn measure_coverage(&self) -> Coverage {
+        use ceview_rollout::EventKind::{NodeCutOff, NodeResynced};
+        let mesh = self.simulation.mesh();
+        let count_changes =
+            |kind| mesh.iter_changes().filter(|change| change.kind == kind).count() as u64;
+        let count_events =
+            |kind| mesh.iter_events_after(0).filter(|event| event.kind == kind).count() as u64;
+        Coverage {
+            virtual_ms: self.simulation.now_ms(),
+            delivery_count: self.simulation.delivery_count,
+            fault_count: self.fault_count,
+            rule_change_count: count_changes(ChangeKind::Policy),
+            renumber_count: count_changes(ChangeKind::Renumber),
+            rotation_count: count_changes(ChangeKind::KeyRotation),
+            revocation_count: count_changes(ChangeKind::Revocation),
+            abort_count: mesh
+                .iter_changes()
+                .filter(|change| change.state == ChangeState::Aborted)
+                .count() as u64,
+            cut_off_count: count_events(NodeCutOff),
+            resync_count: count_events(NodeResynced),
+        }
+    }
+}

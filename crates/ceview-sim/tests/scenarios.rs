@@ -1,0 +1,266 @@
+//! Scripted runs in virtual time. The simulation checks P1 to P6 at each step of them.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_model::ChangeId;
+use ceview_model::control::Rejection;
+use ceview_node::StopReason;
+use ceview_rollout::{ChangeState, CutOffReason, NodeState, Settings};
+use ceview_sim::simulation::{Flow, Simulation};
+use ceview_sim::{Grant, Operation, RuleChange, Selector, Slot};
+
+const SCANNER: Slot = 0;
+const SERVER: Slot = 1;
+const GATEWAY: Slot = 2;
+/// Indexes into `Simulation::flows`.
+const SCANNER_FLOWS: [usize; 2] = [0, 1];
+const GATEWAY_FLOWS: [usize; 2] = [2, 3];
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Starts three nodes that may all reach each other. The scanner and the gateway send to both ports
+/// of the server, and the server sends to the gateway.
+fn start_mesh() -> Result<Simulation> {
+    let mut simulation = Simulation::new(1, 3, &Settings::default())?;
+    let flows = [
+        (SCANNER, SERVER, 1),
+        (SCANNER, SERVER, 2),
+        (GATEWAY, SERVER, 1),
+        (GATEWAY, SERVER, 2),
+        (SERVER, GATEWAY, 1),
+    ];
+    simulation.flows =
+        flows.map(|(source, destination, port)| Flow::new(source, destination, port)).into();
+    simulation.step_ms = 100;
+    change_rules(&mut simulation, [Grant::allow_all(1), Grant::allow_all(2)])?;
+    simulation.converge(MINUTE)?;
+    Ok(simulation)
+}
+
+fn submit(
+    simulation: &mut Simulation,
+    operation: Operation,
+    deadline: Option<Duration>,
+) -> Result<ChangeId> {
+    Ok(simulation.operate(operation, deadline)?.expect("the operation creates a change"))
+}
+
+fn change_rules(simulation: &mut Simulation, grants: impl Into<Vec<Grant>>) -> Result<ChangeId> {
+    submit(simulation, Operation::ChangeRules(RuleChange::from_grants(grants)), None)
+}
+
+fn start_transitions(
+    simulation: &mut Simulation,
+    deadline: Option<Duration>,
+) -> Result<[ChangeId; 2]> {
+    let renumber = Operation::Renumber("100.64.0.0/10".parse()?);
+    Ok([
+        submit(simulation, Operation::Rotate(None), deadline)?,
+        submit(simulation, renumber, deadline)?,
+    ])
+}
+
+fn get_state(simulation: &Simulation, id: ChangeId) -> ChangeState {
+    simulation.mesh().get_change(id).unwrap().state
+}
+
+fn wait_for_state(
+    simulation: &mut Simulation,
+    id: ChangeId,
+    state: ChangeState,
+    timeout: Duration,
+) -> Result<()> {
+    simulation.run_until(timeout, |simulation| get_state(simulation, id) >= state)
+}
+
+fn set_offline(simulation: &mut Simulation, slot: Slot, is_offline: bool) {
+    let until_ms = if is_offline { u64::MAX } else { simulation.now_ms() };
+    simulation.machines[slot].block_control(until_ms);
+    simulation.machines[slot].block_tunnels(until_ms);
+}
+
+/// Asserts that the flow still has replies, and has missed at most one.
+#[track_caller]
+fn assert_has_no_gap(simulation: &Simulation, index: usize) {
+    let (flow, max_gap_ms) = (&simulation.flows[index], 2 * simulation.probe_interval_ms);
+    assert!(flow.max_gap_ms <= max_gap_ms, "flow={index} has max_gap_ms={}", flow.max_gap_ms);
+    assert!(
+        flow.last_reply_ms >= Some(simulation.now_ms() - max_gap_ms),
+        "flow={index} has stopped"
+    );
+}
+
+#[test]
+fn gateway_replays_hours_of_changes_in_order() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    set_offline(&mut simulation, GATEWAY, true);
+    let last_delivered_ms = simulation.now_ms();
+    simulation.run_for(10 * SECOND)?;
+    let transitions = start_transitions(&mut simulation, None)?;
+    for index in 0..400 {
+        // Every other rule set opens the gateway's second flow, and the last one closes it.
+        let source = [GATEWAY, SCANNER][index % 2];
+        let id = change_rules(
+            &mut simulation,
+            [Grant::allow_all(1), Grant::between(source, SERVER, 2)],
+        )?;
+        wait_for_state(&mut simulation, id, ChangeState::Complete, SECOND)?;
+        simulation.run_for(20 * SECOND)?;
+    }
+    assert!(simulation.now_ms() > 2 * HOUR.as_millis() as u64);
+    assert_eq!(transitions.map(|id| get_state(&simulation, id)), [ChangeState::Enforced; 2]);
+    assert_has_no_gap(&simulation, SCANNER_FLOWS[0]);
+
+    set_offline(&mut simulation, GATEWAY, false);
+    simulation.converge(20 * SECOND)?;
+    let gateway = &simulation.machines[GATEWAY];
+    assert_eq!(gateway.snapshot_count, 1);
+    assert!(gateway.applied_ranges.windows(2).all(|pair| pair[0].1 == pair[1].0));
+    assert!(gateway.applied_ranges.iter().any(|(from, to)| to.0 - from.0 > 400));
+    assert!(simulation.flows[GATEWAY_FLOWS[1]].last_delivered_ms <= Some(last_delivered_ms));
+    Ok(())
+}
+
+#[test]
+fn gateway_past_the_deadline_is_cut_off_and_resyncs() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    let old_record = simulation.machines[GATEWAY].get_view().unwrap().local.clone();
+    set_offline(&mut simulation, GATEWAY, true);
+    let [rotation, renumber] = start_transitions(&mut simulation, Some(HOUR))?;
+    simulation.run_for(HOUR - MINUTE)?;
+    assert_eq!(simulation.get_node_state(GATEWAY), Some(NodeState::Offline));
+    wait_for_state(&mut simulation, renumber, ChangeState::Complete, 2 * MINUTE)?;
+    assert_eq!(
+        simulation.get_node_state(GATEWAY),
+        Some(NodeState::CutOff(CutOffReason::Deadline(rotation)))
+    );
+
+    set_offline(&mut simulation, GATEWAY, false);
+    simulation.run_until(10 * SECOND, |simulation| {
+        simulation.machines[GATEWAY].get_client().unwrap().check_forwarding(0)
+            == Err(StopReason::CutOff)
+    })?;
+    simulation.converge(10 * SECOND)?;
+    let gateway = &simulation.machines[GATEWAY];
+    let record = &gateway.get_view().unwrap().local;
+    assert_eq!((gateway.snapshot_count, record.id), (2, old_record.id));
+    assert!(record.keys != old_record.keys && record.addresses != old_record.addresses);
+    assert_has_no_gap(&simulation, SCANNER_FLOWS[0]);
+    Ok(())
+}
+
+#[test]
+fn revoked_gateway_cannot_return() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    set_offline(&mut simulation, GATEWAY, true);
+    simulation.machines[GATEWAY].is_hostile = true;
+    let last_delivered_ms = simulation.now_ms();
+    let id = submit(&mut simulation, Operation::Revoke(GATEWAY), None)?;
+    wait_for_state(&mut simulation, id, ChangeState::Complete, 2 * SECOND)?;
+
+    // With its lease and its tunnels, but without a controller to tell it.
+    simulation.machines[GATEWAY].block_tunnels(0);
+    simulation.run_for(MINUTE)?;
+    set_offline(&mut simulation, GATEWAY, false);
+    simulation.run_for(MINUTE)?;
+    assert_eq!(simulation.machines[GATEWAY].rejection, Some(Rejection::Revoked));
+    assert!(simulation.flows[GATEWAY_FLOWS[0]].last_delivered_ms <= Some(last_delivered_ms));
+    Ok(())
+}
+
+#[test]
+fn node_without_controllers_keeps_traffic_while_peers_switch() -> Result<()> {
+    // The gateway loses the controllers before each step of the transitions in turn.
+    for delay_ms in (0..1200).step_by(200) {
+        let mut simulation = start_mesh()?;
+        let transitions = start_transitions(&mut simulation, None)?;
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        simulation.machines[GATEWAY].block_control(u64::MAX);
+        // WireGuard renews a session after 2 minutes, and refuses it after 3.
+        simulation.run_for(7 * MINUTE)?;
+        assert!(transitions.iter().all(|&id| get_state(&simulation, id) >= ChangeState::Enforced));
+        let now_ms = simulation.now_ms();
+        simulation.machines[GATEWAY].block_control(now_ms);
+        simulation.converge(20 * SECOND)?;
+        (0..simulation.flows.len()).for_each(|index| assert_has_no_gap(&simulation, index));
+    }
+    Ok(())
+}
+
+#[test]
+fn traffic_continues_for_ten_minutes_without_controllers() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    start_transitions(&mut simulation, Some(MINUTE))?;
+    simulation.run_for(SECOND / 2)?;
+    simulation.stop_controllers(600_000);
+    simulation.run_for(10 * MINUTE)?;
+    simulation.converge(20 * SECOND)?;
+    (0..simulation.flows.len()).for_each(|index| assert_has_no_gap(&simulation, index));
+    assert!(simulation.machines.iter().all(|machine| machine.snapshot_count == 1));
+    Ok(())
+}
+
+#[test]
+fn removal_inside_an_isolated_site_stays_open_and_names_the_flow() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    [SCANNER, SERVER].into_iter().for_each(|slot| simulation.machines[slot].block_control(100_000));
+    let removal =
+        change_rules(&mut simulation, [Grant::allow_all(1), Grant::between(SERVER, SCANNER, 2)])?;
+    let next = change_rules(&mut simulation, [Grant::allow_all(1)])?;
+    simulation.run_for(MINUTE)?;
+    assert_eq!(
+        [removal, next].map(|id| get_state(&simulation, id)),
+        [ChangeState::Enforced, ChangeState::Queued]
+    );
+    let get_name = |node_id| simulation.mesh().get_node(node_id).unwrap().name().as_str();
+    let open_flows = simulation.mesh().get_progress(removal).open_flows;
+    let names = Vec::from_iter(
+        open_flows.iter().map(|flow| (get_name(flow.source), get_name(flow.destination))),
+    );
+    assert_eq!(names, [("n0", "n1")]);
+    SCANNER_FLOWS.into_iter().for_each(|index| assert_has_no_gap(&simulation, index));
+    simulation.converge(MINUTE)
+}
+
+#[test]
+fn swapping_tags_and_rules_never_allows_a_mixture() -> Result<()> {
+    let create_change = |scanner_tag, server_tag| {
+        let grant = Grant {
+            source: Selector::Tag(scanner_tag),
+            destination: Selector::Tag(server_tag),
+            port: 1,
+        };
+        let retags = vec![(SCANNER, scanner_tag), (SERVER, server_tag)];
+        Operation::ChangeRules(RuleChange { retags, ..RuleChange::from_grants([grant]) })
+    };
+    for straggler in [SCANNER, SERVER] {
+        let mut simulation = start_mesh()?;
+        submit(&mut simulation, create_change(0, 1), None)?;
+        simulation.converge(MINUTE)?;
+        // Old tags under the new rule, or new tags under the old rule, would allow this flow.
+        simulation.flows.push(Flow::new(SERVER, SCANNER, 1));
+        simulation.machines[SERVER].is_hostile = true;
+        let until_ms = simulation.now_ms() + 20_000;
+        simulation.machines[straggler].block_control(until_ms);
+        submit(&mut simulation, create_change(1, 0), None)?;
+        simulation.converge(MINUTE)?;
+        assert_eq!(simulation.flows.last().unwrap().last_delivered_ms, None);
+        assert_has_no_gap(&simulation, SCANNER_FLOWS[0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn repeated_policy_is_not_enforced_before_the_first() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    let until_ms = simulation.now_ms() + 2000;
+    simulation.machines[GATEWAY].downlink_blocked_until_ms = until_ms;
+    change_rules(&mut simulation, [Grant::allow_all(1)])?;
+    let repeated = change_rules(&mut simulation, [Grant::allow_all(1)])?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(get_state(&simulation, repeated), ChangeState::Running);
+    simulation.converge(MINUTE)
+}

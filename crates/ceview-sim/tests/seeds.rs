@@ -1,0 +1,46 @@
+//! The quick set of seeds. `examples/simulate.rs` runs larger sets.
+
+use ceview_rollout::Gate;
+use ceview_sim::simulation::{Coverage, run_seed};
+
+const THREAD_COUNT: u64 = 8;
+const SEED_COUNT: u64 = 400;
+
+fn check_seed(seed: u64) -> Coverage {
+    run_seed(seed, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"))
+}
+
+#[test]
+fn quick_seeds_keep_the_promises() {
+    let coverage: Coverage = std::thread::scope(|scope| {
+        let run_thread = |first| {
+            (first..SEED_COUNT).step_by(THREAD_COUNT as usize).map(check_seed).sum::<Coverage>()
+        };
+        let threads =
+            Vec::from_iter((0..THREAD_COUNT).map(|first| scope.spawn(move || run_thread(first))));
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    let counts = [
+        coverage.rule_change_count,
+        coverage.renumber_count,
+        coverage.rotation_count,
+        coverage.revocation_count,
+        coverage.abort_count,
+        coverage.cut_off_count,
+        coverage.resync_count,
+    ];
+    assert!(counts.iter().all(|&count| count >= 20), "{coverage:?}");
+}
+
+#[test]
+fn a_seed_reproduces_its_run() {
+    (0..10).for_each(|seed| assert_eq!(check_seed(seed), check_seed(seed)));
+}
+
+#[test]
+fn quick_seeds_notice_a_removed_gate() {
+    for gate in [Gate::RemovedFlows, Gate::AddressWavesAcked, Gate::PeersConfirmed] {
+        Gate::set_removed(Some(gate));
+        assert!((0..SEED_COUNT).any(|seed| run_seed(seed, false).is_err()), "gate={gate:?}");
+    }
+}
