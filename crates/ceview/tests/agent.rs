@@ -1,0 +1,291 @@
+//! `ceview agent` across restarts, disk faults, controller faults, cut-off and revocation.
+
+mod support;
+
+use std::fs;
+use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use serde_json::Value;
+use support::{
+    ALLOW_ALL, Agent, Cluster, allocate_address, exchange_echo, send_signal, start_echo_server,
+    wait_until,
+};
+
+const ALLOW_ECHO: &str = r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["tcp:7"]}]}"#;
+
+/// A client that forwards a local port to the echo port of a server.
+struct Pair {
+    client: Agent,
+    server: Agent,
+    forward: SocketAddr,
+    cluster: Cluster,
+}
+
+impl Pair {
+    fn start(settings: &[&str]) -> Self {
+        let cluster = Cluster::start(1);
+        cluster.run_ok(&[&["settings", "set", "drain=100ms"], settings].concat());
+        cluster.apply_policy(ALLOW_ALL, "complete");
+        let forward = allocate_address();
+        let server =
+            cluster.start_agent("server", &["--expose", &format!("tcp:7={}", start_echo_server())]);
+        let client =
+            cluster.start_agent("client", &["--forward", &format!("tcp:{forward}=server:7")]);
+        let pair = Self { client, server, forward, cluster };
+        pair.connect().unwrap();
+        pair
+    }
+
+    fn connect(&self) -> std::io::Result<TcpStream> {
+        let stream = TcpStream::connect(self.forward)?;
+        exchange_echo(&stream).map(|()| stream)
+    }
+
+    fn signal_controller(&self, signal: Signal) {
+        send_signal(self.cluster.get_controller_pid(0), signal);
+    }
+
+    fn ping_server(&self) -> String {
+        let request = ceview_agent::apps::PingRequest {
+            host: "server".into(),
+            payload_length: 8,
+            timeout_ms: 5000,
+        };
+        let request = ceview_agent::local::Request::Ping(request);
+        let reply: Value =
+            ceview_agent::local::send_request(&self.client.data_directory, &request).unwrap();
+        reply.to_string()
+    }
+}
+
+#[test]
+fn connection_outlives_a_rule_change_a_rotation_and_a_renumber() {
+    let pair = Pair::start(&[]);
+    let (stream, before) = (pair.connect().unwrap(), pair.server.get_status());
+    pair.cluster.apply_policy(ALLOW_ECHO, "complete");
+    exchange_echo(&stream).unwrap();
+    pair.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    exchange_echo(&stream).unwrap();
+    pair.cluster.submit_change(&["renumber", "100.64.0.0/10"], "complete");
+    let after = pair.server.wait_for_status(|status| status["addresses"][1].is_null());
+    exchange_echo(&stream).unwrap();
+    assert_ne!(after["addresses"], before["addresses"]);
+    assert_ne!(after["public_keys"], before["public_keys"]);
+    assert_eq!(after["control"]["connection_count"], 1);
+
+    pair.cluster.apply_policy("{}", "complete");
+    assert!(exchange_echo(&stream).is_err());
+}
+
+#[test]
+fn restarted_node_keeps_its_identity_and_waits_for_a_lease() {
+    let mut pair = Pair::start(&[]);
+    let before = pair.server.get_status();
+    pair.signal_controller(Signal::STOP);
+    pair.server.restart();
+    let status = pair.server.wait_for_status(|status| status["error"].is_string());
+    assert_eq!(status["stop_reason"], "no_lease");
+
+    pair.signal_controller(Signal::CONT);
+    let after = pair.server.wait_until_forwarding();
+    for field in ["node_id", "addresses", "public_keys", "listen"] {
+        assert_eq!(after[field], before[field], "field={field}");
+    }
+    pair.connect().unwrap();
+}
+
+#[test]
+fn offline_start_resumes_without_a_controller() {
+    let mut pair = Pair::start(&["offline_start_tags=tag:server"]);
+    send_signal(pair.server.get_pid(), Signal::TERM);
+    assert!(pair.server.wait_for_exit().success());
+    assert!(pair.cluster.get_node("server")["lease_expires_unix_ms"].is_number());
+    pair.signal_controller(Signal::STOP);
+    pair.server.restart();
+    assert!(pair.server.wait_until_forwarding()["controller"].is_null());
+    pair.connect().unwrap();
+}
+
+#[test]
+fn clean_shutdown_releases_the_lease() {
+    let mut pair = Pair::start(&[]);
+    for agent in [&mut pair.client, &mut pair.server] {
+        send_signal(agent.get_pid(), Signal::TERM);
+        assert!(agent.wait_for_exit().success());
+    }
+    // With a lease at either end, the removal of their flow would stay open for a day.
+    pair.cluster.apply_policy("{}", "complete");
+}
+
+#[test]
+fn old_disk_resyncs_before_it_forwards() {
+    let mut pair = Pair::start(&[]);
+    let (database, copy) =
+        (pair.server.data_directory.join("nodes.redb"), pair.cluster.get_path("copy"));
+    pair.server.kill();
+    fs::copy(&database, &copy).unwrap();
+    pair.server.restart();
+    pair.server.wait_until_forwarding();
+    let generation =
+        pair.cluster.apply_policy(ALLOW_ECHO, "enforced")["generation"].as_u64().unwrap();
+    wait_until(
+        || pair.cluster.get_node("server")["generation"].as_u64(),
+        |acked| *acked >= Some(generation),
+    );
+    let incarnation = pair.cluster.get_node("server")["incarnation"].as_u64();
+
+    pair.server.kill();
+    fs::copy(&copy, &database).unwrap();
+    pair.server.restart();
+    assert_eq!(pair.server.wait_until_forwarding()["rule_count"], 1);
+    assert!(pair.cluster.get_node("server")["incarnation"].as_u64() > incarnation);
+    pair.connect().unwrap();
+
+    // Once the keys on the old disk are retired, nothing on it proves the node's identity.
+    pair.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    pair.server.kill();
+    fs::copy(&copy, &database).unwrap();
+    pair.server.restart();
+    assert_eq!(pair.server.wait_for_exit().code(), Some(1));
+    assert!(pair.server.read_log().contains("enroll it again"));
+}
+
+#[test]
+fn empty_disk_needs_a_replacement_token() {
+    let mut pair = Pair::start(&[]);
+    let addresses = pair.server.get_status()["addresses"].clone();
+    pair.server.kill();
+    fs::remove_dir_all(&pair.server.data_directory).unwrap();
+    pair.server.restart();
+    assert_eq!(pair.server.wait_for_exit().code(), Some(1));
+    assert!(pair.server.read_log().contains("enrollment refused"));
+
+    let token = pair.cluster.run_ok(&["token", "create", "--replace", "server"]);
+    let expose = format!("tcp:7={}", start_echo_server());
+    pair.server =
+        pair.cluster.spawn_agent("server", &["--token", token.trim(), "--expose", &expose]);
+    assert_eq!(pair.server.wait_until_forwarding()["addresses"], addresses);
+    wait_until(|| pair.connect(), Result::is_ok).unwrap();
+}
+
+#[test]
+fn full_disk_stops_acks_but_not_enforcement_or_forwarding() {
+    let pair = Pair::start(&[]);
+    let set_file_size_limit = |current| {
+        let pid = Pid::from_raw(pair.server.get_pid() as i32);
+        prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    };
+    set_file_size_limit(Some(0));
+    let generation =
+        pair.cluster.apply_policy(ALLOW_ECHO, "running")["generation"].as_u64().unwrap();
+    let status = pair
+        .server
+        .wait_for_status(|status| status["rule_count"] == 1 && status["error"].is_string());
+    assert!(status["persisted_generation"].as_u64() < Some(generation), "{status}");
+    let node = wait_until(|| pair.cluster.get_node("server"), |node| node["error"].is_string());
+    assert!(node["generation"].as_u64() < Some(generation), "{node}");
+    pair.connect().unwrap();
+
+    set_file_size_limit(None);
+    let is_recovered =
+        |node: &Value| node["error"].is_null() && node["generation"].as_u64() >= Some(generation);
+    wait_until(|| pair.cluster.get_node("server"), is_recovered);
+}
+
+#[test]
+fn expired_lease_stops_forwarding_until_a_controller_answers() {
+    let pair = Pair::start(&["offline_deadline=5s"]);
+    pair.signal_controller(Signal::STOP);
+    pair.client.wait_for_status(|status| status["stop_reason"] == "lease_expired");
+    assert!(pair.ping_server().contains("lease expired"));
+    pair.signal_controller(Signal::CONT);
+    wait_until(|| pair.connect(), Result::is_ok).unwrap();
+}
+
+#[test]
+fn cut_off_node_resyncs_with_fresh_keys() {
+    let pair = Pair::start(&["grace=1s"]);
+    let before = pair.server.get_status();
+    send_signal(pair.server.get_pid(), Signal::STOP);
+    pair.cluster.submit_change(&["key", "rotate", "--all", "--deadline", "1s"], "complete");
+    assert_eq!(pair.cluster.get_node("server")["state"], "cut_off");
+    wait_until(|| pair.ping_server(), |reply| reply.contains("peer cut off"));
+
+    send_signal(pair.server.get_pid(), Signal::CONT);
+    let node = wait_until(|| pair.cluster.get_node("server"), |node| node["state"] == "live");
+    assert_ne!(node["public_keys"][0], before["public_keys"][0]);
+    assert!(pair.server.read_log().contains("the node was cut off"));
+    wait_until(|| pair.connect(), Result::is_ok).unwrap();
+}
+
+#[test]
+fn revoked_node_stops_and_says_so_also_after_a_restart() {
+    let mut pair = Pair::start(&["offline_start_tags=tag:client"]);
+    pair.cluster.submit_change(&["node", "revoke", "client"], "complete");
+    pair.client.wait_for_status(|status| status["stop_reason"] == "revoked");
+    assert!(pair.ping_server().contains("revoked"));
+    pair.client.restart();
+    pair.client.wait_for_status(|status| status["stop_reason"] == "revoked");
+    assert!(pair.connect().is_err());
+}
+
+#[test]
+fn nodes_leave_a_silent_controller_and_a_killed_one() {
+    let cluster = Cluster::start(3);
+    let token = cluster.create_token("tag:fleet");
+    let host = cluster.spawn_agent("fleet", &["--nodes", "40", "--token", &token]);
+    let wait_for_controller_count = |expected: usize| {
+        host.wait_for_status(|statuses| {
+            let controllers =
+                statuses.as_array().unwrap().iter().map(|status| status["controller"].as_str());
+            let controllers: Option<std::collections::BTreeSet<_>> = controllers.collect();
+            controllers.is_some_and(|controllers| controllers.len() == expected)
+        })
+    };
+    wait_for_controller_count(3);
+    send_signal(cluster.get_controller_pid(0), Signal::STOP);
+    wait_for_controller_count(2);
+    send_signal(cluster.get_controller_pid(0), Signal::CONT);
+    send_signal(cluster.get_controller_pid(1), Signal::KILL);
+    cluster.apply_policy(ALLOW_ECHO, "saved");
+    host.wait_for_status(|statuses| {
+        statuses.as_array().unwrap().iter().all(|status| status["rule_count"] == 1)
+    });
+}
+
+#[test]
+fn bad_arguments_exit_with_a_clear_error() {
+    let (cluster, other_cluster) = (Cluster::start(1), Cluster::start(1));
+    let token = cluster.create_token("tag:a");
+    let running = cluster.start_agent("running", &[]);
+    let mut wrong_secret: ceview_proto::EnrollmentToken = token.parse().unwrap();
+    wrong_secret.secret[0] ^= 1;
+    let mut wrong_anchor: ceview_proto::EnrollmentToken =
+        other_cluster.create_token("tag:a").parse().unwrap();
+    wrong_anchor.controllers = wrong_secret.controllers.clone();
+    let listen = running.get_status()["listen"].as_str().unwrap().to_owned();
+    let test_cases: [(&str, &[&str], &str); 7] = [
+        ("no-token", &[], "pass --token"),
+        ("truncated", &["--token", &token[..token.len() - 9]], "truncated or altered"),
+        ("wrong-secret", &["--token", &wrong_secret.to_string()], "enrollment refused"),
+        ("wrong-anchor", &["--token", &wrong_anchor.to_string()], "not issued by this cluster"),
+        ("Bad_Name", &["--token", &token], "invalid --name"),
+        ("port-in-use", &["--token", &token, "--listen", &listen], "cannot bind"),
+        ("running", &[], "in use by another agent"),
+    ];
+    for (name, arguments, expected_error) in test_cases {
+        let mut agent = cluster.spawn_agent(name, arguments);
+        assert_eq!(agent.wait_for_exit().code(), Some(1), "name={name}");
+        assert!(agent.read_log().contains(expected_error), "name={name}");
+    }
+    assert_eq!(cluster.run_json(&["node", "list"]).as_array().unwrap().len(), 1);
+    running.wait_until_forwarding();
+
+    let get_mode = |path: &std::path::Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(get_mode(&running.data_directory), 0o700);
+    for entry in running.data_directory.read_dir().unwrap().flatten() {
+        assert_eq!(get_mode(&entry.path()), 0o600, "entry={entry:?}");
+    }
+}

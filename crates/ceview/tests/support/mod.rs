@@ -1,0 +1,255 @@
+//! A cluster and agents as real processes on loopback.
+#![allow(dead_code, reason = "each test file uses a part of this module")]
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub const ALLOW_ALL: &str = r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}"#;
+
+/// Polls `get_value` until `is_expected` accepts its result, and returns that result.
+#[track_caller]
+pub fn wait_until<T: Debug>(
+    mut get_value: impl FnMut() -> T,
+    is_expected: impl Fn(&T) -> bool,
+) -> T {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        let value = get_value();
+        if is_expected(&value) {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out with value={value:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Returns a loopback address that no other test uses, so that its port is free.
+pub fn allocate_address() -> SocketAddr {
+    let [second, third] = [0; 2].map(|_| rand::random_range(1..255));
+    (
+        Ipv4Addr::new(127, second, third, rand::random_range(128..255)),
+        rand::random_range(20_000..30_000),
+    )
+        .into()
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Starts a TCP echo server that lasts as long as the test process.
+pub fn start_echo_server() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            std::thread::spawn(move || io::copy(&mut &stream, &mut &stream));
+        }
+    });
+    address
+}
+
+/// Sends a few bytes to an echo server and reads them back.
+pub fn exchange_echo(mut stream: &TcpStream) -> io::Result<()> {
+    let (sent, mut received) = (rand::random::<[u8; 16]>(), [0; 16]);
+    stream.set_read_timeout(Some(Duration::from_secs(15)))?;
+    stream.write_all(&sent)?;
+    stream.read_exact(&mut received)?;
+    assert_eq!(received, sent);
+    Ok(())
+}
+
+/// Controllers from `lab up`, which are stopped when this is dropped.
+pub struct Cluster {
+    directory: TempDir,
+    lab: Value,
+}
+
+impl Cluster {
+    pub fn start(controller_count: usize) -> Self {
+        let mut cluster = Self { directory: tempfile::tempdir().unwrap(), lab: Value::Null };
+        let (directory, count) = (cluster.get_path("lab"), controller_count.to_string());
+        let directory = directory.to_str().unwrap();
+        cluster.lab = cluster.run_json(&[
+            "lab",
+            "up",
+            "--dir",
+            directory,
+            "--nodes",
+            "0",
+            "--controllers",
+            &count,
+        ]);
+        cluster
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn get_controller_pid(&self, index: usize) -> u32 {
+        self.lab["controllers"][index]["pid"].as_u64().unwrap() as u32
+    }
+
+    /// Returns a `ceview` command with the operator's credentials.
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        command
+            .args(arguments)
+            .envs(self.lab["config"].as_str().map(|path| ("CEVIEW_CONFIG", path)));
+        command
+    }
+
+    pub fn run_command(&self, arguments: &[&str]) -> Output {
+        self.build_command(arguments).output().unwrap()
+    }
+
+    /// Runs a command that has to succeed, and returns its stdout.
+    #[track_caller]
+    pub fn run_ok(&self, arguments: &[&str]) -> String {
+        let output = self.run_command(arguments);
+        assert!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn run_json(&self, arguments: &[&str]) -> Value {
+        serde_json::from_str(&self.run_ok(&[arguments, &["--json"]].concat())).unwrap()
+    }
+
+    /// Submits a change and waits until it is in `state`.
+    #[track_caller]
+    pub fn submit_change(&self, arguments: &[&str], state: &str) -> Value {
+        self.run_json(&[arguments, &["--wait", state, "--wait-timeout", "60s"]].concat())
+    }
+
+    #[track_caller]
+    pub fn apply_policy(&self, text: &str, state: &str) -> Value {
+        let path = self.get_path("policy.hujson");
+        std::fs::write(&path, text).unwrap();
+        self.submit_change(&["policy", "apply", path.to_str().unwrap()], state)
+    }
+
+    pub fn create_token(&self, tag: &str) -> String {
+        self.run_ok(&["token", "create", "--reusable", "--tag", tag]).trim().into()
+    }
+
+    pub fn get_node(&self, name: &str) -> Value {
+        self.run_json(&["node", "show", name])
+    }
+
+    /// Enrolls an agent with the tag `tag:NAME`, and waits until the controllers list it as live.
+    pub fn start_agent(&self, name: &str, arguments: &[&str]) -> Agent {
+        let token = self.create_token(&format!("tag:{name}"));
+        let agent = self.spawn_agent(name, &[arguments, &["--token", &token]].concat());
+        agent.wait_until_forwarding();
+        wait_until(|| self.get_node(name), |node| node["state"] == "live");
+        agent
+    }
+
+    /// Starts an agent process, and does not wait for it.
+    pub fn spawn_agent(&self, name: &str, arguments: &[&str]) -> Agent {
+        let data_directory = self.get_path(name);
+        let mut command = self.build_command(&["agent", "--name", name]);
+        if !arguments.contains(&"--listen") {
+            command.args(["--listen", "127.0.0.1:0"]);
+        }
+        command.arg("--data-dir").arg(&data_directory).args(arguments);
+        let process = spawn_logged(&mut command, &data_directory);
+        Agent { data_directory, command, process }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for controller in self.lab["controllers"].as_array().into_iter().flatten() {
+            let pid = controller["pid"].as_i64().and_then(|pid| Pid::from_raw(pid as i32));
+            let _ = pid.map(|pid| kill_process(pid, Signal::CONT));
+        }
+        let _ = self.build_command(&["lab", "down", "--dir"]).arg(self.get_path("lab")).output();
+        self.directory.disable_cleanup(std::thread::panicking());
+    }
+}
+
+fn spawn_logged(command: &mut Command, data_directory: &Path) -> Child {
+    let log = File::options()
+        .append(true)
+        .create(true)
+        .open(data_directory.with_extension("log"))
+        .unwrap();
+    command.stdout(Stdio::null()).stderr(log).spawn().unwrap()
+}
+
+/// An agent process, which is killed when this is dropped.
+pub struct Agent {
+    pub data_directory: PathBuf,
+    command: Command,
+    process: Child,
+}
+
+impl Agent {
+    pub fn get_pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Returns the output of `ceview status --json`, or `Null` if the agent does not answer.
+    pub fn get_status(&self) -> Value {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        let output =
+            command.args(["status", "--json", "--data-dir"]).arg(&self.data_directory).output();
+        serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, is_expected: impl Fn(&Value) -> bool) -> Value {
+        wait_until(|| self.get_status(), |status| !status.is_null() && is_expected(status))
+    }
+
+    #[track_caller]
+    pub fn wait_until_forwarding(&self) -> Value {
+        self.wait_for_status(|status| status["stop_reason"].is_null())
+    }
+
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_until(|| self.process.try_wait().unwrap(), Option::is_some).unwrap()
+    }
+
+    pub fn read_log(&self) -> String {
+        std::fs::read_to_string(self.data_directory.with_extension("log")).unwrap()
+    }
+
+    pub fn kill(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+
+    /// Kills the agent if it is running, and starts it again with the same arguments.
+    pub fn restart(&mut self) {
+        self.kill();
+        self.process = spawn_logged(&mut self.command, &self.data_directory);
+    }
+}
+
+impl Drop for Agent {
+    fn drop(&mut self) {
+        self.kill();
+        if std::thread::panicking() {
+            eprintln!("log of {:?}:\n{}", self.data_directory, self.read_log());
+        }
+    }
+}
