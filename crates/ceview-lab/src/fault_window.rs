@@ -18,7 +18,7 @@ impl FaultWindow {
     }
 
     /// Call it after the fault is undone.
-    pub fn close(self) {
+    pub fn close(&self) {
         self.history.record(Event::FaultEnded { fault: self.fault });
     }
 }

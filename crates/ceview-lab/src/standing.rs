@@ -138,8 +138,11 @@ impl Starter {
             if index > 0 {
                 launcher.join(index, &config, true, None).await?;
             }
-            let process =
-                self.spawn(launcher.build_run_argv(index)?, launcher.get_data_directory(index))?;
+            let process = self.spawn(
+                launcher.build_run_argv(index)?,
+                launcher.get_data_directory(index),
+                "",
+            )?;
             self.lab.controllers.push(process);
             self.save()?;
         }
@@ -161,20 +164,13 @@ impl Starter {
             let token = client.create_token(scope, None).await?.token;
             let data_directory = self.directory.join(format!("agent-{index}"));
             let name = if index == 0 { "node".into() } else { format!("node{index}") };
-            let mut argv = process::build_argv([
-                "agent",
-                "--listen=127.0.0.1:0",
-                "--name",
-                &name,
-                "--token",
-                &token,
-            ])?;
+            let mut argv = process::build_argv(["agent", "--listen=127.0.0.1:0", "--name", &name])?;
             argv.extend([
                 format!("--nodes={count}").into(),
                 "--data-dir".into(),
                 data_directory.clone().into(),
             ]);
-            let process = self.spawn(argv, data_directory)?;
+            let process = self.spawn(argv, data_directory, &token)?;
             self.lab.agents.push(process);
             self.save()?;
         }
@@ -191,14 +187,19 @@ impl Starter {
         Ok(())
     }
 
-    fn spawn(&mut self, argv: Argv, data_dir: PathBuf) -> Result<LabProcess> {
+    /// `token` goes into the environment, where other users cannot read it.
+    fn spawn(&mut self, argv: Argv, data_dir: PathBuf, token: &str) -> Result<LabProcess> {
         let convert = |argument: &OsString| {
             argument.to_str().map(String::from).context("the lab's paths must be UTF-8")
         };
         let command = argv.iter().map(convert).collect::<Result<_>>()?;
         let log = data_dir.with_extension("log");
         let file = File::create(&log)?;
-        let child = process::build_command(&argv).stdout(file.try_clone()?).stderr(file).spawn()?;
+        let child = process::build_command(&argv)
+            .env("CEVIEW_TOKEN", token)
+            .stdout(file.try_clone()?)
+            .stderr(file)
+            .spawn()?;
         let pid = child.id();
         self.children.0.push(child);
         Ok(LabProcess { pid, data_dir, command, log })

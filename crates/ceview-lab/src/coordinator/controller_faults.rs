@@ -36,7 +36,9 @@ impl ControllerFaults {
             (0..voter_count).filter(|voter| !is_faulty(voter) && !self.recovering.contains(voter));
         if working.count() > voter_count / 2 || !(0..voter_count).any(|voter| is_faulty(&voter)) {
             self.recovering.clear();
-            self.majority_window.take().map(FaultWindow::close);
+            if let Some(window) = self.majority_window.take() {
+                window.close();
+            }
         } else if self.majority_window.is_none() {
             self.majority_window =
                 Some(FaultWindow::open(history, RecordedKind::ControllerMajority, Vec::new()));

@@ -103,7 +103,9 @@ impl Coordinator {
             )
             .await?;
         }
-        window.map(FaultWindow::close);
+        if let Some(window) = window {
+            window.close();
+        }
         Ok(())
     }
 

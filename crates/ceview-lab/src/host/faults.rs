@@ -109,7 +109,7 @@ impl FaultInjector {
             Effect::DiskFull => set_disks_full(&fault.nodes, false).await,
             Effect::Impair(_) | Effect::Churn { .. } => {}
         }
-        fault.windows.into_iter().for_each(FaultWindow::close);
+        fault.windows.iter().for_each(FaultWindow::close);
         Ok(())
     }
 
@@ -168,12 +168,12 @@ async fn set_disks_full(nodes: &[Arc<LabNode>], is_full: bool) {
 /// Takes `node` offline and back until the task is aborted. It starts in the stationary state.
 async fn run_churn(node: Arc<LabNode>, occurrence: u32, means: [Duration; 2], mut rng: impl Rng) {
     /// Ends the outage, also when the task is aborted.
-    struct Outage<'a>(&'a LabNode, u32, Option<FaultWindow>);
+    struct Outage<'a>(&'a LabNode, u32, FaultWindow);
 
     impl Drop for Outage<'_> {
         fn drop(&mut self) {
             self.0.shaper.remove_impairment(self.1);
-            self.2.take().map(FaultWindow::close);
+            self.2.close();
         }
     }
 
@@ -184,7 +184,7 @@ async fn run_churn(node: Arc<LabNode>, occurrence: u32, means: [Duration; 2], mu
                 FaultWindow::open(&node.history, FaultKind::NodeOffline, vec![node.setup.index]);
             let partition = Impairment::Partition { direction: Direction::Both, links: Links::All };
             node.shaper.add_impairment(occurrence, partition);
-            Outage(&node, occurrence, Some(window))
+            Outage(&node, occurrence, window)
         });
         let exponential_factor = -(1.0 - rng.random::<f64>()).ln();
         tokio::time::sleep(means[usize::from(is_offline)].mul_f64(exponential_factor)).await;

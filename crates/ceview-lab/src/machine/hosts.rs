@@ -22,6 +22,9 @@ use crate::scenario::{FaultKind, Protocol};
 use crate::{process, rpc};
 
 const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
+const NODES_PER_THREAD: usize = 50;
+/// With this many, the agent keeps one thread free of handshakes.
+const MIN_THREAD_COUNT: usize = 3;
 
 pub struct Hosts {
     plan: Arc<Plan>,
@@ -50,7 +53,8 @@ impl Hosts {
             if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
                 let thread_count = core_count
                     .div_ceil(host_count)
-                    .min(node_count.div_ceil(host_count).div_ceil(100));
+                    .max(MIN_THREAD_COUNT)
+                    .min(node_count.div_ceil(host_count).div_ceil(NODES_PER_THREAD));
                 command.env(THREAD_COUNT_VARIABLE, thread_count.to_string());
             }
             let log = File::options().create(true).append(true).open(&log_path)?;
@@ -199,7 +203,7 @@ impl Hosts {
                 direction: fault.direction,
                 links: fault.links,
             }),
-            // Traffic that does not arrive is, to the controller, traffic that is not read.
+            // The agent does not read a control socket whose inbound direction is blocked.
             FaultKind::Stuck => Effect::Impair(Impairment::Partition {
                 direction: crate::scenario::Direction::Inbound,
                 links: crate::scenario::Links::Control,

@@ -1,0 +1,150 @@
+//! Scenario files and their expansion.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ceview_lab::plan::{Flow, count_hub_pairs, list_pairs};
+use ceview_lab::scenario::Protocol;
+use ceview_lab::{Plan, PlanOptions, Scenario, StandingLab};
+
+fn get_repository_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)
+}
+
+fn expand_file(name: &str, options: PlanOptions) -> Plan {
+    let scenario = Scenario::read(&get_repository_path("scenarios").join(name)).unwrap();
+    Plan::expand(scenario, options).unwrap_or_else(|error| panic!("{name}: {error:#}"))
+}
+
+fn scale_by(scale: f64) -> PlanOptions {
+    PlanOptions { scale, ..PlanOptions::default() }
+}
+
+#[test]
+fn freight_has_the_defined_size() {
+    let plan = expand_file("freight.toml", PlanOptions::default());
+    let summary = plan.summarize();
+    assert_eq!((summary.node_count, summary.site_count, summary.grant_count), (40_000, 200, 2000));
+    let away = plan.fleet.select(&["away".into()]).unwrap();
+    assert_eq!(away.len(), 2000);
+    let is_live_echo = |flow: &&Flow| {
+        let is_to_gateway = plan.get_group(flow.destination).name == "gateway";
+        flow.interval == Duration::from_secs(1)
+            && !is_to_gateway
+            && away.binary_search(&flow.source).is_err()
+    };
+    let live_tunnels = list_pairs(plan.flows.iter().filter(is_live_echo));
+    assert_eq!(live_tunnels.len(), 29_000 * 3 + 6800 * 2 + 2000 * 3);
+    assert!(count_hub_pairs(&live_tunnels) >= 8000);
+    assert_eq!(plan.flows.iter().filter(|flow| flow.protocol == Protocol::Tcp).count(), 200);
+    let scanners = plan.fleet.select(&["scanner".into()]).unwrap();
+    let count_scanners = |site| {
+        scanners.iter().filter(|&&node| plan.fleet.get_node(node).site == Some(site)).count()
+    };
+    assert!(count_scanners(0) > 10 * count_scanners(199));
+}
+
+#[test]
+fn expansion_depends_only_on_the_seed() {
+    let expand =
+        |seed| expand_file("freight.toml", PlanOptions { seed: Some(seed), ..scale_by(0.02) });
+    let (first, same, other) = (expand(7), expand(7), expand(8));
+    assert_eq!((&first.fleet, &first.flows), (&same.fleet, &same.flows));
+    assert_eq!(first.compute_digest(), same.compute_digest());
+    assert_ne!(first.flows, other.flows);
+    assert_ne!(first.compute_digest(), other.compute_digest());
+}
+
+#[test]
+fn every_freight_variant_expands_at_small_scales() {
+    let entries = std::fs::read_dir(get_repository_path("scenarios")).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let names = Vec::from_iter(names.filter(|name| name.starts_with("freight")));
+    assert!(names.len() >= 7);
+    for (name, scale) in names.iter().flat_map(|name| [(name, 0.005), (name, 0.1)]) {
+        let plan = expand_file(name, scale_by(scale));
+        assert!(plan.flows.iter().all(|flow| flow.source != flow.destination), "name={name}");
+    }
+}
+
+#[test]
+fn extending_overrides_by_name_and_replaces_the_timeline() {
+    let plan = expand_file("freight-cellular.toml", scale_by(0.01));
+    let groups = Vec::from_iter(
+        plan.scenario.groups.iter().map(|group| (group.name.as_str(), group.metered)),
+    );
+    assert_eq!(
+        groups,
+        [("central", false), ("server", false), ("gateway", true), ("scanner", false)]
+    );
+    assert!(plan.scenario.sets.contains_key("away") && plan.scenario.sets.contains_key("dead"));
+    assert!(plan.scenario.faults.iter().all(|fault| fault.name != "outage"));
+}
+
+#[test]
+fn demo_expands_to_the_exact_node_count() {
+    let scenario = Scenario::read(&get_repository_path("scenarios/demo.toml")).unwrap();
+    for node_count in (10..60).chain([199, 200, 1234]) {
+        let plan =
+            Plan::expand_to_size(scenario.clone(), PlanOptions::default(), node_count).unwrap();
+        assert_eq!(plan.fleet.nodes.len(), node_count);
+    }
+}
+
+#[test]
+fn machines_get_separate_roles_when_there_are_enough() {
+    let placement =
+        expand_file("demo.toml", PlanOptions { machine_count: 7, ..scale_by(1.0) }).placement;
+    assert_eq!([0, 1, 2].map(|controller| placement.locate_controller(controller)), [1, 2, 3]);
+    let locations = BTreeSet::from_iter((0..200).map(|node| placement.locate_node(node)));
+    assert_eq!(locations.len(), 200);
+    assert_eq!(BTreeSet::from_iter(locations.iter().map(|location| location.0)), [4, 5, 6].into());
+}
+
+#[test]
+fn invalid_scenarios_name_the_cause() {
+    let test_cases = [
+        ("sed = 3", "unknown field `sed`"),
+        ("version = 2", "version=2"),
+        ("controllers = 0", "at least 1 controller"),
+        ("scale = 1e9", "over 1000000 nodes"),
+        ("sets.x = { from = 'b' }", "\"b\" is not a node"),
+        ("sets.x = { from = 'a', count = 9 }", "only 4 nodes match"),
+        ("sets = { x.from = 'y', y.from = 'x' }", "refers to itself"),
+        ("rules = [{ name = 'r', src = 'tag:a-{site}', dst = '*', ip = '*' }]", "needs per_site"),
+        ("rules = [{ name = 'r', src = '*', dst = '*', ip = 'udp:70000' }]", "no valid port range"),
+        (
+            "flows = [{ name = 'f', from = 'a-0', to = 'a-0', port = 1, interval = '1s' }]",
+            "no pair",
+        ),
+        ("flows = [{ name = 'f', from = 'a', to = 'a', port = 1, interval = '0s' }]", "below 1ms"),
+        ("changes = [{ name = 'c', action.policy.add = 'r' }]", "no rule is named \"r\""),
+        ("changes = [{ name = 'c', action.abort = 'c' }]", "no rule change, rotation or renumber"),
+        (
+            "changes = [{ name = 'c', at = 'c.drain', action.rotate_keys = {} }]",
+            "no event \"drain\"",
+        ),
+        ("faults = [{ name = 'f', kind = 'kill' }]", "either controllers or nodes"),
+        (
+            "faults = [{ name = 'f', kind = 'kill', controllers = 3 }]",
+            "controller=3 does not exist",
+        ),
+        ("faults = [{ name = 'f', kind = 'churn', nodes = 'a' }]", "mean_online"),
+        ("expectations = [{ name = 'e', nodes = 'a', state = 'up' }]", "state=\"up\""),
+    ];
+    for (line, expected_error) in test_cases {
+        let text = format!("groups = [{{ name = 'a', count = 4 }}]\nsites.count = 0\n{line}");
+        let result =
+            Scenario::parse(&text).and_then(|scenario| Plan::expand(scenario, scale_by(1.0)));
+        let actual_error = format!("{:#}", result.expect_err(line));
+        assert!(actual_error.contains(expected_error), "line={line}: {actual_error}");
+    }
+}
+
+#[test]
+fn lab_file_of_version_1_still_loads() {
+    let lab =
+        StandingLab::load(&get_repository_path("crates/ceview-lab/tests/samples/lab-v1")).unwrap();
+    assert_eq!(lab.controllers[0].command[1..3], ["controller", "run"]);
+}

@@ -1,0 +1,123 @@
+//! `lab run` and `demo` on one machine.
+
+mod lab_support;
+
+use std::process::Command;
+
+use lab_support::{
+    RunningProcess, SMALL_MESH, ScenarioRun, assert_status, build_command, list_children,
+    wait_until_exited,
+};
+use serde_json::Value;
+
+fn list_kinds(report: &Value) -> Vec<&str> {
+    report["changes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|change| change["kind"].as_str().unwrap())
+        .collect()
+}
+
+#[track_caller]
+fn assert_measured(report: &Value, names: &[&str]) {
+    let measurements = report["measurements"].as_object().unwrap();
+    for name in names {
+        assert!(measurements.contains_key(*name), "{name} is not in {measurements:?}");
+    }
+    assert!(!measurements.keys().any(|name| name.contains("unfinished")), "{measurements:?}");
+}
+
+#[test]
+fn demo_passes_all_three_transitions_and_a_leader_kill() {
+    let _guard = lab_support::limit_concurrency();
+    let output = build_command(["demo", "--nodes", "40", "--json"]).output().unwrap();
+    assert_status(&output, 0);
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["node_count"], 40);
+    assert_eq!(list_kinds(&report)[3..], ["policy", "key_rotation", "renumber", "policy"]);
+    assert!(report["forbidden_sent_count"].as_u64().unwrap() > 0);
+    assert!(report["controller_max_rss_mb"].as_f64().unwrap() > 0.0);
+    assert_measured(&report, &["enrollment_ms", "kill-leader.unavailable_ms"]);
+}
+
+#[test]
+fn documented_example_passes() {
+    let page = include_str!("../../../docs/lab.md");
+    let scenario = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    let report = ScenarioRun::new(scenario).run_expecting(0);
+    assert_eq!(list_kinds(&report), ["policy", "key_rotation"]);
+    assert_measured(&report, &["outage.recovery_ms", "held.met_ms"]);
+}
+
+#[test]
+fn node_faults_take_effect_with_one_process_for_each_node() {
+    let timeline = r#"
+nodes_per_process = 1
+changes = [{ name = "close", at = "300ms", action.policy.remove = "legacy" }]
+faults = [
+  { name = "crash", kind = "kill", nodes = "client-0", disk = "old", at = "close.done", for = "200ms" },
+  { name = "stop", kind = "stop", nodes = "client-1", until = "close.done" },
+  { name = "full", kind = "disk_full", nodes = "client-2", until = "held.done" },
+  { name = "stuck", kind = "stuck", nodes = "client-3", until = "held.done" },
+  { name = "island", kind = "isolate", nodes = ["client-4", "client-5"], until = "held.done" },
+  { name = "slow", kind = "degrade", nodes = "client-6", link.delay = "30ms", for = "1s" },
+  { name = "churn", kind = "churn", nodes = "client-7", mean_online = "200ms", mean_offline = "100ms", for = "1s" },
+]
+expectations = [
+  { name = "held", at = "close.saved", change = "close", state = "running", waits_for = ["client-2", "client-3", "client-4"], for = "500ms" },
+]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
+    assert_measured(&report, &["crash.recovery_ms", "stop.recovery_ms", "island.recovery_ms"]);
+}
+
+#[test]
+fn controller_faults_take_effect() {
+    let timeline = r#"
+changes = [
+  { name = "first", at = "cut.start", action.policy.toggle = "legacy" },
+  { name = "second", at = "refused.done", action.policy.toggle = "legacy" },
+  { name = "third", at = "old.done+3s", action.policy.toggle = "legacy" },
+]
+faults = [
+  { name = "cut", kind = "partition", controllers = "leader", links = "peers", until = "first.done" },
+  { name = "pause", kind = "pause", controllers = "followers", at = "cut.done", until = "refused.done" },
+  { name = "old", kind = "kill", controllers = "follower", disk = "old", at = "second.done", for = "100ms" },
+  { name = "empty", kind = "kill", controllers = "follower", disk = "empty", at = "third.done", for = "100ms" },
+]
+expectations = [{ name = "refused", at = "pause.start", unavailable = true }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
+    assert_eq!(list_kinds(&report), ["policy"; 3]);
+    assert!(report["measurements"]["pause.unavailable_ms"].as_f64().unwrap() >= 1000.0);
+}
+
+#[test]
+fn unmet_expectation_and_refused_change_fail_the_run() {
+    let timeline = r#"
+controllers = 1
+changes = [{ name = "tiny", action.renumber.range = "10.20.0.0/30" }]
+expectations = [{ name = "gone", nodes = "client-0", state = "offline", within = "100ms" }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(1);
+    let violations = report["violations"].to_string();
+    assert!(
+        violations.contains("client-0 is live") && violations.contains("tiny: "),
+        "{violations}"
+    );
+}
+
+#[test]
+fn no_process_survives_an_interrupted_or_killed_run() {
+    let timeline =
+        r#"faults = [{ name = "frozen", kind = "pause", controllers = 2, for = "50s" }]"#;
+    let run = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}"));
+    for signal in ["INT", "KILL"] {
+        let mut runner = RunningProcess::spawn(&mut run.build_run_command(signal));
+        runner.wait_for_line("frozen: pause");
+        let mut pids = list_children(runner.0.id());
+        assert_eq!(pids.len(), 4, "expected three controllers and a host");
+        let script = format!("kill -{signal} {}", runner.0.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        pids.push(runner.0.id());
+        wait_until_exited(&pids);
+    }
+}
