@@ -133,3 +133,43 @@ pub fn get_max_backoff(failure_count: u32, kind: FailureKind, is_metered: bool) 
     });
     (MIN_BACKOFF * (1 << failure_count.min(12))).min(limit)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn establish(settings: HeartbeatSettings, round_trip_time: Duration, now: Instant) -> Liveness {
+        let mut liveness = Liveness::new(settings, round_trip_time, 0.0, now);
+        liveness.record_received(true, now);
+        liveness
+    }
+
+    #[test]
+    fn silence_leads_to_a_heartbeat_then_to_suspicion_then_to_expiry() {
+        for (round_trip_ms, expected_suspicion_ms) in [(0, 3500), (90, 3860), (600, 5900)] {
+            let start = Instant::now();
+            let mut liveness =
+                establish(HeartbeatSettings::DEFAULT, Duration::from_millis(round_trip_ms), start);
+            let heartbeat_time = liveness.poll_timeout(start);
+            assert!(!liveness.poll_heartbeat(heartbeat_time - Duration::from_millis(1)));
+            assert!(liveness.poll_heartbeat(heartbeat_time));
+            // Later heartbeats do not postpone the suspicion.
+            assert!(liveness.poll_heartbeat(start + Duration::from_secs(4)));
+            assert_eq!(
+                liveness.get_suspicion_time(),
+                Some(start + Duration::from_millis(expected_suspicion_ms))
+            );
+            assert_eq!(liveness.get_expiry(), start + Duration::from_secs(10));
+        }
+    }
+
+    #[test]
+    fn sending_alone_does_not_postpone_the_heartbeat() {
+        let start = Instant::now();
+        let mut liveness = establish(HeartbeatSettings::METERED, Duration::ZERO, start);
+        liveness.record_sent(start + Duration::from_secs(24));
+        assert!(liveness.poll_heartbeat(start + Duration::from_secs(25)));
+        liveness.record_received(true, start + Duration::from_secs(26));
+        assert_eq!(liveness.get_suspicion_time(), None);
+    }
+}

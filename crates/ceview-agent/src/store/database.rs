@@ -159,11 +159,6 @@ impl Database {
         }
         Ok(transaction.commit()?)
     }
-
-    #[cfg(test)]
-    pub fn count_chunks(&self) -> usize {
-        self.file.begin_read().unwrap().open_table(LOG).unwrap().iter().unwrap().count()
-    }
 }
 
 fn create_tables(file: &redb::Database) -> anyhow::Result<()> {
@@ -206,3 +201,6 @@ fn decode_chunk(mut bytes: &[u8]) -> anyhow::Result<Vec<(&str, &[u8])>> {
     }
     Ok(entries)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,439 @@
+//! The control client against a scripted controller and an in-memory disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::{
+    ControllerMessage, Hello, IdentityProof, LeaseGrant, NodeMessage, NodeStatus, PeerTarget,
+    Rejection, ResyncReason,
+};
+use ceview_model::{
+    Addresses, Generation, Head, IdentityKey, Keys, NodeId, NodeRecord, NodeView, Operation,
+    Update, WireguardKey,
+};
+use ceview_node::{
+    ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StopReason,
+    StoredNode,
+};
+
+const LOCAL: NodeId = NodeId(7);
+const LEASE_MS: u64 = 90_000;
+const FIRST_KEY: WireguardKey = WireguardKey([1; 32]);
+const SECOND_KEY: WireguardKey = WireguardKey([2; 32]);
+
+struct Harness {
+    client: ControlClient,
+    config: ClientConfig,
+    disk: StoredNode,
+    clock: ClockReading,
+    generated_key_count: u8,
+}
+
+fn build_head(generation: u64) -> Head {
+    Head { generation: Generation(generation), ..Head::default() }
+}
+
+fn build_ack(generation: u64) -> NodeMessage {
+    NodeMessage::Ack { epoch: 0, generation: Generation(generation) }
+}
+
+fn build_snapshot(generation: u64, keys: Keys) -> ControllerMessage {
+    let addresses = Addresses::Single([10, 10, 0, 1].into());
+    let local =
+        NodeRecord { id: LOCAL, identity: Arc::default(), addresses, keys, is_cut_off: false };
+    let head = build_head(generation);
+    let view = NodeView {
+        head,
+        local,
+        key_request: None,
+        rules: Default::default(),
+        peers: Default::default(),
+    };
+    ControllerMessage::Snapshot(Box::new(view))
+}
+
+fn create_proof(pair: &KeyPair) -> IdentityProof {
+    IdentityProof { key: pair.identity_key, signature: Vec::new() }
+}
+
+fn find_lease_request(messages: &[NodeMessage]) -> Option<u64> {
+    messages.iter().find_map(|message| match message {
+        NodeMessage::RequestLease { request_id } => Some(*request_id),
+        _ => None,
+    })
+}
+
+impl Harness {
+    /// Returns a node that is enrolled at generation 1 and forwarding.
+    fn start(allows_offline_start: bool) -> Self {
+        let config = ClientConfig {
+            name: "gateway".into(),
+            token_secret: Some([9; 32]),
+            heartbeat_timeout: Duration::from_secs(10),
+            defers_empty_acks: false,
+            seed: 1,
+        };
+        let clock = ClockReading { boot_id: 1, boot_ms: 1000, unix_ms: 1_000_000 };
+        let client = ControlClient::restore(config.clone(), StoredNode::default(), clock).unwrap();
+        let mut harness =
+            Self { client, config, disk: StoredNode::default(), clock, generated_key_count: 0 };
+        harness.persist();
+        assert!(harness.connect().enrollment.is_some());
+        harness.send_welcome();
+        harness.receive(build_snapshot(1, Keys::Single(FIRST_KEY)));
+        harness.persist();
+        harness.grant_lease(1, allows_offline_start);
+        harness.persist();
+        harness.take_messages();
+        assert_eq!(harness.check_forwarding(), Ok(()));
+        harness
+    }
+
+    fn restart(&mut self) {
+        self.config.seed += 1000;
+        self.client =
+            ControlClient::restore(self.config.clone(), self.disk.clone(), self.clock).unwrap();
+    }
+
+    fn connect(&mut self) -> Hello {
+        let tls_key = self.client.get_tls_keys().unwrap().identity_key;
+        let NodeMessage::Hello(hello) = self.client.handle_connect(tls_key, create_proof) else {
+            panic!()
+        };
+        *hello
+    }
+
+    fn send_welcome(&mut self) {
+        self.receive(ControllerMessage::Welcome {
+            node_id: LOCAL,
+            incarnation: 1,
+            peering_idle_timeout: Duration::MAX,
+        });
+    }
+
+    fn reconnect(&mut self) {
+        self.connect();
+        self.send_welcome();
+        let head = self.client.view().unwrap().head;
+        self.receive(ControllerMessage::Update(Update {
+            from: head,
+            to: head,
+            deltas: Vec::new(),
+        }));
+    }
+
+    fn receive(&mut self, message: ControllerMessage) {
+        self.client.handle_message(message).unwrap();
+    }
+
+    fn send_generation(&mut self, operations: &[Operation]) {
+        let from = self.client.view().unwrap().head;
+        let to = build_head(from.generation.0 + 1);
+        let deltas =
+            Vec::from_iter((!operations.is_empty()).then(|| (to.generation, operations.into())));
+        self.receive(ControllerMessage::Update(Update { from, to, deltas }));
+    }
+
+    fn send_keys(&mut self, keys: Keys) {
+        self.send_generation(&[
+            Operation::SetKeys(LOCAL, Arc::new(keys)),
+            Operation::SetKeyRequest(None),
+        ]);
+    }
+
+    fn send_grant(
+        &mut self,
+        request_id: u64,
+        epoch: u64,
+        generation: u64,
+        allows_offline_start: bool,
+    ) {
+        let (generation, duration) = (Generation(generation), Duration::from_millis(LEASE_MS));
+        self.receive(ControllerMessage::Lease(LeaseGrant {
+            request_id,
+            epoch,
+            generation,
+            duration,
+            allows_offline_start,
+        }));
+    }
+
+    fn grant_lease(&mut self, generation: u64, allows_offline_start: bool) {
+        let request_id = find_lease_request(&self.take_messages()).unwrap();
+        self.send_grant(request_id, 1, generation, allows_offline_start);
+    }
+
+    fn generate_keys(&mut self) {
+        if let Some(request) = self.client.get_key_request() {
+            self.generated_key_count += 1;
+            let bytes = [self.generated_key_count; 32];
+            let (wireguard_key, identity_key) = (WireguardKey(bytes), IdentityKey(bytes));
+            self.client.add_keys(KeyPair {
+                request,
+                wireguard_key,
+                identity_key,
+                secrets: SecretKeys::default(),
+            });
+        }
+    }
+
+    fn persist(&mut self) {
+        self.generate_keys();
+        while let Some(write) = self.client.poll_write(self.clock) {
+            self.disk.apply_write(write);
+            self.client.handle_write_result(Ok(()), self.clock.boot_ms);
+        }
+    }
+
+    fn take_messages(&mut self) -> Vec<NodeMessage> {
+        std::iter::from_fn(|| self.client.poll_message(self.clock.boot_ms, create_proof)).collect()
+    }
+
+    fn check_forwarding(&self) -> Result<(), StopReason> {
+        self.client.check_forwarding(self.clock.boot_ms)
+    }
+
+    fn list_stored_keys(&self) -> Vec<WireguardKey> {
+        self.disk.header.keys.iter().map(|pair| pair.wireguard_key).collect()
+    }
+}
+
+#[test]
+fn ack_covers_only_what_a_finished_write_contained() {
+    let mut harness = Harness::start(false);
+    harness.send_generation(&[]);
+    harness.client.poll_write(harness.clock).unwrap();
+    harness.send_generation(&[]);
+    assert_eq!(harness.take_messages(), []);
+    harness.client.handle_write_result(Ok(()), 0);
+    assert_eq!(harness.take_messages(), [build_ack(2)]);
+}
+
+#[test]
+fn failed_write_is_reported_and_retried_as_a_checkpoint() {
+    let mut harness = Harness::start(false);
+    harness.send_generation(&[]);
+    harness.client.poll_write(harness.clock).unwrap();
+    harness.client.handle_write_result(Err("disk full".into()), harness.clock.boot_ms);
+    harness.send_generation(&[]);
+    harness.persist();
+    let status = NodeStatus { is_forwarding: true, error: Some("disk full".into()) };
+    assert_eq!(harness.take_messages(), [NodeMessage::Status(status)]);
+
+    harness.clock.boot_ms = harness.client.poll_timeout(harness.clock.boot_ms).unwrap();
+    harness.persist();
+    let status = NodeStatus { is_forwarding: true, error: None };
+    assert_eq!(harness.take_messages(), [build_ack(3), NodeMessage::Status(status)]);
+    harness.restart();
+    assert_eq!(harness.client.view().unwrap().head, build_head(3));
+}
+
+#[test]
+fn log_stays_bounded_and_restores_the_same_view() {
+    let mut harness = Harness::start(false);
+    let mut max_log_length = 0;
+    for index in 0..1000u32 {
+        harness.send_generation(&[Operation::SetAddresses(LOCAL, Addresses::Single(index.into()))]);
+        harness.persist();
+        max_log_length = max_log_length.max(harness.disk.log.len());
+        let restored =
+            ControlClient::restore(harness.config.clone(), harness.disk.clone(), harness.clock);
+        assert_eq!(restored.unwrap().view(), harness.client.view());
+    }
+    assert!((32..=256).contains(&max_log_length), "max_log_length={max_log_length}");
+}
+
+#[test]
+fn different_history_and_stale_snapshot_leave_the_view_unchanged() {
+    let mut harness = Harness::start(false);
+    let view = harness.client.view().cloned();
+    let update = Update { from: build_head(2), to: build_head(3), deltas: Vec::new() };
+    let error = harness.client.handle_message(ControllerMessage::Update(update));
+    assert!(matches!(error, Err(ClientError::InvalidUpdate(_))));
+    harness.reconnect();
+    let error = harness.client.handle_message(build_snapshot(0, Keys::Single(FIRST_KEY)));
+    assert!(matches!(error, Err(ClientError::StaleSnapshot { .. })));
+    assert_eq!((harness.client.view(), harness.check_forwarding()), (view.as_ref(), Ok(())));
+}
+
+#[test]
+fn keys_are_generated_once_offered_from_disk_and_erased_on_retirement() {
+    let mut harness = Harness::start(false);
+    harness.send_generation(&[Operation::SetKeyRequest(Some(Generation(2)))]);
+    harness.generate_keys();
+    assert_eq!(harness.take_messages(), []);
+    harness.persist();
+    harness.restart();
+    harness.persist();
+    assert_eq!(harness.connect().proofs.len(), 1);
+    harness.reconnect();
+    let is_offer = |it: &NodeMessage| matches!(it, NodeMessage::OfferKeys(offer) if offer.wireguard_key == SECOND_KEY);
+    assert!(harness.take_messages().iter().any(is_offer));
+
+    harness.send_keys(Keys::Switched { old: FIRST_KEY, new: SECOND_KEY });
+    harness.client.confirm_keys(LOCAL);
+    assert_eq!(harness.take_messages(), []);
+    harness.persist();
+    let confirmation =
+        NodeMessage::ConfirmKeys { epoch: 0, generation: Generation(3), owners: vec![LOCAL] };
+    assert_eq!(harness.take_messages(), [build_ack(3), confirmation.clone()]);
+    harness.reconnect();
+    assert!(harness.take_messages().contains(&confirmation));
+
+    harness.send_keys(Keys::Single(SECOND_KEY));
+    harness.persist();
+    assert_eq!((harness.list_stored_keys(), harness.generated_key_count), (vec![SECOND_KEY], 2));
+    harness.reconnect();
+    assert!(
+        !harness.take_messages().iter().any(|it| matches!(it, NodeMessage::ConfirmKeys { .. }))
+    );
+}
+
+#[test]
+fn view_with_a_lost_key_is_never_acked() {
+    let mut harness = Harness::start(false);
+    harness.send_keys(Keys::Accepting { old: FIRST_KEY, new: SECOND_KEY });
+    harness.persist();
+    assert!(harness.client.needs_reconnect());
+    assert_eq!((harness.take_messages(), harness.check_forwarding()), (vec![], Ok(())));
+
+    // The next connection has to last until the snapshot that repairs the view.
+    harness.connect();
+    harness.send_welcome();
+    assert!(!harness.client.needs_reconnect());
+    harness.receive(build_snapshot(5, Keys::Single(FIRST_KEY)));
+    harness.persist();
+    assert!(harness.take_messages().contains(&build_ack(5)));
+}
+
+#[test]
+fn resync_keys_survive_a_lost_connection_and_a_lagging_replica() {
+    let mut harness = Harness::start(true);
+    harness.connect();
+    harness.receive(ControllerMessage::ResyncRequired {
+        reason: ResyncReason::CutOff,
+        key_request: Some(Generation(8)),
+    });
+    assert_eq!(
+        (harness.take_messages(), harness.check_forwarding()),
+        (vec![], Err(StopReason::CutOff))
+    );
+    harness.persist();
+    assert_eq!(harness.disk.header.lease, None);
+    assert!(matches!(harness.take_messages()[..], [NodeMessage::Resync(Some(_))]));
+
+    harness.reconnect();
+    harness.persist();
+    assert_eq!(harness.list_stored_keys(), [FIRST_KEY, SECOND_KEY]);
+    harness.receive(build_snapshot(9, Keys::Single(SECOND_KEY)));
+    harness.persist();
+    assert_eq!(harness.check_forwarding(), Err(StopReason::CutOff));
+    harness.grant_lease(9, true);
+    assert_eq!(
+        (harness.list_stored_keys(), harness.check_forwarding()),
+        (vec![SECOND_KEY], Ok(()))
+    );
+}
+
+#[test]
+fn lease_needs_its_own_request_and_generation_and_counts_from_the_request() {
+    let mut harness = Harness::start(false);
+    harness.restart();
+    harness.reconnect();
+    let (request_id, asked_at) =
+        (find_lease_request(&harness.take_messages()).unwrap(), harness.clock.boot_ms);
+    harness.clock.boot_ms += 5000;
+    harness.send_grant(request_id - 1000, 2, 1, false);
+    harness.send_grant(request_id, 2, 2, false);
+    assert_eq!(harness.check_forwarding(), Err(StopReason::NoLease));
+    harness.send_generation(&[]);
+    assert_eq!(harness.client.check_forwarding(asked_at + LEASE_MS - 1), Ok(()));
+    assert_eq!(harness.client.check_forwarding(asked_at + LEASE_MS), Err(StopReason::LeaseExpired));
+
+    harness.clock.boot_ms = harness.client.poll_timeout(harness.clock.boot_ms).unwrap();
+    assert!(harness.clock.boot_ms <= asked_at + LEASE_MS / 3);
+    assert!(find_lease_request(&harness.take_messages()).is_some());
+}
+
+#[test]
+fn offline_start_never_extends_a_lease() {
+    // The lease was saved at boot_id=1, boot_ms=1000 and unix_ms=1,000,000.
+    let test_cases = [
+        ("restart", (1, 11_000, 1_010_000), Some(80_000)),
+        ("restart after a step backwards", (1, 11_000, 5), Some(80_000)),
+        ("restart after expiry", (1, 91_000, 1_000_000), None),
+        ("reboot", (2, 500, 1_030_000), Some(60_000)),
+        ("reboot after expiry", (2, 500, 1_090_000), None),
+        ("reboot with a reset clock", (2, 500, 5), None),
+        ("reboot with a stopped clock", (2, 40_000, 1_000_000), Some(50_000)),
+    ];
+    for (case, (boot_id, boot_ms, unix_ms), expected_remaining_ms) in test_cases {
+        let mut harness = Harness::start(true);
+        harness.clock = ClockReading { boot_id, boot_ms, unix_ms };
+        harness.restart();
+        let remaining_ms = harness.client.get_lease_expiry(boot_ms).map(|expiry| expiry - boot_ms);
+        assert_eq!(remaining_ms, expected_remaining_ms, "case={case}");
+    }
+}
+
+#[test]
+fn shutdown_releases_the_newest_epoch_once_no_lease_is_on_disk() {
+    let mut harness = Harness::start(true);
+    harness.clock.boot_ms += LEASE_MS / 2;
+    let request_id = find_lease_request(&harness.take_messages()).unwrap();
+    harness.client.shut_down();
+    assert_eq!(harness.check_forwarding(), Err(StopReason::ShutDown));
+    harness.send_grant(request_id, 2, 1, false);
+    assert_eq!(harness.take_messages(), [NodeMessage::Status(NodeStatus::default())]);
+    harness.persist();
+    assert_eq!(harness.take_messages(), [NodeMessage::ReleaseLease { epoch: 2 }]);
+    assert!(!harness.client.is_shutdown_complete());
+    harness.receive(ControllerMessage::LeaseReleased);
+    assert!(harness.client.is_shutdown_complete());
+}
+
+#[test]
+fn only_revocation_among_the_rejections_stops_forwarding() {
+    let test_cases = [
+        (Rejection::Unavailable, Ok(())),
+        (Rejection::DifferentHistory(Generation(1)), Ok(())),
+        (Rejection::UnknownKey, Ok(())),
+        (Rejection::Revoked, Err(StopReason::Revoked)),
+    ];
+    for (rejection, expected) in test_cases {
+        let mut harness = Harness::start(true);
+        harness.connect();
+        assert!(harness.client.handle_message(ControllerMessage::Reject(rejection)).is_err());
+        harness.persist();
+        assert_eq!(harness.check_forwarding(), expected);
+        assert_eq!(harness.disk.header.lease.is_some(), expected.is_ok());
+    }
+}
+
+#[test]
+fn peering_request_is_repeated_on_each_connection() {
+    let mut harness = Harness::start(false);
+    harness.client.request_peering(PeerTarget::Name("depot".into()));
+    let request = NodeMessage::RequestPeering(PeerTarget::Name("depot".into()));
+    assert!(harness.take_messages().contains(&request));
+    harness.reconnect();
+    assert!(harness.take_messages().contains(&request));
+}
+
+#[test]
+fn metered_node_defers_only_the_acks_of_empty_ranges() {
+    let mut harness = Harness::start(false);
+    harness.config.defers_empty_acks = true;
+    harness.restart();
+    harness.reconnect();
+    harness.grant_lease(1, false);
+    harness.take_messages();
+    harness.send_generation(&[]);
+    harness.persist();
+    assert_eq!(harness.take_messages(), []);
+    harness.client.request_heartbeat();
+    assert_eq!(harness.take_messages(), [build_ack(2), NodeMessage::Heartbeat]);
+    harness.send_generation(&[Operation::EditRules(Arc::default())]);
+    harness.persist();
+    assert_eq!(harness.take_messages(), [build_ack(3)]);
+}
