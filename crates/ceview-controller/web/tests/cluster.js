@@ -1,0 +1,85 @@
+// A lab cluster with agents, driven through the command line.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
+
+const BINARY = process.env.CEVIEW_BINARY;
+const TIMEOUT_MS = 60_000;
+
+export async function waitUntil(description, condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    if (Date.now() > deadline) throw new Error(`timed out waiting until ${description}`);
+    await setTimeout(100);
+  }
+}
+
+export class Cluster {
+  #agents = new Map();
+
+  async start() {
+    this.directory = await mkdtemp(join(tmpdir(), "ceview-web-"));
+    this.labDirectory = join(this.directory, "lab");
+    await this.runCommand("lab", "up", "--dir", this.labDirectory, "--nodes", "0");
+    this.lab = JSON.parse(await readFile(join(this.labDirectory, "lab.json"), "utf8"));
+    const { controllers } = await this.readJson("controller", "status");
+    this.url = `https://${controllers[0].api_address}/`;
+  }
+
+  async stop() {
+    await Promise.all([...this.#agents.keys()].map((name) => this.killAgent(name)));
+    await this.runCommand("lab", "down", "--dir", this.labDirectory);
+    await rm(this.directory, { recursive: true });
+  }
+
+  async runCommand(...args) {
+    const env = { ...process.env, CEVIEW_CONFIG: this.lab?.config };
+    const { stdout } = await promisify(execFile)(BINARY, args, { env, timeout: TIMEOUT_MS });
+    return stdout.trim();
+  }
+
+  async readJson(...args) {
+    return JSON.parse(await this.runCommand(...args, "--json"));
+  }
+
+  async applyPolicy(text) {
+    const path = join(this.directory, "policy.hujson");
+    await writeFile(path, text);
+    return this.readJson("policy", "apply", path, "--wait", "complete");
+  }
+
+  /** Starts or restarts `nodeCount` nodes, and returns when they are live. */
+  async startAgent(name, nodeCount, tag) {
+    const token = await this.runCommand("token", "create", "--tag", tag, "--reusable");
+    const args = [
+      "agent",
+      "--data-dir",
+      join(this.directory, name),
+      "--token",
+      token,
+      "--name",
+      name,
+    ];
+    args.push("--nodes", nodeCount, "--listen", "127.0.0.1:0");
+    this.#agents.set(name, spawn(BINARY, args, { stdio: "ignore" }));
+    await this.waitForNodes(tag, "live", nodeCount);
+  }
+
+  async killAgent(name) {
+    const agent = this.#agents.get(name);
+    this.#agents.delete(name);
+    if (agent.kill("SIGKILL")) await once(agent, "exit");
+  }
+
+  waitForNodes(tag, state, nodeCount) {
+    return waitUntil(`${nodeCount} nodes with ${tag} are ${state}`, async () => {
+      const nodes = await this.readJson("node", "list", "--tag", tag);
+      return nodes.filter((node) => node.state === state).length === nodeCount;
+    });
+  }
+}

@@ -1,0 +1,15 @@
+//! Runs the browser tests of the web page against this build.
+
+use std::process::Command;
+
+#[test]
+#[ignore = "needs chromium, Node.js and `npm ci` in crates/ceview-controller/web"]
+fn web_page_follows_a_live_cluster() {
+    let status = Command::new("node")
+        .args(["--test-reporter=spec", "tests/page.test.js"])
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../ceview-controller/web"))
+        .env("CEVIEW_BINARY", env!("CARGO_BIN_EXE_ceview"))
+        .status()
+        .expect("node is installed");
+    assert!(status.success(), "the browser tests ended with {status}");
+}

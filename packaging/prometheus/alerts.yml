@@ -1,0 +1,97 @@
+# Example alerts. Adjust the thresholds to the fleet.
+groups:
+  - name: ceview
+    rules:
+      - alert: CeviewNoLeader
+        expr: max by (job) (ceview_has_leader) == 0
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: "No controller has a leader"
+          description: "Peered nodes keep forwarding, but no change can be saved and restarted nodes cannot start. Run `ceview controller status`."
+
+      - alert: CeviewControllersUnreachable
+        expr: max by (job) (up{job="ceview"}) == 0
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "No controller answers scrapes"
+          description: "Check the controllers, and the token and certificate authority of the scrape."
+
+      - alert: CeviewControllerDown
+        expr: up{job="ceview"} == 0
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Controller {{ $labels.instance }} is down"
+          description: "Restart or replace it before another one fails."
+
+      - alert: CeviewControllerBlocked
+        expr: ceview_is_blocked == 1 or ceview_has_leader == 0
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Controller {{ $labels.instance }} cannot vote or save"
+          description: "`ceview controller status` gives the reason."
+
+      - alert: CeviewChangeNotEnforced
+        expr: max by (job, kind) (ceview_oldest_unenforced_change_age_seconds{kind=~"policy|revocation"}) > 60
+        labels:
+          severity: page
+        annotations:
+          summary: "A {{ $labels.kind }} change is not enforced after a minute"
+          description: "`ceview change show ID` names what it waits for."
+
+      - alert: CeviewRuleChangeOpen
+        expr: max by (job, kind) (ceview_oldest_open_change_age_seconds{kind=~"policy|revocation"}) > 600
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Traffic that a {{ $labels.kind }} change removed may still flow"
+          description: "`ceview change show ID` lists the flows. For a machine that is off, run `ceview node confirm-down NAME`."
+
+      - alert: CeviewCutOffHeld
+        expr: max by (job) (ceview_held_cut_offs) > 0
+        labels:
+          severity: page
+        annotations:
+          summary: "A deadline would cut off most of the fleet"
+          description: "Find out why the nodes are late before running `ceview change approve-cut-off ID`."
+
+      - alert: CeviewNodesFailing
+        expr: max by (job) (ceview_failing_nodes) > 0
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} nodes cannot apply generations"
+          description: "`ceview node list` shows their errors; the usual cause is a full disk."
+
+      - alert: CeviewNodesCutOff
+        expr: max by (job) (delta(ceview_nodes{state="cut_off"}[15m])) > 0
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Nodes were cut off"
+          description: "They resync when they return. `ceview node list --state cut-off` lists them."
+
+      - alert: CeviewFleetOffline
+        expr: max by (job) (ceview_nodes{state="offline"}) > 0.25 * max by (job) (ceview_nodes{state="live"})
+        for: 5m
+        labels:
+          severity: page
+        annotations:
+          summary: "Over a fifth of the nodes are offline"
+          description: "`ceview node list --state offline` shows whether they share a site."
+
+      - alert: CeviewAuthorityExpiring
+        expr: min by (job) (ceview_authority_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels:
+          severity: ticket
+        annotations:
+          summary: "The certificate authority expires within 90 days"
+          description: "Rotate it early enough for every offline node to learn the new one."

@@ -1,0 +1,20 @@
+# Scrapes every controller. Each one reports the whole mesh, so the alerts aggregate by job.
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: ceview
+    scrape_interval: 15s
+    scheme: https
+    authorization:
+      # The output of: ceview token create --operator prometheus --read-only
+      credentials_file: /etc/prometheus/ceview-token
+    tls_config:
+      # The `trust_anchors` value of the operator's configuration file.
+      ca_file: /etc/prometheus/ceview-ca.pem
+      server_name: controller.ceview.internal
+    static_configs:
+      - targets:
+          - controller-1.example.com:7102
+          - controller-2.example.com:7102
+          - controller-3.example.com:7102
