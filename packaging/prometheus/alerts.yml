@@ -77,7 +77,7 @@ groups:
           severity: ticket
         annotations:
           summary: "Nodes were cut off"
-          description: "They resync when they return. `ceview node list --state cut-off` lists them."
+          description: "They resync when they return. `ceview node list --state cut_off` lists them."
 
       - alert: CeviewFleetOffline
         expr: max by (job) (ceview_nodes{state="offline"}) > 0.25 * max by (job) (ceview_nodes{state="live"})
