@@ -130,7 +130,11 @@ impl Counters {
     }
 
     pub(crate) fn count_drop(&mut self, reason: DropReason) {
-        self.drop_counts[reason as usize] += 1;
+        self.count_drops(reason, 1);
+    }
+
+    pub(crate) fn count_drops(&mut self, reason: DropReason, count: usize) {
+        self.drop_counts[reason as usize] += count as u64;
     }
 }
 

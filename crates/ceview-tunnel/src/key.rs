@@ -4,6 +4,7 @@ use std::fmt;
 
 use ceview_model::WireguardKey;
 use x25519_dalek::{PublicKey, StaticSecret};
+use zeroize::Zeroizing;
 
 /// An X25519 private key and its public key. The private half is zeroized on drop.
 #[derive(Clone)]
@@ -25,6 +26,19 @@ impl PrivateKey {
 
     pub fn public_key(&self) -> WireguardKey {
         self.public_key
+    }
+
+    /// Returns a key that only this key's owner and the owner of `other` can compute, or `None` if
+    /// `other` is a low-order point. `purpose` separates it from every other use of the two keys.
+    pub(crate) fn derive_shared_key(
+        &self,
+        other: WireguardKey,
+        purpose: &str,
+    ) -> Option<Zeroizing<[u8; 32]>> {
+        let shared = self.secret.diffie_hellman(&PublicKey::from(other.0));
+        shared
+            .was_contributory()
+            .then(|| Zeroizing::new(blake3::derive_key(purpose, shared.as_bytes())))
     }
 }
 

@@ -3,10 +3,23 @@
 //! [`DataPlane`] performs no I/O and reads no clock: its output is a function of its seed and its
 //! inputs. `docs/data-plane.md` describes the protocol.
 
+mod confirmations;
 mod data_plane;
+mod directory;
+mod engine;
 mod event;
+mod filter;
+mod handshake_queue;
+mod idle;
 mod key;
 mod output;
+mod packet;
+mod packet_queue;
+mod peering;
+pub mod relay;
+mod time;
+mod transport;
+mod tunnel;
 
 pub use data_plane::{Config, Context, DataPlane};
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
@@ -18,3 +31,8 @@ pub const DEFAULT_MTU: usize = 1280;
 
 /// The largest IP packet that a tunnel carries.
 pub const MAX_PACKET_SIZE: usize = 65_000;
+
+/// Hashes with a seed of the caller's choice, so that iteration order is reproducible. A map whose
+/// keys come from the network needs a secret seed.
+type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;

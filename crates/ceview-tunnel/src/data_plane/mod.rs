@@ -1,0 +1,270 @@
+//! The interface of the data plane, and the state that it keeps for each active peer.
+
+mod inbound;
+mod outbound;
+mod timers;
+mod view_change;
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use ceview_model::{NodeId, NodeView};
+use rand::RngExt;
+use smallvec::SmallVec;
+
+use crate::confirmations::ConfirmationBatch;
+use crate::directory::Directory;
+use crate::filter::Filter;
+use crate::idle::IdleTracker;
+use crate::packet_queue::{PacketQueue, QueueBudget};
+use crate::peering::PeeringRequests;
+use crate::transport::Transport;
+use crate::tunnel::{Tunnel, TunnelContext, get_replaced_key};
+use crate::{Counters, HashMap, Output, PeerStatus, PrivateKey};
+use timers::RevocationSweep;
+
+pub struct Config {
+    /// Fresh entropy for each data plane and each start. A repeated seed repeats ephemeral keys,
+    /// which is safe only in tests.
+    pub seed: [u8; 32],
+    /// The time since the Unix epoch at creation: the later of the wall clock and the persisted
+    /// [`DataPlane::get_timestamp_high_water`]. Peers reject handshakes if it goes backwards.
+    pub unix_time: Duration,
+}
+
+/// What each call borrows from the driver.
+pub struct Context<'a> {
+    pub view: &'a NodeView,
+    /// Must not decrease between calls.
+    pub now: Instant,
+    pub output: &'a mut Output,
+}
+
+/// The tunnels, filter and address translation of one node.
+///
+/// After any call that takes a [`Context`], the driver:
+///
+/// 1. drains the [`Output`]. It does so before it acknowledges a later generation, because the
+///    packets in it were filtered by the rules of their time (R4);
+/// 2. calls [`Self::step_handshake`] while [`Self::has_handshake_work`], between batches of packets;
+/// 3. arms a timer for [`Self::poll_timeout`].
+///
+/// A new data plane has no keys and does not forward.
+pub struct DataPlane {
+    transport: Transport,
+    directory: Directory,
+    /// Only the peers that have a session, a flow or a waiting packet.
+    peers: HashMap<NodeId, Box<PeerState>>,
+    /// The `deadline` of each entry of `peers`.
+    timers: BTreeSet<(Instant, NodeId)>,
+    /// The peers that had flows when they lost each address (R16).
+    former_owners: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
+    peerings: PeeringRequests,
+    idle: IdleTracker,
+    confirmations: ConfirmationBatch,
+    /// The number of `peers` with `is_on_old_local_key`.
+    old_local_key_peer_count: usize,
+    /// Flows are revalidated when they see a new value, so a rule swap takes constant time.
+    rule_version: u64,
+    revocation_sweep: RevocationSweep,
+    queue_budget: QueueBudget,
+    /// Holds an outbound packet during its translation.
+    translation_buffer: Vec<u8>,
+    is_forwarding: bool,
+    is_egress_check_skipped: bool,
+}
+
+struct PeerState {
+    tunnel: Tunnel,
+    filter: Filter,
+    /// Packets from local applications that wait for a session.
+    outbound: PacketQueue,
+    /// Inbound fragments that overtook their first fragment.
+    orphan_fragments: PacketQueue,
+    /// This peer's keys in `DataPlane::former_owners`.
+    former_addresses: Vec<Ipv4Addr>,
+    /// Whether a live session uses the key that each end is replacing (R12).
+    is_on_old_local_key: bool,
+    is_on_old_remote_key: bool,
+    deadline: Option<Instant>,
+}
+
+impl PeerState {
+    fn new(transport: &Transport) -> Box<Self> {
+        Box::new(Self {
+            tunnel: Tunnel::default(),
+            filter: Filter::new(transport.hasher.clone()),
+            outbound: PacketQueue::default(),
+            orphan_fragments: PacketQueue::default(),
+            former_addresses: Vec::new(),
+            is_on_old_local_key: false,
+            is_on_old_remote_key: false,
+            deadline: None,
+        })
+    }
+}
+
+impl DataPlane {
+    pub fn new(config: Config, view: &NodeView, now: Instant) -> Self {
+        let mut data_plane = Self {
+            transport: Transport::new(&config, now),
+            directory: Directory::default(),
+            peers: HashMap::default(),
+            timers: BTreeSet::new(),
+            former_owners: HashMap::default(),
+            peerings: PeeringRequests::default(),
+            idle: IdleTracker::new(now),
+            confirmations: ConfirmationBatch::default(),
+            old_local_key_peer_count: 0,
+            rule_version: 0,
+            revocation_sweep: RevocationSweep::default(),
+            queue_budget: QueueBudget::default(),
+            translation_buffer: Vec::new(),
+            is_forwarding: false,
+            is_egress_check_skipped: false,
+        };
+        for peer in view.peers.values() {
+            data_plane.directory.insert_new(None, &peer.record);
+        }
+        for owner in data_plane.list_confirmed_owners(view) {
+            data_plane.confirmations.push(owner, now);
+        }
+        data_plane
+    }
+
+    /// Replaces the keys on which the node listens: those in its record, and one that it has
+    /// generated but not yet seen there. [`Self::handle_view_change`] erases a retired key by
+    /// itself, and the driver must not pass that key again.
+    pub fn set_private_keys(&mut self, context: &mut Context<'_>, keys: &[PrivateKey]) {
+        let Transport { keyring, rng, clock, .. } = &mut self.transport;
+        keyring.retain(|held| keys.iter().any(|key| key.public_key() == held));
+        for key in keys {
+            if !keyring.contains(key.public_key()) {
+                keyring.insert(key, rng.random(), clock);
+            }
+        }
+        self.handle_local_keys_change(context);
+        self.poll_relays(context);
+    }
+
+    /// Starts or stops all traffic (R17, R19). Stopping drops the sessions and keeps the flows.
+    pub fn set_forwarding(&mut self, context: &mut Context<'_>, is_forwarding: bool) {
+        if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
+            self.update_all_tunnels(context, |_, _| {});
+            self.release_early_initiations();
+            self.poll_relays(context);
+        }
+    }
+
+    /// Sets `peering_idle_timeout`. No peer is reported idle before the first call.
+    pub fn set_idle_timeout(&mut self, timeout: Duration) {
+        self.idle.set_timeout(timeout);
+    }
+
+    /// Test hook: the packets that follow are sent even if the rules deny them, as a hostile node
+    /// would send them.
+    pub fn set_egress_check_skipped(&mut self, is_skipped: bool) {
+        self.is_egress_check_skipped = is_skipped;
+    }
+
+    /// Sets the addresses of the UDP socket and the relay, which is the address of the controller
+    /// that the node is connected to. The data plane then finds out whether it is behind NAT and
+    /// emits [`Event::EndpointsChanged`](crate::Event::EndpointsChanged). Call it after each
+    /// `Welcome` and whenever a local address changes.
+    pub fn set_network(
+        &mut self,
+        context: &mut Context<'_>,
+        local_addresses: &[SocketAddr],
+        relay: Option<SocketAddr>,
+    ) {
+        self.transport.relays.set_network(context, local_addresses, relay);
+        self.poll_relays(context);
+    }
+
+    /// Must follow each `NodeView::set_endpoints` that returned true.
+    pub fn handle_endpoints_change(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        if let Some(state) = self.peers.get_mut(&peer_id) {
+            state.tunnel.handle_path_change(context.now);
+            self.poll_peer(context, peer_id);
+            self.poll_relays(context);
+        }
+    }
+
+    /// Lists every owner whose switch this node can confirm now, for use after a reconnect.
+    pub fn list_confirmed_owners(&self, view: &NodeView) -> Vec<NodeId> {
+        let owners = std::iter::once(view.local.id).chain(view.peers.keys().copied());
+        owners.filter(|&owner| self.can_confirm(view, owner)).collect()
+    }
+
+    /// Lists every peer that is idle now, for use after a reconnect.
+    pub fn list_idle_peers(&self, view: &NodeView, now: Instant) -> Vec<NodeId> {
+        let unused = self.idle.iter_unused(view, |peer_id| self.peers.contains_key(&peer_id));
+        unused.filter(|&(_, idle_at)| idle_at <= now).map(|(peer_id, _)| peer_id).collect()
+    }
+
+    /// Returns the peer that owns `address` now.
+    pub fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
+        self.directory.find_by_address(address)
+    }
+
+    /// Returns `None` for a peer without a session.
+    pub fn get_peer_status(&self, peer_id: NodeId, now: Instant) -> Option<PeerStatus> {
+        let state = self.peers.get(&peer_id)?;
+        state.tunnel.get_status(now, state.filter.count_flows())
+    }
+
+    /// Returns the number of peers with a session. Takes time in proportion to that number.
+    pub fn count_tunnels(&self) -> usize {
+        self.peers.values().filter(|state| state.tunnel.has_live_session(|_| true)).count()
+    }
+
+    pub fn get_counters(&self) -> &Counters {
+        &self.transport.counters
+    }
+
+    /// Returns the newest timestamp in a handshake or a relay frame, as a time since the Unix epoch.
+    pub fn get_timestamp_high_water(&self) -> Duration {
+        self.transport.clock.get_high_water()
+    }
+
+    fn can_forward(&self, view: &NodeView) -> bool {
+        self.is_forwarding && !view.local.is_cut_off
+    }
+
+    fn can_confirm(&self, view: &NodeView, owner: NodeId) -> bool {
+        let is_old_key_in_use = if owner == view.local.id {
+            self.old_local_key_peer_count > 0
+                || !self.transport.keyring.contains(view.local.keys.active())
+        } else {
+            self.peers.get(&owner).is_some_and(|state| state.is_on_old_remote_key)
+        };
+        !is_old_key_in_use
+            && view.get_record(owner).is_some_and(|record| get_replaced_key(&record.keys).is_some())
+    }
+
+    /// Calls `action` on the tunnel of an active peer, and then polls that peer.
+    fn update_tunnel<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        action: impl FnOnce(&mut Tunnel, &mut TunnelContext<'_, '_>) -> T,
+    ) -> Option<T> {
+        let (state, peer) = self.peers.get_mut(&peer_id).zip(context.view.peers.get(&peer_id))?;
+        let transport = &mut self.transport;
+        let result =
+            action(&mut state.tunnel, &mut TunnelContext { node: context, transport, peer });
+        self.poll_peer(context, peer_id);
+        Some(result)
+    }
+
+    fn update_all_tunnels(
+        &mut self,
+        context: &mut Context<'_>,
+        action: impl Fn(&mut Tunnel, &mut TunnelContext<'_, '_>),
+    ) {
+        for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.update_tunnel(context, peer_id, &action);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The path of a packet from a local application into a tunnel.
+
+use std::net::Ipv4Addr;
+
+use ceview_model::control::PeeringRefusal;
+use ceview_model::{Addresses, NodeId};
+
+use super::{Context, DataPlane, PeerState};
+use crate::filter::{Denial, Direction, FilterContext};
+use crate::packet::{Packet, write_rejection};
+use crate::packet_queue::{PacketOptions, QUEUE_TIMEOUT};
+use crate::tunnel::TunnelContext;
+use crate::{DropReason, RefusalReason};
+
+enum Failure {
+    /// The application is told.
+    Refused(RefusalReason),
+    Dropped(DropReason),
+}
+
+impl DataPlane {
+    /// Handles one IP packet from a local application, with complete checksums or with none.
+    pub fn handle_packet(&mut self, context: &mut Context<'_>, packet: &[u8]) {
+        let options = PacketOptions {
+            expires_at: context.now + QUEUE_TIMEOUT,
+            is_egress_check_skipped: self.is_egress_check_skipped,
+        };
+        self.send_packet(context, packet, options);
+        self.poll_relays(context);
+    }
+
+    /// Fails the packets that wait for `address`, and those that follow within a few seconds.
+    pub fn handle_peering_refusal(
+        &mut self,
+        context: &mut Context<'_>,
+        address: Ipv4Addr,
+        refusal: PeeringRefusal,
+    ) {
+        self.peerings.insert_refusal(address, refusal.into(), context.now);
+        self.release_waiting_packets(context, address);
+        self.poll_relays(context);
+    }
+
+    pub(super) fn release_waiting_packets(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
+        let Some(mut queue) = self.peerings.take_queue(address) else { return };
+        self.transport
+            .counters
+            .count_drops(DropReason::NoSession, queue.remove_expired(context.now));
+        for packet in queue.take_packets() {
+            self.send_packet(context, &packet.bytes, packet.options);
+        }
+    }
+
+    /// Routes, filters and sends a packet, which can be new or come from a queue.
+    pub(super) fn send_packet(
+        &mut self,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+        options: PacketOptions,
+    ) {
+        let Some(packet) = Packet::parse(bytes) else {
+            return self.transport.counters.count_drop(DropReason::MalformedPacket);
+        };
+        let bytes = &bytes[..packet.length];
+        match self.route_packet(context, &packet, bytes, options) {
+            Ok(()) => {}
+            Err(Failure::Dropped(reason)) => self.transport.counters.count_drop(reason),
+            Err(Failure::Refused(reason)) => {
+                self.transport.counters.count_drop(reason.into());
+                write_rejection(context.output, &packet, bytes, reason);
+            }
+        }
+    }
+
+    fn route_packet(
+        &mut self,
+        context: &mut Context<'_>,
+        packet: &Packet,
+        bytes: &[u8],
+        options: PacketOptions,
+    ) -> Result<(), Failure> {
+        let local = &context.view.local;
+        // The second test keeps a connection to the node itself working on a retired address.
+        if local.addresses.contains(packet.destination) || packet.source == packet.destination {
+            context.output.append_packet(bytes);
+            return Ok(());
+        }
+        if local.is_cut_off {
+            return Err(Failure::Refused(RefusalReason::LocalCutOff));
+        }
+        if !self.is_forwarding {
+            return Err(Failure::Dropped(DropReason::NotForwarding));
+        }
+        let Some(peer_id) = self.find_destination(context, packet) else {
+            return self.wait_for_peering(context, packet, bytes, options);
+        };
+        let result = self.send_to_peer(context, peer_id, packet, bytes, options);
+        if self.peers.get(&peer_id).is_some_and(|state| state.needs_poll()) {
+            self.poll_peer(context, peer_id);
+        }
+        result
+    }
+
+    /// An existing flow keeps its peer even if its address now belongs to another node.
+    fn find_destination(&self, context: &Context<'_>, packet: &Packet) -> Option<NodeId> {
+        let former_owners = self.former_owners.get(&packet.destination).into_iter().flatten();
+        let mut flow_owners = former_owners.copied().filter(|owner| {
+            self.peers
+                .get(owner)
+                .is_some_and(|state| state.filter.has_flow_for(context.now, packet))
+        });
+        flow_owners.next().or_else(|| self.directory.find_by_address(packet.destination))
+    }
+
+    fn wait_for_peering(
+        &mut self,
+        context: &mut Context<'_>,
+        packet: &Packet,
+        bytes: &[u8],
+        options: PacketOptions,
+    ) -> Result<(), Failure> {
+        if !context.view.local.addresses.contains(packet.source) {
+            return Err(self.classify_invalid_address(packet));
+        }
+        let is_retired = self.directory.is_retired(packet.destination);
+        let refusal = self.peerings.find_refusal(packet.destination, context.now);
+        // A retired address is requested too, because a node that is no peer may have it by now.
+        let queue = refusal.is_none().then(|| self.peerings.request(context, packet.destination));
+        if let Some(reason) = is_retired.then_some(RefusalReason::AddressRetired).or(refusal) {
+            return Err(Failure::Refused(reason));
+        }
+        let is_queued =
+            queue.flatten().is_some_and(|queue| queue.push(&self.queue_budget, bytes, options));
+        is_queued.then_some(()).ok_or(Failure::Dropped(DropReason::NoSession))
+    }
+
+    fn send_to_peer(
+        &mut self,
+        context: &mut Context<'_>,
+        peer_id: NodeId,
+        packet: &Packet,
+        bytes: &[u8],
+        options: PacketOptions,
+    ) -> Result<(), Failure> {
+        let (view, now, transport) = (context.view, context.now, &mut self.transport);
+        let peer =
+            view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
+        if peer.record.is_cut_off {
+            return Err(Failure::Refused(RefusalReason::PeerCutOff));
+        }
+        let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(transport));
+        if state.tunnel.is_refused(now) {
+            return Err(Failure::Refused(RefusalReason::LocalCutOff));
+        }
+        let filter_context =
+            FilterContext { view, peer: &peer.record, rule_version: self.rule_version, now };
+        let verdict =
+            state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
+        match verdict {
+            Ok(_) => {}
+            Err(Denial::NotAllowed | Denial::OrphanFragment) if options.is_egress_check_skipped => {
+            }
+            Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
+            Err(Denial::OrphanFragment) => {
+                return Err(Failure::Dropped(DropReason::OrphanFragment));
+            }
+            Err(Denial::InvalidAddress) => return Err(self.classify_invalid_address(packet)),
+        }
+
+        let (source, destination) =
+            Addresses::select_wire_pair(view.local.addresses, peer.record.addresses);
+        let wire_bytes = if packet.needs_translation(source, destination) {
+            bytes.clone_into(&mut self.translation_buffer);
+            packet.translate(&mut self.translation_buffer, source, destination);
+            &self.translation_buffer
+        } else {
+            bytes
+        };
+        if state
+            .tunnel
+            .send_packet(&mut TunnelContext { node: context, transport, peer }, wire_bytes)
+        {
+            transport.counters.sent_packet_count += 1;
+        } else if !state.outbound.push(&self.queue_budget, bytes, options) {
+            return Err(Failure::Dropped(DropReason::NoSession));
+        }
+        Ok(())
+    }
+
+    fn classify_invalid_address(&self, packet: &Packet) -> Failure {
+        if self.directory.is_retired(packet.source) || self.directory.is_retired(packet.destination)
+        {
+            Failure::Refused(RefusalReason::AddressRetired)
+        } else {
+            Failure::Dropped(DropReason::InvalidAddress)
+        }
+    }
+}

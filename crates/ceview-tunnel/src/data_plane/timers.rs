@@ -1,0 +1,210 @@
+//! Runs the timers of the data plane, and keeps each peer's derived state current.
+
+use std::time::{Duration, Instant};
+
+use ceview_model::NodeId;
+
+use super::{Context, DataPlane, PeerState};
+use crate::filter::FilterContext;
+use crate::time::Deadline;
+use crate::tunnel::{TunnelContext, get_replaced_key};
+use crate::{DropReason, Event};
+
+/// Bounds the time of one `handle_timeout` call on a hub.
+const MAX_PEERS_PER_TIMEOUT: usize = 256;
+
+/// Keeps the sweep out of the time in which nodes apply and acknowledge a rule change.
+const REVOCATION_SWEEP_DELAY: Duration = Duration::from_millis(500);
+
+/// Visits the active peers after a rule change, to reset idle connections that it revoked.
+#[derive(Default)]
+pub(super) struct RevocationSweep {
+    /// When the next pass starts, or the current one continues.
+    due_at: Option<Instant>,
+    remaining: Vec<NodeId>,
+    is_pass_needed: bool,
+}
+
+impl RevocationSweep {
+    pub fn schedule(&mut self, now: Instant) {
+        self.is_pass_needed = true;
+        self.due_at.get_or_insert(now + REVOCATION_SWEEP_DELAY);
+    }
+}
+
+impl PeerState {
+    /// Returns whether the last packet made a timer due earlier than `deadline`.
+    pub(super) fn needs_poll(&self) -> bool {
+        let timeouts = [self.filter.poll_timeout(), self.orphan_fragments.poll_timeout()];
+        self.tunnel.needs_poll()
+            || self
+                .deadline
+                .is_none_or(|deadline| timeouts.iter().flatten().any(|&at| at < deadline))
+    }
+}
+
+impl DataPlane {
+    /// Returns when to call [`Self::handle_timeout`], which can be in the past.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            self.timers.first().map(|&(deadline, _)| deadline),
+            self.transport.handshakes.poll_timeout(),
+            self.transport.relays.poll_timeout(),
+            self.peerings.poll_timeout(),
+            self.idle.poll_timeout(),
+            self.confirmations.poll_timeout(),
+            self.revocation_sweep.due_at,
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    /// Runs a bounded number of due timers. An early call is harmless.
+    pub fn handle_timeout(&mut self, context: &mut Context<'_>) {
+        let (view, now) = (context.view, context.now);
+        for _ in 0..MAX_PEERS_PER_TIMEOUT {
+            let Some(&(_, peer_id)) = self.timers.first().filter(|&&(at, _)| at <= now) else {
+                break;
+            };
+            self.poll_peer(context, peer_id);
+        }
+        self.sweep_revocations(context);
+        let Self { transport, peerings, .. } = self;
+        let counters = &mut transport.counters;
+        counters.count_drops(DropReason::UnknownKey, transport.handshakes.remove_expired(now));
+        counters.count_drops(DropReason::NoSession, peerings.remove_expired(context));
+
+        let idle_peers = self.idle.scan(view, now, |peer_id| self.peers.contains_key(&peer_id));
+        if !idle_peers.is_empty() {
+            context.output.events.push(Event::PeersIdle(idle_peers));
+        }
+        let mut owners = self.confirmations.take_due(now);
+        owners.retain(|&owner| self.can_confirm(view, owner));
+        if !owners.is_empty() {
+            context.output.events.push(Event::KeysConfirmed(owners));
+        }
+        self.poll_relays(context);
+    }
+
+    /// Ends each public call that can send a datagram.
+    pub(super) fn poll_relays(&mut self, context: &mut Context<'_>) {
+        if self.transport.relays.take_has_moved() {
+            let now = context.now;
+            self.update_all_tunnels(context, |tunnel, _| tunnel.handle_path_change(now));
+        }
+        self.transport.relays.poll(context, &mut self.transport.clock);
+    }
+
+    /// Does whatever is due for an active peer, and then rearms its timer or drops its state.
+    pub(super) fn poll_peer(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        let (view, now) = (context.view, context.now);
+        let can_forward = self.can_forward(view);
+        let Some(state) = self.peers.get_mut(&peer_id) else { return };
+        let Some(peer) = view.peers.get(&peer_id) else {
+            state.filter.reset_all(context.output);
+            return self.remove_peer(context, peer_id);
+        };
+        let transport = &mut self.transport;
+        if !can_forward {
+            state.tunnel.close(transport);
+        }
+        let mut deadline = Deadline::new(now);
+        state.tunnel.poll(&mut TunnelContext { node: context, transport, peer }, &mut deadline);
+        state.filter.remove_expired(now);
+        let counters = &mut transport.counters;
+        counters.count_drops(DropReason::NoSession, state.outbound.remove_expired(now));
+        counters
+            .count_drops(DropReason::OrphanFragment, state.orphan_fragments.remove_expired(now));
+        // The packets are routed and filtered again as they leave, and refused if that is due.
+        let is_wait_over = state.tunnel.can_send(now)
+            || state.tunnel.is_refused(now)
+            || peer.record.is_cut_off
+            || !can_forward;
+        let released = is_wait_over.then(|| state.outbound.take_packets());
+        deadline.record(state.filter.poll_timeout());
+        deadline.record(state.outbound.poll_timeout());
+        deadline.record(state.orphan_fragments.poll_timeout());
+
+        let is_unused = deadline.next.is_none() && state.tunnel.is_unused(now);
+        self.set_deadline(peer_id, deadline.next);
+        self.track_old_keys(context, peer_id);
+        if is_unused {
+            self.remove_peer(context, peer_id);
+        }
+        for packet in released.into_iter().flatten() {
+            self.send_packet(context, &packet.bytes, packet.options);
+        }
+    }
+
+    fn set_deadline(&mut self, peer_id: NodeId, deadline: Option<Instant>) {
+        let Some(state) = self.peers.get_mut(&peer_id) else { return };
+        let previous = std::mem::replace(&mut state.deadline, deadline);
+        if previous != deadline {
+            if let Some(previous) = previous {
+                self.timers.remove(&(previous, peer_id));
+            }
+            self.timers.extend(deadline.map(|deadline| (deadline, peer_id)));
+        }
+    }
+
+    /// Proposes a confirmation for each old key that has just lost its last session (R12).
+    fn track_old_keys(&mut self, context: &Context<'_>, peer_id: NodeId) {
+        let Some(state) = self.peers.get_mut(&peer_id) else { return };
+        let view = context.view;
+        let old_local = get_replaced_key(&view.local.keys);
+        let old_remote =
+            view.peers.get(&peer_id).and_then(|peer| get_replaced_key(&peer.record.keys));
+        let is_on_local = state.tunnel.has_live_session(|keys| Some(keys.local) == old_local);
+        let is_on_remote = state.tunnel.has_live_session(|keys| Some(keys.remote) == old_remote);
+        if std::mem::replace(&mut state.is_on_old_remote_key, is_on_remote) && !is_on_remote {
+            self.confirmations.push(peer_id, context.now);
+        }
+        let was_on_local = std::mem::replace(&mut state.is_on_old_local_key, is_on_local);
+        self.old_local_key_peer_count += usize::from(is_on_local);
+        self.old_local_key_peer_count -= usize::from(was_on_local);
+        if was_on_local && self.old_local_key_peer_count == 0 {
+            self.confirmations.push(view.local.id, context.now);
+        }
+    }
+
+    fn remove_peer(&mut self, context: &Context<'_>, peer_id: NodeId) {
+        if let Some(state) = self.peers.get_mut(&peer_id) {
+            state.tunnel.close(&mut self.transport);
+        }
+        self.set_deadline(peer_id, None);
+        self.track_old_keys(context, peer_id);
+        let Some(state) = self.peers.remove(&peer_id) else { return };
+        for address in &state.former_addresses {
+            if let Some(mut owners) = self.former_owners.remove(address) {
+                owners.retain(|owner| *owner != peer_id);
+                self.former_owners.extend((!owners.is_empty()).then_some((*address, owners)));
+            }
+        }
+        if context.view.peers.contains_key(&peer_id) {
+            self.idle.record_use(peer_id, context.now);
+        }
+    }
+
+    fn sweep_revocations(&mut self, context: &mut Context<'_>) {
+        let (view, now, sweep) = (context.view, context.now, &mut self.revocation_sweep);
+        if sweep.due_at.take_if(|due_at| *due_at <= now).is_none() {
+            return;
+        }
+        if sweep.remaining.is_empty() && std::mem::take(&mut sweep.is_pass_needed) {
+            sweep.remaining = self.peers.keys().copied().collect();
+        }
+        let batch_start = sweep.remaining.len().saturating_sub(MAX_PEERS_PER_TIMEOUT);
+        for peer_id in sweep.remaining.drain(batch_start..) {
+            if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
+            {
+                let (peer, rule_version) = (&peer.record, self.rule_version);
+                let filter_context = FilterContext { view, peer, rule_version, now };
+                state.filter.reset_revoked(&filter_context, context.output);
+            }
+        }
+        if !sweep.remaining.is_empty() {
+            sweep.due_at = Some(now);
+        } else if sweep.is_pass_needed {
+            sweep.schedule(now);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! One connection-tracking entry.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::{Duration, Instant};
+
+use ceview_model::{ICMP, TCP};
+
+use super::{Direction, FilterContext};
+use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
+use crate::{Event, FlowRefusal, Output, RefusalReason};
+
+const TCP_ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// For a connection that has seen only one direction, a reset, or both FINs.
+const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A revoked entry stays, so that its packets are not taken for those of another flow.
+const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
+const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
+const ICMP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Identifies a flow with one peer. It has no addresses, so it outlives them (R16).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct FlowKey {
+    pub protocol: u8,
+    pub local_port: Port,
+    pub remote_port: Port,
+}
+
+impl FlowKey {
+    /// Returns the port by which rules select this flow if it was opened in direction `origin`.
+    pub fn get_service_port(self, origin: Direction) -> u16 {
+        match origin {
+            _ if self.protocol == ICMP => 0,
+            Direction::Outbound => self.remote_port as u16,
+            Direction::Inbound => self.local_port as u16,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct AddressPair {
+    pub local: Ipv4Addr,
+    pub remote: Ipv4Addr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Allowed,
+    Revoked { is_reported: bool },
+}
+
+#[derive(Debug)]
+pub(super) struct Flow {
+    /// The addresses that the local application uses. They can be retired.
+    pub addresses: AddressPair,
+    pub expires_at: Instant,
+    origin: Direction,
+    verdict: Verdict,
+    /// The version under which `verdict` was computed.
+    rule_version: u64,
+    tcp: TcpState,
+}
+
+#[derive(Debug, Default)]
+struct TcpState {
+    /// Tells a retransmitted SYN from a new connection on the same ports.
+    initial_sequence: Option<u32>,
+    /// The last sequence number that the local application sent, and the next that it expects.
+    local_numbers: Option<(u32, u32)>,
+    /// Both indexed by `Direction`.
+    has_segment: [bool; 2],
+    has_fin: [bool; 2],
+    is_reset: bool,
+}
+
+impl Flow {
+    /// Creates the entry for a flow that the rules of `context` allow in direction `origin`.
+    pub fn new(context: &FilterContext<'_>, origin: Direction, addresses: AddressPair) -> Self {
+        Self {
+            addresses,
+            expires_at: context.now,
+            origin,
+            verdict: Verdict::Allowed,
+            rule_version: context.rule_version,
+            tcp: TcpState::default(),
+        }
+    }
+
+    /// Returns false for a segment on this flow's ports that opens another flow.
+    pub fn contains(&self, direction: Direction, kind: &SegmentKind) -> bool {
+        match kind {
+            SegmentKind::Tcp(tcp) if tcp.is_opening() => {
+                direction == self.origin && self.tcp.initial_sequence == Some(tcp.sequence)
+            }
+            SegmentKind::IcmpRequest => direction == self.origin,
+            _ => true,
+        }
+    }
+
+    /// Returns whether the current rules allow the flow in its original direction (R7).
+    pub fn revalidate(&mut self, context: &FilterContext<'_>, key: FlowKey) -> bool {
+        if self.rule_version != context.rule_version {
+            self.rule_version = context.rule_version;
+            if context.allows(self.origin, key) {
+                self.verdict = Verdict::Allowed;
+            } else if self.verdict == Verdict::Allowed {
+                self.verdict = Verdict::Revoked { is_reported: false };
+                self.expires_at = self.expires_at.min(context.now + REVOKED_TIMEOUT);
+            }
+        }
+        self.verdict == Verdict::Allowed
+    }
+
+    /// Turns a revoked flow into one that the rules allow in direction `origin`.
+    pub fn reopen(&mut self, origin: Direction) {
+        self.origin = origin;
+        self.verdict = Verdict::Allowed;
+    }
+
+    /// Records a segment, whether or not it passed.
+    pub fn observe(&mut self, now: Instant, direction: Direction, kind: &SegmentKind) {
+        let timeout = match kind {
+            _ if self.verdict != Verdict::Allowed => REVOKED_TIMEOUT,
+            SegmentKind::Tcp(tcp) => self.tcp.observe(direction, tcp),
+            SegmentKind::Datagram => DATAGRAM_TIMEOUT,
+            SegmentKind::IcmpRequest | SegmentKind::EchoReply => ICMP_TIMEOUT,
+        };
+        self.expires_at = now + timeout;
+    }
+
+    /// Marks a revocation as known to the local application. Returns whether it was unknown.
+    pub fn take_unreported_revocation(&mut self) -> bool {
+        let is_unreported = self.verdict == Verdict::Revoked { is_reported: false };
+        if is_unreported {
+            self.verdict = Verdict::Revoked { is_reported: true };
+        }
+        is_unreported
+    }
+
+    /// Tells the local application that the flow has ended, unless it has closed the flow itself.
+    pub fn report_end(&self, output: &mut Output, key: FlowKey, reason: RefusalReason) {
+        if key.protocol == TCP && self.tcp.is_closed() {
+            return;
+        }
+        let refusal = FlowRefusal {
+            protocol: key.protocol,
+            local: SocketAddrV4::new(self.addresses.local, key.local_port as u16),
+            remote: SocketAddrV4::new(self.addresses.remote, key.remote_port as u16),
+            reason,
+        };
+        if let Some((sent, expected)) = self.tcp.local_numbers {
+            write_reset(output, &refusal, expected, sent);
+        }
+        output.events.push(Event::FlowRefused(refusal));
+    }
+}
+
+impl TcpState {
+    /// Returns the timeout of the entry after `segment`.
+    fn observe(&mut self, direction: Direction, segment: &TcpFields) -> Duration {
+        if segment.is_opening() {
+            self.initial_sequence = Some(segment.sequence);
+        }
+        self.has_segment[direction as usize] = true;
+        self.has_fin[direction as usize] |= segment.is_fin;
+        if segment.is_reset {
+            self.is_reset = true;
+        } else if direction == Direction::Outbound {
+            // The application ignores a reset with a wrong sequence number, and then sends on.
+            self.is_reset = false;
+            let sent = segment.sequence.wrapping_add(segment.sequence_length);
+            self.local_numbers = Some((sent, segment.acknowledgment.unwrap_or(0)));
+        }
+        if self.has_segment == [true; 2] && !self.is_closed() {
+            TCP_ESTABLISHED_TIMEOUT
+        } else {
+            TCP_TRANSITORY_TIMEOUT
+        }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_reset || self.has_fin == [true; 2]
+    }
+}

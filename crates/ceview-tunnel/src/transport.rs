@@ -1,0 +1,109 @@
+//! The state that all tunnels on one socket share.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use ceview_model::NodeId;
+use foldhash::fast::FixedState;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::engine::{CipherId, InitiationDigest, Keyring};
+use crate::handshake_queue::HandshakeQueue;
+use crate::relay::RelayClient;
+use crate::time::TimestampClock;
+use crate::{Config, Context, Counters, HashMap};
+
+/// Starts the unauthenticated answer to a transport message for an unknown session. The receiver
+/// index of that message follows. WireGuard defines types 1 to 4 and ignores the others.
+const UNKNOWN_SESSION_TYPE: [u8; 4] = [0x80, 0, 0, 0];
+
+/// The way to or from a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Path {
+    Direct(SocketAddr),
+    Relayed { relay: SocketAddr, peer_id: NodeId },
+}
+
+impl Path {
+    pub fn get_next_hop(self) -> SocketAddr {
+        match self {
+            Self::Direct(address) | Self::Relayed { relay: address, .. } => address,
+        }
+    }
+
+    pub fn is_relayed(self) -> bool {
+        matches!(self, Self::Relayed { .. })
+    }
+}
+
+pub(crate) struct Transport {
+    pub keyring: Keyring,
+    pub rng: StdRng,
+    /// Has a secret seed, for maps whose keys come from the network.
+    pub hasher: FixedState,
+    pub clock: TimestampClock,
+    pub handshakes: HandshakeQueue,
+    pub relays: RelayClient,
+    pub counters: Counters,
+    /// The peer of each session, by its local ID and by the index that the peer chose for it.
+    pub peers_by_cipher: HashMap<CipherId, NodeId>,
+    pub peers_by_remote_index: HashMap<u32, NodeId>,
+    /// The peer of each answered initiation whose session is not yet confirmed.
+    pub peers_by_initiation: HashMap<InitiationDigest, NodeId>,
+}
+
+impl Transport {
+    pub fn new(config: &Config, now: Instant) -> Self {
+        let mut rng = StdRng::from_seed(config.seed);
+        let hasher = FixedState::with_seed(rng.random());
+        Self {
+            keyring: Keyring::default(),
+            clock: TimestampClock::new(now, config.unix_time),
+            handshakes: HandshakeQueue::new(&hasher),
+            relays: RelayClient::new(rng.random()),
+            counters: Counters::default(),
+            peers_by_cipher: HashMap::default(),
+            peers_by_remote_index: HashMap::with_hasher(hasher.clone()),
+            peers_by_initiation: HashMap::with_hasher(hasher.clone()),
+            rng,
+            hasher,
+        }
+    }
+
+    /// Returns a buffer of `size` bytes that is sent on `path`. The caller overwrites all of it.
+    pub fn allocate_datagram<'a>(
+        &'a mut self,
+        context: &'a mut Context<'_>,
+        path: Path,
+        size: usize,
+    ) -> &'a mut [u8] {
+        match path {
+            Path::Direct(address) => context.output.append_datagram(address, size),
+            Path::Relayed { relay, peer_id } => {
+                self.relays.allocate_payload(context, &mut self.clock, relay, peer_id, size)
+            }
+        }
+    }
+
+    pub fn send_datagram(&mut self, context: &mut Context<'_>, path: Path, datagram: &[u8]) {
+        self.allocate_datagram(context, path, datagram.len()).copy_from_slice(datagram);
+    }
+
+    /// Tells the sender of a transport message that `receiver_index` is unknown, so that it need
+    /// not wait for a timeout after a restart. The answer is shorter than any transport message.
+    pub fn send_unknown_session(
+        &mut self,
+        context: &mut Context<'_>,
+        path: Path,
+        receiver_index: u32,
+    ) {
+        let datagram = [UNKNOWN_SESSION_TYPE, receiver_index.to_le_bytes()];
+        self.send_datagram(context, path, datagram.as_flattened());
+    }
+}
+
+/// Returns the index in a datagram from [`Transport::send_unknown_session`].
+pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<u32> {
+    datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(u32::from_le_bytes)
+}

@@ -1,0 +1,45 @@
+//! The messages that the two ends of a tunnel exchange inside it.
+
+use ceview_model::Generation;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a message. It is no IP version, so plain WireGuard discards the message and
+/// treats it as a keepalive.
+const FORMAT_VERSION: u8 = 0x01;
+
+pub(super) const MAX_MESSAGE_SIZE: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TunnelMessage {
+    /// Asks for a `Pong` on the same session and path. The end with the higher `peer_count`
+    /// initiates later handshakes (R13).
+    Ping {
+        peer_count: u32,
+    },
+    Pong {
+        peer_count: u32,
+    },
+    /// The sender waits for a session on newer keys, which it can accept now.
+    RequestUpgrade,
+    /// The receiver is cut off in the sender's view at this generation (R18).
+    CutOff {
+        epoch: u64,
+        generation: Generation,
+    },
+}
+
+impl TunnelMessage {
+    pub fn encode(self, buffer: &mut [u8; MAX_MESSAGE_SIZE]) -> &[u8] {
+        postcard::to_slice(&(FORMAT_VERSION, self), buffer).expect("every message fits the buffer")
+    }
+
+    /// Ignores the padding after the message.
+    pub fn decode(plaintext: &[u8]) -> Option<Self> {
+        let body = plaintext.strip_prefix(&[FORMAT_VERSION])?;
+        postcard::take_from_bytes(body).ok().map(|(message, _)| message)
+    }
+}
+
+pub(super) fn is_ip_packet(plaintext: &[u8]) -> bool {
+    plaintext.first().is_some_and(|first_byte| first_byte >> 4 != 0)
+}

@@ -1,0 +1,213 @@
+//! The sessions with one peer, and the path that they use.
+//!
+//! A renewal, a key change and the recovery from a restart all work alike: a new session is set up
+//! beside the old one, takes over once it is confirmed, and lets the old one drain
+//! (`journal/key-overlap.md`).
+
+mod handshake;
+mod key_choice;
+mod message;
+mod reachability;
+mod receive;
+mod schedule;
+mod session;
+
+use std::time::{Duration, Instant};
+
+use ceview_model::Peer;
+
+pub(crate) use key_choice::get_replaced_key;
+use message::TunnelMessage;
+use reachability::Reachability;
+pub(crate) use receive::Plaintext;
+use schedule::Schedule;
+use session::Session;
+
+use crate::engine::{CipherId, KeyPair, get_datagram_size};
+use crate::time::Deadline;
+use crate::transport::{Path, Transport};
+use crate::{Context, PeerStatus};
+
+/// A tunnel that carried or was offered an IP packet within this time keeps a session up.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Retransmissions that traffic waits for are never further apart, which keeps the gap after a
+/// network fault under the 2 s of P3.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
+
+pub(crate) struct TunnelContext<'a, 'b> {
+    pub node: &'a mut Context<'b>,
+    pub transport: &'a mut Transport,
+    pub peer: &'b Peer,
+}
+
+#[derive(Default)]
+pub(crate) struct Tunnel {
+    sessions: Vec<Session>,
+    /// Numbers the events of the sessions. See `Session::started_order`.
+    event_count: u32,
+    schedule: Schedule,
+    reachability: Reachability,
+    round_trip_time: Option<Duration>,
+    /// The peer counts that each end last announced. Both ends compare the same two numbers.
+    local_peer_count: u32,
+    remote_peer_count: Option<u32>,
+    last_packet_at: Option<Instant>,
+    /// Until then, the peer is believed in its claim that the local node is cut off.
+    refused_until: Option<Instant>,
+    /// Something happened that can bring the result of [`Self::poll`] forward.
+    needs_poll: bool,
+}
+
+impl Tunnel {
+    /// Returns whether dropping the tunnel would lose nothing.
+    pub fn is_unused(&self, now: Instant) -> bool {
+        self.sessions.is_empty() && !self.schedule.is_queued() && !self.is_active(now)
+    }
+
+    pub fn needs_poll(&self) -> bool {
+        self.needs_poll
+    }
+
+    pub fn can_send(&self, now: Instant) -> bool {
+        self.find_sending_index(now).is_some()
+    }
+
+    pub fn is_refused(&self, now: Instant) -> bool {
+        self.refused_until.is_some_and(|until| now < until)
+    }
+
+    pub fn get_path(&self) -> Option<Path> {
+        self.reachability.path
+    }
+
+    pub fn has_live_session(&self, predicate: impl Fn(KeyPair) -> bool) -> bool {
+        self.sessions.iter().any(|session| session.is_live() && predicate(session.keys))
+    }
+
+    pub fn get_status(&self, now: Instant, flow_count: usize) -> Option<PeerStatus> {
+        let (session, path) = (&self.sessions[self.find_sending_index(now)?], self.get_path()?);
+        Some(PeerStatus {
+            local_key: session.keys.local,
+            remote_key: session.keys.remote,
+            session_age: now.saturating_duration_since(session.created_at),
+            endpoint: path.get_next_hop(),
+            is_relayed: path.is_relayed(),
+            round_trip_time: self.round_trip_time,
+            flow_count,
+        })
+    }
+
+    /// Sends an IP packet. Returns false if it has to wait for a session.
+    pub fn send_packet(&mut self, context: &mut TunnelContext<'_, '_>, packet: &[u8]) -> bool {
+        let now = context.node.now;
+        self.record_activity(now);
+        let (Some(index), Some(path)) = (self.find_sending_index(now), self.get_path()) else {
+            self.needs_poll = true;
+            return false;
+        };
+        self.needs_poll |= self.reachability.record_send(now);
+        let session = &mut self.sessions[index];
+        let Some(backup_path) = self.reachability.get_backup_path(context.peer, now) else {
+            return session.send_plaintext(context, path, packet);
+        };
+        // The receiver's replay window discards the copy that arrives second.
+        let mut datagram = vec![0; get_datagram_size(packet.len())];
+        let is_encrypted = session.cipher.encrypt(packet, now, |_| &mut datagram);
+        for path in [path, backup_path].into_iter().filter(|_| is_encrypted) {
+            context.transport.send_datagram(context.node, path, &datagram);
+        }
+        is_encrypted
+    }
+
+    /// Removes invalid sessions, sends what is due, and records the next timer in `deadline`.
+    pub fn poll(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
+        let keyring = &context.transport.keyring;
+        let is_invalid = |session: &mut Session| {
+            !keyring.contains(session.keys.local)
+                || !context.peer.record.keys.contains(session.keys.remote)
+                || deadline.has_passed(session.get_expiry())
+        };
+        for session in self.sessions.extract_if(.., is_invalid).collect::<Vec<_>>() {
+            session.destroy(context.transport);
+        }
+        self.poll_reachability(context, deadline);
+        self.poll_schedule(context, deadline, false);
+        if self.sessions.is_empty() {
+            deadline.record(self.get_activity_end().filter(|&end| end > deadline.now));
+        }
+        self.needs_poll = false;
+    }
+
+    /// Removes every session, and starts no handshake until the next packet.
+    pub fn close(&mut self, transport: &mut Transport) {
+        self.remove_sessions(transport, |_| true);
+        self.last_packet_at = None;
+    }
+
+    /// Tells the peer that it is cut off, and closes the tunnel (R18).
+    pub fn close_with_notice(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let head = context.node.view.head;
+        let notice = TunnelMessage::CutOff { epoch: head.epoch, generation: head.generation };
+        self.send_message(context, notice);
+        self.close(context.transport);
+    }
+
+    /// Returns the session for outgoing packets: one that the peer has not lost, if possible a
+    /// confirmed one, and of those the newest.
+    fn find_sending_index(&self, now: Instant) -> Option<usize> {
+        let usable = self.sessions.iter().enumerate().filter(|(_, session)| session.can_send(now));
+        let best = usable.max_by_key(|(_, session)| {
+            (!session.is_suspect, session.is_confirmed(), session.keyed_order)
+        });
+        best.map(|(index, _)| index)
+    }
+
+    fn find_index(&self, id: CipherId) -> Option<usize> {
+        self.sessions.iter().position(|session| session.cipher.get_id() == id)
+    }
+
+    fn remove_sessions(&mut self, transport: &mut Transport, predicate: impl Fn(&Session) -> bool) {
+        let removed = self.sessions.extract_if(.., |session| predicate(session));
+        removed.for_each(|session| session.destroy(transport));
+    }
+
+    fn send_message(&mut self, context: &mut TunnelContext<'_, '_>, message: TunnelMessage) {
+        if let Some((index, path)) = self.find_sending_index(context.node.now).zip(self.get_path())
+        {
+            self.sessions[index].send_message(context, path, message);
+        }
+    }
+
+    /// Returns the `peer_count` for a message that is about to be sent.
+    fn announce_peer_count(&mut self, context: &TunnelContext<'_, '_>) -> u32 {
+        self.local_peer_count = context.node.view.peers.len() as u32;
+        self.local_peer_count
+    }
+
+    fn count_event(&mut self) -> u32 {
+        self.event_count += 1;
+        self.event_count
+    }
+
+    fn record_activity(&mut self, now: Instant) {
+        self.needs_poll |= !self.is_active(now);
+        self.last_packet_at = Some(now);
+    }
+
+    fn get_activity_end(&self) -> Option<Instant> {
+        self.last_packet_at.map(|last_packet_at| last_packet_at + ACTIVITY_TIMEOUT)
+    }
+
+    fn is_active(&self, now: Instant) -> bool {
+        self.get_activity_end().is_some_and(|end| now < end)
+    }
+
+    /// Returns the time before the first retransmission of a message.
+    fn get_retry_interval(&self) -> Duration {
+        let round_trip_time = self.round_trip_time.unwrap_or(DEFAULT_ROUND_TRIP_TIME);
+        (MIN_RETRY_INTERVAL + 2 * round_trip_time).min(MAX_RETRY_INTERVAL)
+    }
+}

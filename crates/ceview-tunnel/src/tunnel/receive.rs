@@ -1,0 +1,161 @@
+//! Decrypts transport messages, and moves traffic to the sessions that they confirm (R11).
+
+use std::time::{Duration, Instant};
+
+use super::message::{TunnelMessage, is_ip_packet};
+use super::session::{CONFIRMATION_TIMEOUT, State};
+use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+use crate::engine::{TransportData, read_counter};
+use crate::transport::Path;
+use crate::{DropReason, Event};
+
+/// How long a replaced session still receives once the peer has stopped sending on it.
+const DRAIN_TIME: Duration = Duration::from_secs(1);
+
+/// How long packets to a peer fail after it has said that the local node is cut off.
+const CUT_OFF_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+
+pub(crate) enum Plaintext {
+    /// An IP packet with this padded length is staged in the output.
+    Packet(usize),
+    /// A keepalive or a `TunnelMessage`, which the tunnel has handled.
+    Handled,
+}
+
+impl Tunnel {
+    pub fn receive_transport(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        path: Path,
+        header: TransportData,
+        datagram: &[u8],
+    ) -> Result<Plaintext, DropReason> {
+        let now = context.node.now;
+        let index = self.find_index(header.tunnel_id()).ok_or(DropReason::UnknownSession)?;
+        let session = &mut self.sessions[index];
+        let buffer = context.node.output.stage_packet(datagram.len());
+        let length = session.cipher.decrypt(header, datagram, buffer, now);
+        let plaintext = &buffer[..length.ok_or(DropReason::InvalidDatagram)?];
+        let packet_length = is_ip_packet(plaintext).then_some(plaintext.len());
+        let message = TunnelMessage::decode(plaintext);
+
+        let counter = read_counter(datagram);
+        self.needs_poll |= std::mem::take(&mut session.is_suspect);
+        self.needs_poll |=
+            self.reachability.record_receive(path, counter >= session.next_counter, now);
+        session.next_counter = session.next_counter.max(counter.saturating_add(1));
+        self.advance_sessions(context, index, path, message);
+        if context.peer.record.is_cut_off {
+            self.close_with_notice(context);
+            self.needs_poll = true;
+            return Err(DropReason::CutOff);
+        }
+        if let Some(message) = message {
+            self.handle_message(context, index, path, message);
+        }
+        let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
+        self.record_activity(now);
+        self.refused_until = None;
+        if context.transport.relays.is_behind_nat() {
+            self.needs_poll |= self.reachability.watch_stream(now);
+        }
+        Ok(Plaintext::Packet(length))
+    }
+
+    /// Handles the unauthenticated claim that the peer has no session with `remote_index`. The
+    /// session stays in use until a new one works, so a false claim costs only a handshake.
+    pub fn handle_unknown_session(&mut self, remote_index: u32, now: Instant) {
+        // A peer that rejects every new session must not cause handshakes without pause.
+        let min_age = self.get_retry_interval();
+        for session in &mut self.sessions {
+            if session.remote_index == Some(remote_index) && now >= session.created_at + min_age {
+                self.needs_poll |= !std::mem::replace(&mut session.is_suspect, true);
+            }
+        }
+    }
+
+    /// Updates the states of all sessions after an authentic message on the one at `index`.
+    fn advance_sessions(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        index: usize,
+        path: Path,
+        message: Option<TunnelMessage>,
+    ) {
+        let drain_end = context.node.now + DRAIN_TIME;
+        match &mut self.sessions[index].state {
+            State::Draining { until } => return *until = drain_end.max(*until),
+            State::Responded { .. } | State::Keyed { .. } => self.confirm(context, index, path),
+            State::Initiated { .. } | State::Confirmed { .. } => {}
+        }
+        // An initiator pings a new session before it trusts it. Anything else shows that the peer
+        // has left the replaced sessions.
+        if !matches!(message, Some(TunnelMessage::Ping { .. })) {
+            for session in &mut self.sessions {
+                if let State::Draining { until } = &mut session.state
+                    && *until > drain_end
+                {
+                    *until = drain_end;
+                    self.needs_poll = true;
+                }
+            }
+        }
+    }
+
+    /// Confirms the session at `index`, and drains those that were confirmed before it started.
+    ///
+    /// If both ends initiate at once, they can disagree on which session is newer. Neither then
+    /// replaces the other, and both keep receiving until the next renewal.
+    fn confirm(&mut self, context: &mut TunnelContext<'_, '_>, index: usize, path: Path) {
+        let (now, confirmed_order) = (context.node.now, self.count_event());
+        let peer_count = self.announce_peer_count(context);
+        let session = &mut self.sessions[index];
+        if let State::Keyed { .. } = session.state {
+            // Tells the responder that it can drain its replaced sessions.
+            session.send_message(context, path, TunnelMessage::Pong { peer_count });
+        } else {
+            self.round_trip_time = Some(now - session.created_at);
+        }
+        session.set_state(context.transport, State::Confirmed { confirmed_order });
+        let started_order = session.started_order;
+        for session in &mut self.sessions {
+            if let State::Confirmed { confirmed_order } = session.state
+                && confirmed_order < started_order
+            {
+                session.state = State::Draining { until: now + CONFIRMATION_TIMEOUT };
+            }
+        }
+        context.transport.counters.session_count += 1;
+        self.needs_poll = true;
+    }
+
+    fn handle_message(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        index: usize,
+        path: Path,
+        message: TunnelMessage,
+    ) {
+        self.needs_poll = true;
+        match message {
+            TunnelMessage::Ping { peer_count } => {
+                self.remote_peer_count = Some(peer_count);
+                let pong = TunnelMessage::Pong { peer_count: self.announce_peer_count(context) };
+                self.sessions[index].send_message(context, path, pong);
+            }
+            TunnelMessage::Pong { peer_count } => self.remote_peer_count = Some(peer_count),
+            TunnelMessage::RequestUpgrade => self.schedule.handle_upgrade_request(),
+            TunnelMessage::CutOff { epoch, generation } => {
+                let (head, now) = (context.node.view.head, context.node.now);
+                self.remove_sessions(context.transport, |_| true);
+                self.schedule.postpone(now + MAX_RETRY_INTERVAL);
+                // A notice from an older view concerns a cut-off that a resync has ended.
+                if (epoch, generation) > (head.epoch, head.generation) {
+                    self.refused_until = Some(now + CUT_OFF_NOTICE_LIFETIME);
+                    self.close(context.transport);
+                    context.node.output.events.push(Event::CutOffNotice(context.peer.record.id));
+                }
+            }
+        }
+    }
+}

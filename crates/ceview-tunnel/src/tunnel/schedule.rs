@@ -1,0 +1,280 @@
+//! When a tunnel starts a handshake, and on which keys (R11, R13).
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use ceview_model::Keys;
+use smallvec::{SmallVec, smallvec};
+
+use super::key_choice::{KeyChoice, get_replaced_key};
+use super::message::TunnelMessage;
+use super::session::{REKEY_AFTER_TIME, SEND_TIMEOUT, Session, State};
+use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+use crate::engine::KeyPair;
+use crate::handshake_queue::Priority;
+use crate::time::{Backoff, Deadline};
+
+/// The busier end renews within this window before `REKEY_AFTER_TIME`.
+const RENEWAL_WINDOW: Duration = Duration::from_secs(30);
+/// The other end renews in the 10 s from this age, if the busier end has not.
+const TAKEOVER_RENEWAL_AGE: Duration = Duration::from_secs(135);
+const TAKEOVER_RENEWAL_WINDOW: Duration = Duration::from_secs(10);
+
+/// How long an upgrade waits for the other end's switch, so that one handshake replaces both keys.
+/// The short delay applies when nothing shows yet that the other end rotates too.
+const ROTATING_END_DELAY: Duration = Duration::from_secs(4);
+const STABLE_END_DELAY: Duration = Duration::from_secs(1);
+
+/// The less busy end asks for an upgrade after this time, and initiates after the takeover delay,
+/// which is a few times what the busier end needs for all of its tunnels.
+const UPGRADE_REQUEST_DELAY: Duration = Duration::from_secs(1);
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+const TAKEOVER_DELAY_PER_PEER: Duration = Duration::from_millis(1);
+const MAX_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
+
+/// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
+const MAX_UPGRADE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// From this round on, silence is more than a lost datagram or a short backlog.
+const PERSISTENT_FAILURE_ROUND: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Goal {
+    /// There is traffic and no working session.
+    Connect,
+    /// The session in use is about to expire.
+    Renew,
+    /// A session uses a key that is being replaced.
+    Upgrade,
+}
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// For `Goal::Connect` and `Goal::Renew`.
+    retries: Backoff,
+    upgrade: Option<Upgrade>,
+    /// Indexed by `Priority`.
+    is_queued: [bool; 2],
+}
+
+struct Upgrade {
+    needed_at: Instant,
+    jitter: f64,
+    is_requested: bool,
+    retries: Backoff,
+}
+
+impl Schedule {
+    pub fn is_queued(&self) -> bool {
+        self.is_queued.contains(&true)
+    }
+
+    /// Starts no handshake for `Goal::Connect` before `instant`.
+    pub fn postpone(&mut self, instant: Instant) {
+        self.retries.due_at = Some(instant);
+    }
+
+    /// Makes pending retries due now, because the reason for their failure may be gone.
+    pub fn expedite(&mut self) {
+        let upgrade_retries = self.upgrade.as_mut().map(|upgrade| &mut upgrade.retries);
+        for retries in upgrade_retries.into_iter().chain([&mut self.retries]) {
+            retries.due_at = None;
+        }
+    }
+
+    pub fn handle_upgrade_request(&mut self) {
+        let has_failed = |upgrade: &&mut Upgrade| upgrade.retries.round >= PERSISTENT_FAILURE_ROUND;
+        if let Some(upgrade) = self.upgrade.as_mut().filter(has_failed) {
+            upgrade.retries = Backoff::default();
+        }
+    }
+
+    fn get_retries(&mut self, goal: Goal) -> &mut Backoff {
+        match &mut self.upgrade {
+            Some(upgrade) if goal == Goal::Upgrade => &mut upgrade.retries,
+            _ => &mut self.retries,
+        }
+    }
+}
+
+impl Tunnel {
+    /// Restarts the schedule, because the keys of either end have changed.
+    pub fn handle_keys_change(&mut self) {
+        self.schedule.upgrade = None;
+        self.schedule.retries = Backoff::default();
+    }
+
+    /// Runs a `Job::Initiate`. The caller polls the tunnel afterwards.
+    pub fn run_initiate_job(&mut self, context: &mut TunnelContext<'_, '_>, priority: Priority) {
+        self.schedule.is_queued[priority as usize] = false;
+        self.poll_schedule(context, &mut Deadline::new(context.node.now), true);
+    }
+
+    /// Sends the initiations that are due. Unless `may_compute`, it queues a job for new ones.
+    pub(super) fn poll_schedule(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        deadline: &mut Deadline,
+        may_compute: bool,
+    ) {
+        let Some(goal) = self.select_goal(context, deadline) else {
+            self.schedule.retries = Backoff::default();
+            let is_initiated = |session: &Session| matches!(session.state, State::Initiated { .. });
+            return self.remove_sessions(context.transport, is_initiated);
+        };
+        if goal == Goal::Upgrade {
+            self.schedule.retries = Backoff::default();
+        }
+        let retries = *self.schedule.get_retries(goal);
+        if !retries.is_due(deadline) {
+            return;
+        }
+        let key_pairs = self.list_key_pairs(context, goal, retries.round);
+        if !may_compute && !key_pairs.iter().all(|&keys| self.has_initiation(keys, deadline.now)) {
+            let priority =
+                if goal == Goal::Connect { Priority::Urgent } else { Priority::Background };
+            if !std::mem::replace(&mut self.schedule.is_queued[priority as usize], true) {
+                context.transport.handshakes.push_initiate(context.peer.record.id, priority);
+            }
+            return;
+        }
+        let max_interval =
+            if goal == Goal::Upgrade { MAX_UPGRADE_INTERVAL } else { MAX_RETRY_INTERVAL };
+        let first_interval = self.get_retry_interval();
+        self.schedule.get_retries(goal).take_round(deadline, first_interval, max_interval);
+        let is_path_trusted = goal != Goal::Connect && retries.round == 0;
+        for keys in key_pairs {
+            self.send_initiation(context, keys, is_path_trusted);
+        }
+        // If the peer is gone, its sessions must not delay a key confirmation until they expire.
+        if retries.round == PERSISTENT_FAILURE_ROUND {
+            self.reachability.start_probe(deadline.now);
+            deadline.record(Some(deadline.now));
+        }
+    }
+
+    fn select_goal(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        deadline: &mut Deadline,
+    ) -> Option<Goal> {
+        let now = deadline.now;
+        let outdated_jitter = self.find_outdated_session(context).map(|session| session.jitter);
+        self.schedule.upgrade = outdated_jitter.map(|jitter| {
+            let retries = Backoff::default();
+            let upgrade = Upgrade { needed_at: now, jitter, is_requested: false, retries };
+            self.schedule.upgrade.take().unwrap_or(upgrade)
+        });
+        let is_confirming =
+            |session: &Session| matches!(session.state, State::Keyed { .. }) && !session.is_suspect;
+        if context.peer.record.is_cut_off || self.sessions.iter().any(is_confirming) {
+            return None;
+        }
+        let current = self.find_sending_index(now).map(|index| &self.sessions[index]);
+        let Some(current) = current.filter(|session| !session.is_suspect) else {
+            let is_needed = self.is_active(now) || (current.is_some() && outdated_jitter.is_some());
+            return (is_needed && !self.is_peer_connecting(deadline)).then_some(Goal::Connect);
+        };
+        let renewal_age = if self.is_busier_end(context) {
+            REKEY_AFTER_TIME - RENEWAL_WINDOW.mul_f64(current.jitter)
+        } else {
+            TAKEOVER_RENEWAL_AGE + TAKEOVER_RENEWAL_WINDOW.mul_f64(current.jitter)
+        };
+        if self.is_active(now) && deadline.has_passed(current.created_at + renewal_age) {
+            deadline.record(Some(current.created_at + SEND_TIMEOUT));
+            return Some(Goal::Renew);
+        }
+        self.poll_upgrade(context, deadline).then_some(Goal::Upgrade)
+    }
+
+    fn find_outdated_session(&self, context: &TunnelContext<'_, '_>) -> Option<&Session> {
+        let local_keys = &context.node.view.local.keys;
+        let local = get_replaced_key(local_keys)
+            .filter(|_| context.transport.keyring.contains(local_keys.active()));
+        let remote = get_replaced_key(&context.peer.record.keys);
+        self.sessions.iter().find(|session| {
+            session.is_confirmed()
+                && (Some(session.keys.local) == local || Some(session.keys.remote) == remote)
+        })
+    }
+
+    /// Returns whether the peer's own handshake is about to make a first initiation unnecessary.
+    fn is_peer_connecting(&self, deadline: &mut Deadline) -> bool {
+        self.schedule.retries.round == 0
+            && self.sessions.iter().any(|session| {
+                matches!(session.state, State::Responded { .. })
+                    && !deadline.has_passed(session.created_at + self.get_retry_interval())
+            })
+    }
+
+    /// Returns true also if the peer has announced nothing, as plain WireGuard does.
+    fn is_busier_end(&self, context: &TunnelContext<'_, '_>) -> bool {
+        let local = (self.local_peer_count, Reverse(context.node.view.local.id));
+        self.remote_peer_count.is_none_or(|count| local > (count, Reverse(context.peer.record.id)))
+    }
+
+    /// Returns whether it is this end's turn to replace an outdated session.
+    fn poll_upgrade(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        deadline: &mut Deadline,
+    ) -> bool {
+        let is_busier_end = self.is_busier_end(context);
+        let Some(upgrade) = &mut self.schedule.upgrade else { return false };
+        let view = context.node.view;
+        let local_delay = get_upgrade_delay(&view.local.keys, view.key_request.is_some());
+        let remote_delay = get_upgrade_delay(&context.peer.record.keys, false);
+        let due_at = upgrade.needed_at + local_delay.max(remote_delay);
+        if is_busier_end {
+            return deadline.has_passed(due_at);
+        }
+        let spread = 1.0 + upgrade.jitter;
+        if !upgrade.is_requested
+            && deadline.has_passed(due_at + UPGRADE_REQUEST_DELAY.mul_f64(spread))
+        {
+            upgrade.is_requested = true;
+            self.send_message(context, TunnelMessage::RequestUpgrade);
+        }
+        let delay = TAKEOVER_DELAY + TAKEOVER_DELAY_PER_PEER * self.remote_peer_count.unwrap_or(0);
+        deadline.has_passed(due_at + delay.min(MAX_TAKEOVER_DELAY).mul_f64(spread))
+    }
+
+    /// Lists the keys to try in `round`, the preferred ones first so that their response wins.
+    fn list_key_pairs(
+        &self,
+        context: &TunnelContext<'_, '_>,
+        goal: Goal,
+        round: u32,
+    ) -> SmallVec<[KeyPair; 2]> {
+        let current =
+            self.find_sending_index(context.node.now).map(|index| self.sessions[index].keys);
+        let (local, remote) = (&context.node.view.local.keys, &context.peer.record.keys);
+        let Some(KeyChoice { preferred, fallback }) =
+            KeyChoice::new(&context.transport.keyring, local, remote, current)
+        else {
+            return SmallVec::new();
+        };
+        let is_fallback_due = |fallback: &KeyPair| match current {
+            // The fallback has to improve on the current keys.
+            Some(current) if goal == Goal::Upgrade => {
+                round >= PERSISTENT_FAILURE_ROUND
+                    && current.local == fallback.local
+                    && current.remote != fallback.remote
+            }
+            // The peer has accepted the preferred key before.
+            Some(current) if current.local == preferred.local => round >= PERSISTENT_FAILURE_ROUND,
+            _ => round >= 1,
+        };
+        let mut key_pairs = smallvec![preferred];
+        key_pairs.extend(fallback.filter(is_fallback_due));
+        key_pairs
+    }
+}
+
+fn get_upgrade_delay(keys: &Keys, has_key_request: bool) -> Duration {
+    match keys {
+        Keys::Switched { .. } => Duration::ZERO,
+        Keys::Single(_) if !has_key_request => STABLE_END_DELAY,
+        Keys::Single(_) | Keys::Accepting { .. } => ROTATING_END_DELAY,
+    }
+}
