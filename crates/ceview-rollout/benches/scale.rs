@@ -69,7 +69,7 @@ impl Bench {
     fn report(&mut self, label: &str, make_report: impl Fn(&Mesh, u32) -> Report) {
         let reports =
             (0..self.node_count).map(|it| (NodeId(it), make_report(&self.mesh, it))).collect();
-        self.apply(label, Command::Reports { replica: ReplicaId(1), reports });
+        self.apply(label, Command::Reports { replica: ReplicaId(1), sequence: 0, reports });
     }
 
     fn ack(&mut self, label: &str) {
@@ -78,7 +78,10 @@ impl Bench {
 
     fn wait(&mut self, label: &str) {
         self.now_ms += 999;
-        self.apply(label, Command::Reports { replica: ReplicaId(1), reports: Vec::new() });
+        self.apply(
+            label,
+            Command::Reports { replica: ReplicaId(1), sequence: 0, reports: Vec::new() },
+        );
     }
 
     fn enroll_sites(&mut self) {

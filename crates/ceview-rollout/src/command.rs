@@ -37,6 +37,9 @@ pub enum Command {
     /// What the nodes of one replica reported. An empty batch shows that the replica is alive.
     Reports {
         replica: ReplicaId,
+        /// Increases with each batch of `replica`. A retried proposal can commit again after later
+        /// batches, and is then ignored.
+        sequence: u64,
         reports: Vec<(NodeId, Report)>,
     },
     Enroll(Vec<Enrollment>),

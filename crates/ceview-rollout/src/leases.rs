@@ -16,6 +16,7 @@ const FIXED_MARGIN: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
     last_report_at: ClusterTime,
+    last_sequence: u64,
     node_count: u32,
 }
 
@@ -25,8 +26,12 @@ impl Mesh {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.node_count))
     }
 
-    pub(crate) fn record_replica_heartbeat(&mut self, replica: ReplicaId) {
-        self.replicas.entry(replica).or_default().last_report_at = self.clock.now();
+    /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
+    pub(crate) fn record_batch(&mut self, replica: ReplicaId, sequence: u64) -> bool {
+        let presence = self.replicas.entry(replica).or_default();
+        presence.last_report_at = self.clock.now();
+        presence.last_sequence = presence.last_sequence.max(sequence);
+        presence.last_sequence == sequence
     }
 
     pub(crate) fn set_presence(

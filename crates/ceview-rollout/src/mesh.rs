@@ -76,8 +76,10 @@ impl Mesh {
         self.clock.advance(entry.stamp);
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
-            Command::Reports { replica, reports } => {
-                self.apply_reports(*replica, reports, observer);
+            Command::Reports { replica, sequence, reports } => {
+                if self.record_batch(*replica, *sequence) {
+                    self.apply_reports(*replica, reports, observer);
+                }
                 Reply::Applied
             }
             Command::Enroll(enrollments) => Reply::Enrolled(self.enroll(enrollments, observer)),

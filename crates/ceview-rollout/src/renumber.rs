@@ -282,8 +282,8 @@ impl Mesh {
         iter_ids(&renumber.unswitched).filter(|&node_id| self.nodes[node_id].is_active())
     }
 
-    /// Iterates over the nodes that have not acknowledged dropping a peer that moves. They
-    /// receive none of that peer's waves, so the drop stands in for those (R2).
+    /// Iterates over the nodes that have not acknowledged dropping a peering with a moving end.
+    /// They receive none of the peer's waves, so the drop stands in for those (R2).
     fn iter_dropped_users(
         &self,
         renumber: &Renumber,
@@ -295,7 +295,9 @@ impl Mesh {
             renumber.users.contains(node_id.0)
                 && self.log.get_pending(generation).contains(node_id.0)
                 && self.nodes[peer].is_member()
-                && self.nodes[peer].record.addresses.iter().count() > 1
+                && [node_id, peer]
+                    .iter()
+                    .any(|&end| self.nodes[end].record.addresses.iter().count() > 1)
         })
         .map(|(node_id, _, generation)| (node_id, generation))
     }

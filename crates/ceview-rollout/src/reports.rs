@@ -15,7 +15,6 @@ impl Mesh {
         reports: &[(NodeId, Report)],
         observer: &mut dyn Observer,
     ) {
-        self.record_replica_heartbeat(replica);
         let mut peerings = PeeringDraft::default();
         let mut resyncs = Draft::default();
         for &(node_id, ref report) in reports {
@@ -27,6 +26,9 @@ impl Mesh {
                 // Resyncs have their own pass, since they change who receives a generation.
                 Report::Offline | Report::Resync { .. } => {}
                 _ if !node.is_active() => {}
+                // These overwrite, so a replica that the node has left must not deliver them late.
+                Report::Status(_) | Report::SetEndpoints(_)
+                    if node.replica.is_some_and(|current| current != replica) => {}
                 Report::Online => self.set_presence(node_id, Some(replica), observer),
                 &Report::Ack { epoch, generation } => {
                     let head = self.head();

@@ -40,8 +40,8 @@ pub struct Session {
     acked: Generation,
     /// A lease request, and the generation that the node has to acknowledge first (R17).
     lease_request: Option<(u64, Generation)>,
-    /// Whether the replicated state has the node on this replica, or is about to.
-    is_reported_online: bool,
+    /// Whether the replicated state has had the node on this replica since the admission.
+    is_present: bool,
 }
 
 impl Session {
@@ -61,7 +61,7 @@ impl Session {
             owed,
             acked,
             lease_request: None,
-            is_reported_online: true,
+            is_present: node.replica == Some(replica),
         }
     }
 
@@ -98,7 +98,11 @@ impl Session {
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });
             }
-            Notice::Presence(replica) => self.is_reported_online = replica == Some(self.replica),
+            Notice::Presence(replica) if replica == Some(self.replica) => self.is_present = true,
+            // A late report from an earlier connection may have overwritten the node's status and
+            // endpoints. The node repeats them after its next `Welcome`.
+            Notice::Presence(_) if self.is_present => return Err(SessionEnd::Readmit),
+            Notice::Presence(_) => {}
             Notice::IdentityRequired(key) if self.proven_keys.contains(&key) => {}
             Notice::IdentityRequired(_) | Notice::Readmit => return Err(SessionEnd::Readmit),
         }
@@ -113,9 +117,6 @@ impl Session {
         head: Head,
         output: &mut SessionOutput,
     ) -> Result<(), SessionEnd> {
-        if !std::mem::replace(&mut self.is_reported_online, true) {
-            output.reports.push(Report::Online);
-        }
         let report = match message {
             NodeMessage::Heartbeat => {
                 if !self.send_update(head, None, output) {

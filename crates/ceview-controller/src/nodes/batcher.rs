@@ -81,7 +81,7 @@ struct Committer {
 impl Committer {
     async fn run(self, mut queue: mpsc::Receiver<Item>) {
         let mut items = Vec::new();
-        loop {
+        for sequence in 0.. {
             let started_at = Instant::now();
             let (mut reports, mut flushes) = (Vec::new(), Vec::new());
             let (mut enrollments, mut enrollees) = (Vec::new(), Vec::new());
@@ -95,7 +95,7 @@ impl Committer {
                     }
                 }
             }
-            self.commit(Command::Reports { replica: self.replica_id, reports }).await;
+            self.commit(Command::Reports { replica: self.replica_id, sequence, reports }).await;
             flushes.into_iter().for_each(|sender| _ = sender.send(()));
             if !enrollments.is_empty()
                 && let Reply::Enrolled(results) = self.commit(Command::Enroll(enrollments)).await

@@ -106,7 +106,7 @@ impl Fleet {
 
     pub fn report(&mut self, name: &str, report: Report) {
         let reports = vec![(self.get_id(name), report)];
-        self.apply(Command::Reports { replica: REPLICA, reports });
+        self.apply(Command::Reports { replica: REPLICA, sequence: 0, reports });
         self.exchange();
     }
 
@@ -177,7 +177,7 @@ impl Fleet {
     pub fn run_for(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / 100 {
             self.now_ms += 100;
-            self.apply(Command::Reports { replica: REPLICA, reports: Vec::new() });
+            self.apply(Command::Reports { replica: REPLICA, sequence: 0, reports: Vec::new() });
             self.exchange();
         }
     }
@@ -241,7 +241,7 @@ impl Fleet {
             if reports.is_empty() {
                 return;
             }
-            self.apply(Command::Reports { replica: REPLICA, reports });
+            self.apply(Command::Reports { replica: REPLICA, sequence: 0, reports });
         }
     }
 }

@@ -171,7 +171,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new(
             "addresses-move",
             &[Move(0, Ipv4Addr::new(10, 10, 9, 9))],
-            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
+            budget!(ticks: 2, peering_drops: 1, peering_requests: 1),
         ),
         new(
             "addresses-restored-peering",

@@ -156,7 +156,7 @@ impl State {
 
     pub fn commit_reports(&mut self, reports: Vec<(NodeId, Report)>) -> Result<()> {
         if !reports.is_empty() {
-            self.commit(Command::Reports { replica: REPLICA, reports }, None)?;
+            self.commit(Command::Reports { replica: REPLICA, sequence: 0, reports }, None)?;
         }
         Ok(())
     }

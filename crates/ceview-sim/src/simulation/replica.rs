@@ -184,7 +184,11 @@ impl Replica {
             propose(Command::Enroll(std::mem::take(&mut batcher.enrollments)), None);
         }
         propose(
-            Command::Reports { replica: self.id, reports: std::mem::take(&mut batcher.reports) },
+            Command::Reports {
+                replica: self.id,
+                sequence: batcher.proposed_count,
+                reports: std::mem::take(&mut batcher.reports),
+            },
             Some(self.id),
         );
     }
