@@ -5,6 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use ipnet::Ipv4Net;
+
 use super::target::{HostPort, parse_port, parse_target};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
@@ -28,6 +30,15 @@ pub struct AppArgs {
     /// Answer DNS queries for NAME and NAME.ceview.internal, on UDP and TCP
     #[arg(long, value_name = "ADDR")]
     pub(super) dns: Option<SocketAddr>,
+    /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
+    // Off by default because it needs privileges and edits the machine's routes. Turn it on for
+    // programs that cannot use a proxy or a forward. See journal/tun-interface.md.
+    #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "ceview0")]
+    #[arg(conflicts_with_all = ["socks5", "http_proxy", "expose", "forward"])]
+    pub(super) tun: Option<String>,
+    /// Route a mesh range into --tun, to reach new peers by address; repeatable
+    #[arg(long = "tun-route", value_name = "CIDR", requires = "tun")]
+    pub(super) tun_routes: Vec<Ipv4Net>,
 }
 
 impl AppArgs {

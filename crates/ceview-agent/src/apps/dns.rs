@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use super::server::{accept_next, limit_request_time, receive_datagram, serve_connections};
 use super::target::{DOMAIN, parse_target};
+use super::tun::Interface;
 use crate::{NodeHandle, Refusal};
 
 /// Below the default drain time of a renumber, so that no cache holds a retired address (R15).
@@ -22,16 +23,20 @@ const MAX_PENDING_QUERY_COUNT: usize = 1024;
 
 #[derive(Clone)]
 pub(super) struct Resolver {
-    node: NodeHandle,
+    pub node: NodeHandle,
+    pub interface: Option<Arc<Interface>>,
 }
 
 impl Resolver {
-    pub fn new(node: NodeHandle) -> Self {
-        Self { node }
+    async fn answer_query(&self, query: &[u8]) -> Option<Vec<u8>> {
+        build_response(query, |target| self.resolve_target(target)).await
     }
 
-    async fn answer_query(&self, query: &[u8]) -> Option<Vec<u8>> {
-        build_response(query, |target| self.node.resolve(target)).await
+    async fn resolve_target(&self, target: PeerTarget) -> Result<Ipv4Addr, Refusal> {
+        let address = self.node.resolve(target).await?;
+        // The client is about to use the address, and a new peer has no route yet.
+        self.interface.iter().for_each(|interface| interface.add_routes([address]));
+        Ok(address)
     }
 }
 

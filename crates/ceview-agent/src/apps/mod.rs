@@ -6,6 +6,8 @@ mod arguments;
 mod credentials;
 mod dns;
 mod forward;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzz;
 mod http;
 mod ping;
 mod server;
@@ -13,9 +15,11 @@ mod sockets;
 mod socks5;
 mod splice;
 mod target;
+mod tun;
 mod udp_forward;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::Context;
 pub use arguments::AppArgs;
@@ -32,40 +36,68 @@ use crate::NodeHandle;
 
 /// The running services of one node. Dropping it stops them.
 pub struct Apps {
-    sockets: Sockets,
-    tasks: JoinSet<()>,
+    /// `None` if a kernel interface has the packet port.
+    sockets: Option<Sockets>,
+    _tasks: JoinSet<()>,
 }
 
 /// Binds every listener that `arguments` names. It does not wait for the node to enroll.
 pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<Apps> {
-    let mut apps = Apps { sockets: Sockets::open(node), tasks: JoinSet::new() };
-    let credentials = arguments.proxy_credentials.as_deref().map(Credentials::load).transpose()?;
-    if let Some(address) = arguments.socks5 {
-        let listener = bind_proxy("--socks5", address, credentials)?;
-        let sockets = apps.sockets.clone();
-        apps.tasks.spawn(serve_connections(listener, move |client| {
-            socks5::serve_client(client, sockets.clone(), credentials)
-        }));
-    }
-    if let Some(address) = arguments.http_proxy {
-        let listener = bind_proxy("--http-proxy", address, credentials)?;
-        let sockets = apps.sockets.clone();
-        apps.tasks.spawn(serve_connections(listener, move |client| {
-            http::serve_client(client, sockets.clone(), credentials)
-        }));
+    let mut tasks = JoinSet::new();
+    let mut resolver = dns::Resolver { node: node.clone(), interface: None };
+    let mut sockets = None;
+    if let Some(name) = &arguments.tun {
+        let interface = Arc::new(tun::Interface::create(name, &arguments.tun_routes)?);
+        tasks.spawn(tun::run_interface(node.clone(), interface.clone()));
+        resolver.interface = Some(interface);
+    } else {
+        let sockets = sockets.insert(Sockets::open(node));
+        start_proxies(sockets, arguments, &mut tasks)?;
+        for expose in &arguments.expose {
+            start_expose(sockets, expose, &mut tasks)
+                .with_context(|| format!("cannot start --expose {expose}"))?;
+        }
+        for forward in &arguments.forward {
+            start_forward(sockets, forward, &mut tasks).await?;
+        }
     }
     if let Some(address) = arguments.dns {
         let socket = bind_udp("--dns", address).await?;
         let listener = bind_tcp("--dns", socket.local_addr()?)?;
-        apps.tasks.spawn(dns::serve(socket, listener, dns::Resolver::new(node.clone())));
+        tasks.spawn(dns::serve(socket, listener, resolver));
     }
-    for expose in &arguments.expose {
-        apps.start_expose(expose).with_context(|| format!("cannot start --expose {expose}"))?;
+    Ok(Apps { sockets, _tasks: tasks })
+}
+
+impl Apps {
+    /// Sends one echo request for `ceview ping`.
+    pub async fn ping(&self, request: &PingRequest) -> Result<PingReply, String> {
+        let sockets =
+            self.sockets.as_ref().ok_or("the agent runs with --tun; use the system's ping")?;
+        ping::send_echo(sockets, request).await.map_err(|error| error.to_string())
     }
-    for forward in &arguments.forward {
-        apps.start_forward(forward).await?;
+}
+
+fn start_proxies(
+    sockets: &Sockets,
+    arguments: &AppArgs,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<()> {
+    let credentials = arguments.proxy_credentials.as_deref().map(Credentials::load).transpose()?;
+    if let Some(address) = arguments.socks5 {
+        let (listener, sockets) = (bind_proxy("--socks5", address, credentials)?, sockets.clone());
+        tasks.spawn(serve_connections(listener, move |client| {
+            socks5::serve_client(client, sockets.clone(), credentials)
+        }));
     }
-    Ok(apps)
+    if let Some(address) = arguments.http_proxy {
+        let (listener, sockets) =
+            (bind_proxy("--http-proxy", address, credentials)?, sockets.clone());
+        tasks.spawn(serve_connections(listener, move |client| {
+            http::serve_client(client, sockets.clone(), credentials)
+        }));
+    }
+    Ok(())
 }
 
 /// A proxy reaches whatever the node can, so only loopback may go without credentials.
@@ -82,39 +114,38 @@ fn bind_proxy(
     bind_tcp(flag, address)
 }
 
-impl Apps {
-    /// Sends one echo request for `ceview ping`.
-    pub async fn ping(&self, request: &PingRequest) -> Result<PingReply, String> {
-        ping::send_echo(&self.sockets, request).await.map_err(|error| error.to_string())
-    }
-
-    fn start_expose(&mut self, expose: &Expose) -> anyhow::Result<()> {
-        let (stack, target) = (self.sockets.stack(), expose.target.clone());
-        match expose.transport {
-            Transport::Tcp => {
-                self.tasks.spawn(forward::expose_port(stack.listen(expose.port)?, target))
-            }
-            Transport::Udp => {
-                self.tasks.spawn(udp_forward::expose_port(stack.bind_udp(expose.port)?, target))
-            }
-        };
-        Ok(())
-    }
-
-    async fn start_forward(&mut self, forward: &Forward) -> anyhow::Result<()> {
-        let (sockets, target) = (self.sockets.clone(), forward.target.clone());
-        match forward.transport {
-            Transport::Tcp => {
-                let listener = bind_tcp("--forward", forward.listen)?;
-                self.tasks.spawn(serve_connections(listener, move |client| {
-                    forward::forward_client(client, sockets.clone(), target.clone())
-                }));
-            }
-            Transport::Udp => {
-                let socket = bind_udp("--forward", forward.listen).await?;
-                self.tasks.spawn(udp_forward::forward_port(socket, sockets, target));
-            }
+fn start_expose(
+    sockets: &Sockets,
+    expose: &Expose,
+    tasks: &mut JoinSet<()>,
+) -> std::io::Result<()> {
+    let target = expose.target.clone();
+    match expose.transport {
+        Transport::Tcp => tasks.spawn(forward::expose_port(sockets.listen(expose.port)?, target)),
+        Transport::Udp => {
+            tasks.spawn(udp_forward::expose_port(sockets.bind_udp(expose.port)?, target))
         }
-        Ok(())
+    };
+    Ok(())
+}
+
+async fn start_forward(
+    sockets: &Sockets,
+    forward: &Forward,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<()> {
+    let (sockets, target) = (sockets.clone(), forward.target.clone());
+    match forward.transport {
+        Transport::Tcp => {
+            let listener = bind_tcp("--forward", forward.listen)?;
+            tasks.spawn(serve_connections(listener, move |client| {
+                forward::forward_client(client, sockets.clone(), target.clone())
+            }));
+        }
+        Transport::Udp => {
+            let socket = bind_udp("--forward", forward.listen).await?;
+            tasks.spawn(udp_forward::forward_port(socket, sockets, target));
+        }
     }
+    Ok(())
 }

@@ -145,6 +145,7 @@ async fn send_packets(sender: &PacketSender, packets: &mut Vec<Vec<u8>>) {
         return;
     }
     let mut batch = PacketBatch::default();
+    batch.reserve(packets.len(), packets.iter().map(Vec::len).sum());
     packets.drain(..).for_each(|packet| batch.push(&packet));
     // An error means that the node has stopped, which also ends the port's receiver.
     let _ = sender.send(batch).await;

@@ -11,6 +11,7 @@ pub mod key;
 pub mod lab;
 pub mod node;
 pub mod overview;
+pub mod ping;
 pub mod policy;
 pub mod renumber;
 pub mod settings;
