@@ -50,7 +50,10 @@ impl Coordinator {
                 self.events.emit(format!("{}.start", item.name));
             }
             let requested_at = Instant::now();
-            for change in self.submit_action(&item.action, index).await? {
+            for change in self
+                .submit_action(&item.action, index, (index == 0).then_some(item_index as u32))
+                .await?
+            {
                 let repetition = Repetition {
                     item_index,
                     is_last: index + 1 == item.repeat,

@@ -55,7 +55,8 @@ pub struct Coordinator {
     mesh: tokio::sync::Mutex<operations::IntendedMesh>,
     changes: Mutex<Vec<changes::SubmittedChange>>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
-    /// Numbers the requests and the occurrences of faults.
+    /// Numbers the requests and the occurrences of faults. The first request of a change has that
+    /// change's index instead, by which flows refer to it.
     next_id: AtomicU32,
     /// Ended with the run.
     background_tasks: Mutex<JoinSet<()>>,
@@ -80,7 +81,7 @@ impl Coordinator {
             mesh: operations::IntendedMesh::new(&plan).into(),
             changes: Mutex::default(),
             controller_faults: Mutex::default(),
-            next_id: AtomicU32::default(),
+            next_id: AtomicU32::new(plan.scenario.changes.len() as u32),
             background_tasks: Mutex::default(),
             failures: Mutex::default(),
             plan,

@@ -137,11 +137,13 @@ impl Coordinator {
         &self,
         action: &Action,
         repetition: usize,
+        mut first_request: Option<u32>,
     ) -> Result<Vec<Change>> {
         let mesh = &mut *self.mesh.lock().await;
         let mut changes = Vec::new();
         for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
-            changes.extend(self.submit_request(&operation, recorded).await?);
+            let request = first_request.take().unwrap_or_else(|| self.allocate_id());
+            changes.extend(self.submit_request(request, &operation, recorded).await?);
         }
         match (action, changes.first()) {
             (Action::Renumber { range, .. }, Some(change)) => {
@@ -243,10 +245,10 @@ impl Coordinator {
 
     async fn submit_request(
         &self,
+        request: u32,
         operation: &Operation,
         recorded: Option<RecordedAction>,
     ) -> Result<Option<Change>> {
-        let request = self.allocate_id();
         let (is_recorded, is_abort) =
             (recorded.is_some(), matches!(operation, Operation::AbortChange(_)));
         if let Some(action) = recorded {

@@ -72,7 +72,8 @@ impl Coordinator {
     pub(super) async fn enroll_nodes(&self) -> Result<Vec<Ipv4Addr>> {
         let (client, nodes) = (self.get_client(), &self.plan.fleet.nodes);
         if !self.plan.scenario.settings.is_empty() {
-            self.submit_action(&Action::Settings(self.plan.scenario.settings.clone()), 0).await?;
+            self.submit_action(&Action::Settings(self.plan.scenario.settings.clone()), 0, None)
+                .await?;
         }
         let tokens = self.create_tokens().await?;
         let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -116,7 +117,7 @@ impl Coordinator {
         self.print(&format!("{} nodes enrolled in {:.2?}", nodes.len(), started_at.elapsed()));
         // The policy comes after the nodes, because it may name them.
         let started_at = Instant::now();
-        for change in self.submit_action(&Action::Policy(PolicyEdit::default()), 0).await? {
+        for change in self.submit_action(&Action::Policy(PolicyEdit::default()), 0, None).await? {
             self.wait_for_change_state(change.id, ChangeState::Complete).await?;
         }
         self.record_time_since("first_policy_ms", started_at);

@@ -20,6 +20,7 @@ use rand::RngExt;
 use super::messages::OutgoingFlow;
 use super::node::LabNode;
 use super::probe::{PROBE_LENGTH, Probe};
+use super::recorder::Recorder;
 
 /// The sender wakes at most this often, and sends everything that is due.
 const TICK: Duration = Duration::from_millis(2);
@@ -45,13 +46,15 @@ struct Route {
     /// The node's record version at the last successful lookup.
     record_version: Option<u32>,
     next_lookup_at: Timestamp,
+    source_port: u16,
 }
 
 impl DatagramFlow {
-    pub fn new(outgoing: OutgoingFlow, source: Ipv4Addr) -> Self {
+    pub fn new(outgoing: OutgoingFlow, source: Ipv4Addr, source_port: u16) -> Self {
         let destination = outgoing.destination_address;
         let next_lookup_at = Timestamp::now() + RESOLVE_RETRY_INTERVAL + outgoing.flow.interval;
-        let route = Route { source, destination, record_version: None, next_lookup_at };
+        let route =
+            Route { source, destination, record_version: None, next_lookup_at, source_port };
         Self { outgoing, last_reply_at: NEVER.into(), route: route.into() }
     }
 
@@ -65,11 +68,16 @@ impl DatagramFlow {
 
     /// Returns the route, and whether to look it up again: the flow gets no replies, and the node
     /// has learned something since the last lookup.
-    fn get_route(&self, now: Timestamp, record_version: u32) -> (Route, bool) {
+    fn get_route(&self, now: Timestamp, recorder: &Recorder) -> (Route, bool) {
         let silence = now.since(Timestamp(self.last_reply_at.load(Relaxed)));
         let mut route = self.route.lock();
+        if self.outgoing.flow.retired_by.is_some() {
+            route.source = recorder.get_address();
+            route.source_port = route.source_port % (FIRST_SOURCE_PORT - 1) + 1;
+            return (*route, false);
+        }
         let is_stale = silence > self.outgoing.flow.interval + REPLY_TIMEOUT
-            && route.record_version != Some(record_version)
+            && route.record_version != Some(recorder.get_record_version())
             && route.next_lookup_at <= now;
         if is_stale {
             route.next_lookup_at = now + RESOLVE_RETRY_INTERVAL;
@@ -147,12 +155,11 @@ impl Bundle {
             let mut batch = PacketBatch::default();
             for slot in self.slots.clone() {
                 let flow = &flows[slot].outgoing.flow;
-                let (route, is_stale) =
-                    flows[slot].get_route(now, self.node.recorder.get_record_version());
+                let (route, is_stale) = flows[slot].get_route(now, &self.node.recorder);
                 if is_stale {
                     runtime.spawn(refresh_route(self.node.clone(), handle.clone(), slot));
                 }
-                let source = SocketAddrV4::new(route.source, DatagramFlow::get_source_port(slot));
+                let source = SocketAddrV4::new(route.source, route.source_port);
                 let destination = SocketAddrV4::new(route.destination, flow.port);
                 push_datagram(&mut batch, source, destination, Probe::new(flow, slot, now));
                 self.node.history.record_at(now, Event::Sent { flow: flow.id });

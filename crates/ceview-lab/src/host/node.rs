@@ -118,7 +118,11 @@ impl LabNode {
             if is_stream {
                 stream_flows.push(Arc::new(StreamFlow::new(outgoing)));
             } else {
-                datagram_flows.push(DatagramFlow::new(outgoing, self.recorder.get_address()));
+                datagram_flows.push(DatagramFlow::new(
+                    outgoing,
+                    self.recorder.get_address(),
+                    source_port,
+                ));
             }
         }
         self.datagram_flows.get_or_init(|| datagram_flows);

@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Expander, Fleet, accumulate_zipf_weights, sample_in_order};
-use crate::scenario::{FlowGroup, Protocol, Selection};
+use crate::scenario::{Action, Change, FlowGroup, Protocol, Selection};
 
 const MAX_FLOW_COUNT: usize = 10_000_000;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
@@ -27,6 +27,8 @@ pub struct Flow {
     pub port: u16,
     pub interval: Duration,
     pub skips_egress_check: bool,
+    /// The index of the renumber that retires the only address which this flow uses.
+    pub retired_by: Option<u32>,
 }
 
 impl Flow {
@@ -49,7 +51,7 @@ impl Flow {
             has_replies: true,
             is_stream: self.protocol == Protocol::Tcp,
             is_hostile: self.skips_egress_check,
-            retired_by: None,
+            retired_by: self.retired_by,
         }
     }
 }
@@ -64,6 +66,8 @@ pub(super) fn expand_flows(expander: &Expander, fleet: &Fleet) -> Result<Vec<Flo
             flows.len() + pairs.len() <= MAX_FLOW_COUNT,
             "there are over {MAX_FLOW_COUNT} flows"
         );
+        let retired_by =
+            group.retired_by.as_ref().map(|name| find_renumber(expander, name)).transpose()?;
         for &(source, destination) in &pairs {
             flows.push(Flow {
                 id: flows.len() as u32,
@@ -73,12 +77,20 @@ pub(super) fn expand_flows(expander: &Expander, fleet: &Fleet) -> Result<Vec<Flo
                 port: group.port,
                 interval: group.interval,
                 skips_egress_check: group.skip_egress_check,
+                retired_by,
             });
         }
         let previous = pairs_by_group.insert(group.name.as_str(), pairs);
         ensure!(previous.is_none(), "two flow groups are named {:?}", group.name);
     }
     Ok(flows)
+}
+
+fn find_renumber(expander: &Expander, name: &str) -> Result<u32> {
+    let is_match =
+        |change: &Change| change.name == name && matches!(change.action, Action::Renumber { .. });
+    let index = expander.scenario.changes.iter().position(is_match);
+    Ok(index.with_context(|| format!("retired_by={name:?} is not the name of a renumber"))? as u32)
 }
 
 fn expand_pairs(
@@ -90,8 +102,8 @@ fn expand_pairs(
     ensure!(group.interval >= MIN_INTERVAL, "interval={:?} is below 1ms", group.interval);
     ensure!(group.port != 0, "port must not be 0");
     ensure!(
-        group.protocol == Protocol::Udp || !group.skip_egress_check,
-        "only UDP flows can skip the egress check"
+        group.protocol == Protocol::Udp || !group.skip_egress_check && group.retired_by.is_none(),
+        "only UDP flows take skip_egress_check and retired_by"
     );
     let rng = &mut expander.create_rng("flows", &group.name);
     let select = |selection: &Option<Selection>| match selection {

@@ -258,6 +258,9 @@ pub struct FlowGroup {
     /// The source ignores its own rules for this flow, as a hostile node would.
     #[serde(default)]
     pub skip_egress_check: bool,
+    /// The name of a renumber. Each probe opens a new flow to the destination's first address,
+    /// which must fail once that change is complete.
+    pub retired_by: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
