@@ -82,8 +82,9 @@ impl Oracle {
         let enforced_version = self.newly_enforced.filter(|_| is_live);
         for peer in view.peers.values().map(|peer| &peer.record) {
             let peer_id = peer.id;
+            // Nothing binds a node that is revoked itself (R8).
             ensure!(
-                !self.expelled.contains(&peer_id),
+                !self.expelled.contains(&peer_id) || !state.is_member(),
                 "P2: {name} still accepts the revoked node={peer_id}"
             );
             for (source, destination) in [(&view.local, peer), (peer, &view.local)] {

@@ -295,7 +295,7 @@ impl Simulation {
             let is_live =
                 state == Some(NodeState::Live) && node.is_some_and(|node| node.is_forwarding);
             let is_excused = state == Some(NodeState::Revoked)
-                || machine.rejection == Some(Rejection::UnknownKey);
+                || matches!(machine.rejection, Some(Rejection::UnknownKey | Rejection::Revoked));
             ensure!(
                 is_live || is_excused,
                 "P4: n{slot} has no fault, but is {state:?} with {:?}",

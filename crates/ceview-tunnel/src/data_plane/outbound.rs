@@ -80,8 +80,11 @@ impl DataPlane {
         options: PacketOptions,
     ) -> Result<(), Failure> {
         let local = &context.view.local;
+        let former_owner = self.find_former_owner(context, packet);
         // The second test keeps a connection to the node itself working on a retired address.
-        if local.addresses.contains(packet.destination) || packet.source == packet.destination {
+        let is_local =
+            local.addresses.contains(packet.destination) || packet.source == packet.destination;
+        if is_local && former_owner.is_none() {
             context.output.append_packet(bytes);
             return Ok(());
         }
@@ -91,7 +94,9 @@ impl DataPlane {
         if !self.is_forwarding {
             return Err(Failure::Dropped(DropReason::NotForwarding));
         }
-        let Some(peer_id) = self.find_destination(context, packet) else {
+        let Some(peer_id) =
+            former_owner.or_else(|| self.directory.find_by_address(packet.destination))
+        else {
             return self.wait_for_peering(context, packet, bytes, options);
         };
         let result = self.send_to_peer(context, peer_id, packet, bytes, options);
@@ -101,15 +106,15 @@ impl DataPlane {
         result
     }
 
-    /// An existing flow keeps its peer even if its address now belongs to another node.
-    fn find_destination(&self, context: &Context<'_>, packet: &Packet) -> Option<NodeId> {
+    /// An existing flow keeps its peer even if its address now belongs to another node, or to this one.
+    fn find_former_owner(&self, context: &Context<'_>, packet: &Packet) -> Option<NodeId> {
         let former_owners = self.former_owners.get(&packet.destination).into_iter().flatten();
         let mut flow_owners = former_owners.copied().filter(|owner| {
             self.peers
                 .get(owner)
                 .is_some_and(|state| state.filter.has_flow_for(context.now, packet))
         });
-        flow_owners.next().or_else(|| self.directory.find_by_address(packet.destination))
+        flow_owners.next()
     }
 
     fn wait_for_peering(

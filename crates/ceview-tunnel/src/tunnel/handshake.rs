@@ -66,6 +66,10 @@ impl Tunnel {
         let remote_index = initiation.get_sender_index();
         let Some(response) = session.cipher.create_response(initiation, context.node.now) else {
             session.destroy(context.transport);
+            // This is a replay, or the peer has restarted with an old disk and an earlier clock. In
+            // that case only a handshake from this end can succeed.
+            self.record_activity(context.node.now);
+            self.reachability.start_probe(context.node.now);
             return Err(DropReason::InvalidDatagram);
         };
         // The initiation may be a replay, so `path` does not become the tunnel's path yet.
