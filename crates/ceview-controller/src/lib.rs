@@ -10,6 +10,7 @@ mod nodes;
 mod process;
 pub mod provision;
 pub mod raft;
+mod relay;
 pub mod state;
 mod web;
 

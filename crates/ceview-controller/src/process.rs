@@ -61,6 +61,7 @@ pub fn run_controller(
     let (_raft_runtime, raft_runtime) = BackgroundRuntime::start("raft", RAFT_THREAD_COUNT)?;
     let (_node_runtime, node_runtime) = BackgroundRuntime::start("nodes", node_thread_count)?;
     let (_api_runtime, api_runtime) = BackgroundRuntime::start("api", API_THREAD_COUNT)?;
+    let (_relay_runtime, relay_runtime) = BackgroundRuntime::start("relay", 1)?;
     let termination = raft_runtime.block_on(async { install_signal_handlers() })?;
     let open_file_limit = raise_open_file_limit();
 
@@ -85,6 +86,7 @@ pub fn run_controller(
     tracing::info!(%id, node = %config.node.listen, peer = %config.peer.listen, api = %config.api.listen, open_file_limit, "controller started");
 
     let raft_task = raft_runtime.spawn(replica.clone().run(peer_listener));
+    relay_runtime.spawn(crate::relay::serve(node_listener.local_addr()?, state.clone()));
     let node_task = node_runtime.spawn(crate::nodes::serve(
         node_listener,
         credentials.build_node_acceptor(),

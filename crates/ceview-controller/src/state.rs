@@ -61,6 +61,11 @@ impl SharedState {
         self.mesh.read()
     }
 
+    /// Returns `None` while an entry is applied.
+    pub(crate) fn try_read(&self) -> Option<RwLockReadGuard<'_, Mesh>> {
+        self.mesh.try_read()
+    }
+
     /// Returns a copy-on-write clone, for reads that take longer than a millisecond.
     pub fn clone_mesh(&self) -> Mesh {
         self.read().clone()

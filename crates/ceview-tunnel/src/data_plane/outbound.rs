@@ -154,7 +154,7 @@ impl DataPlane {
             return Err(Failure::Refused(RefusalReason::PeerCutOff));
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(transport));
-        if state.tunnel.is_refused(now) {
+        if state.tunnel.is_refused(context) {
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
         let filter_context =

@@ -116,7 +116,7 @@ impl DataPlane {
             .count_drops(DropReason::OrphanFragment, state.orphan_fragments.remove_expired(now));
         // The packets are routed and filtered again as they leave, and refused if that is due.
         let is_wait_over = state.tunnel.can_send(now)
-            || state.tunnel.is_refused(now)
+            || state.tunnel.is_refused(context)
             || peer.record.is_cut_off
             || !can_forward;
         let released = is_wait_over.then(|| state.outbound.take_packets());

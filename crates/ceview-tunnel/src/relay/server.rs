@@ -18,8 +18,8 @@ const REORDER_WINDOW_NANOS: u64 = 2_000_000_000;
 /// What a relay reads from the replicated state.
 pub trait RelayDirectory {
     /// Returns `None` for a node that does not exist or is revoked.
-    fn get_keys(&self, node_id: NodeId) -> Option<Keys>;
-    fn are_peered(&self, first: NodeId, second: NodeId) -> bool;
+    fn get_keys(&mut self, node_id: NodeId) -> Option<Keys>;
+    fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool;
 }
 
 /// Forwards datagrams between peered nodes. It holds at most one entry for each node of the mesh.
@@ -51,7 +51,7 @@ impl RelayServer {
     /// Writes at most one datagram to `output`, which is no longer than `datagram`.
     pub fn handle_datagram(
         &mut self,
-        directory: &impl RelayDirectory,
+        directory: &mut impl RelayDirectory,
         sender: SocketAddr,
         datagram: &[u8],
         now: Instant,
@@ -84,7 +84,7 @@ impl RelayServer {
 
     fn authenticate(
         &mut self,
-        directory: &impl RelayDirectory,
+        directory: &mut impl RelayDirectory,
         sender: SocketAddr,
         header: &Header,
     ) -> bool {

@@ -14,7 +14,7 @@ mod session;
 
 use std::time::{Duration, Instant};
 
-use ceview_model::Peer;
+use ceview_model::{Generation, Peer};
 
 pub(crate) use key_choice::get_replaced_key;
 use message::TunnelMessage;
@@ -55,8 +55,9 @@ pub(crate) struct Tunnel {
     local_peer_count: u32,
     remote_peer_count: Option<u32>,
     last_packet_at: Option<Instant>,
-    /// Until then, the peer is believed in its claim that the local node is cut off.
-    refused_until: Option<Instant>,
+    /// The peer's claim that the local node is cut off holds until this instant, or until the local
+    /// view reaches this epoch and generation.
+    refused_until: Option<(Instant, (u64, Generation))>,
     /// Something happened that can bring the result of [`Self::poll`] forward.
     needs_poll: bool,
 }
@@ -75,8 +76,11 @@ impl Tunnel {
         self.find_sending_index(now).is_some()
     }
 
-    pub fn is_refused(&self, now: Instant) -> bool {
-        self.refused_until.is_some_and(|until| now < until)
+    pub fn is_refused(&self, context: &Context<'_>) -> bool {
+        let head = context.view.head;
+        self.refused_until.is_some_and(|(until, peer_head)| {
+            context.now < until && (head.epoch, head.generation) < peer_head
+        })
     }
 
     pub fn get_path(&self) -> Option<Path> {
@@ -138,6 +142,7 @@ impl Tunnel {
         if self.sessions.is_empty() {
             deadline.record(self.get_activity_end().filter(|&end| end > deadline.now));
         }
+        self.refused_until.take_if(|(until, _)| deadline.has_passed(*until));
         self.needs_poll = false;
     }
 

@@ -146,12 +146,12 @@ impl Tunnel {
             TunnelMessage::Pong { peer_count } => self.remote_peer_count = Some(peer_count),
             TunnelMessage::RequestUpgrade => self.schedule.handle_upgrade_request(),
             TunnelMessage::CutOff { epoch, generation } => {
-                let (head, now) = (context.node.view.head, context.node.now);
+                let now = context.node.now;
+                self.refused_until = Some((now + CUT_OFF_NOTICE_LIFETIME, (epoch, generation)));
                 self.remove_sessions(context.transport, |_| true);
                 self.schedule.postpone(now + MAX_RETRY_INTERVAL);
                 // A notice from an older view concerns a cut-off that a resync has ended.
-                if (epoch, generation) > (head.epoch, head.generation) {
-                    self.refused_until = Some(now + CUT_OFF_NOTICE_LIFETIME);
+                if self.is_refused(context.node) {
                     self.close(context.transport);
                     context.node.output.events.push(Event::CutOffNotice(context.peer.record.id));
                 }

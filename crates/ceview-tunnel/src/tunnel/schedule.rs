@@ -147,7 +147,7 @@ impl Tunnel {
             self.send_initiation(context, keys, is_path_trusted);
         }
         // If the peer is gone, its sessions must not delay a key confirmation until they expire.
-        if retries.round == PERSISTENT_FAILURE_ROUND {
+        if retries.round >= PERSISTENT_FAILURE_ROUND && self.can_send(deadline.now) {
             self.reachability.start_probe(deadline.now);
             deadline.record(Some(deadline.now));
         }

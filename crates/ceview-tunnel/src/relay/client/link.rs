@@ -44,7 +44,7 @@ pub(super) struct Link {
     key: KeyState,
     query: Option<Query>,
     /// Spaces the queries after refusals that a new binding did not cure.
-    refusals: Backoff,
+    last_refusal_at: Option<Instant>,
     /// Payloads that wait for the binding and the key, with their destinations and deadlines.
     waiting: VecDeque<(NodeId, Box<[u8]>, Instant)>,
     /// `None` if no frame has been sent under the current binding.
@@ -59,7 +59,7 @@ impl Link {
             binding: None,
             key: KeyState::Absent,
             query: Some(Query::default()),
-            refusals: Backoff::default(),
+            last_refusal_at: None,
             waiting: VecDeque::new(),
             last_sent_at: None,
             last_used_at: now,
@@ -139,7 +139,7 @@ impl Link {
                 }
                 let previous = self.binding.replace(binding);
                 if previous != Some(binding) {
-                    self.refusals = Backoff::default();
+                    self.last_refusal_at = None;
                 }
                 if previous.is_some_and(|previous| previous.relay_key != binding.relay_key) {
                     self.forget_key();
@@ -152,10 +152,10 @@ impl Link {
                 if !credentials.is_some_and(|(key, address)| key.verify_tag(&header, address)) {
                     return false;
                 }
-                let deadline = &mut Deadline::new(now);
-                let round =
-                    self.refusals.take_round(deadline, FIRST_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
-                self.query = round.map(|_| Query::default());
+                if self.last_refusal_at.is_none_or(|at| now >= at + FIRST_QUERY_INTERVAL * 2) {
+                    self.last_refusal_at = Some(now);
+                    self.start_query();
+                }
                 true
             }
             _ => false,

@@ -1,0 +1,143 @@
+//! Renumbering (R14, R16).
+
+use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
+use ceview_tunnel::{DropReason, RefusalReason};
+use etherparse::icmpv4::DestUnreachableHeader;
+use rand::RngExt;
+
+use crate::filter::{
+    assert_passes, build_client_segment, build_server_segment, create_network, get_client,
+    get_server, open_connection,
+};
+use crate::support::packets::{build_tcp, build_udp, build_unreachable, split_packet};
+use crate::support::{Network, build_rule, get_new_address, get_old_address, millis, seconds};
+
+fn renumber(network: &mut Network, steps: std::ops::Range<usize>) {
+    for step in steps {
+        (0..2).for_each(|index| network.broadcast(Network::plan_renumber(index)[step].clone()));
+    }
+}
+
+#[test]
+fn renumber_loses_no_packet_when_views_differ() {
+    for seed in 0..30 {
+        let mut network = Network::new_pair(seed);
+        let [first, second] = [0, 1].map(Network::plan_renumber);
+        let generations = [
+            vec![first[0].clone(), second[0].clone()],
+            vec![first[1].clone()],
+            vec![second[1].clone()],
+            vec![first[2].clone(), second[2].clone()],
+        ];
+        // A generation exists once the nodes that it depends on have applied an earlier one.
+        let mut counts = [0; 2];
+        let mut drain_tick_count = 0;
+        let report =
+            network.run_echoes(&[(0, 1), (1, 0)], millis(20), seconds(10), |network, _| {
+                drain_tick_count += usize::from(counts[0].min(counts[1]) >= 3);
+                let gates = [true, counts[0] >= 1, counts[1] >= 1, drain_tick_count > 2, false];
+                for (index, count) in counts.iter_mut().enumerate() {
+                    if gates[*count] && network.rng.random_bool(0.1) {
+                        network.apply(index, generations[*count].clone());
+                        *count += 1;
+                    }
+                }
+            });
+        assert_eq!((counts, report.lost_count), ([4, 4], 0), "seed={seed}");
+    }
+}
+
+#[test]
+fn idle_connection_outlives_its_addresses() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    network.run_for(seconds(3600));
+    assert_passes(&mut network, 1, &build_server_segment());
+    assert_passes(&mut network, 0, &build_client_segment());
+}
+
+#[test]
+fn tunnel_carries_new_addresses_only_when_both_ends_are_switched() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, None)]);
+    let build_datagram = |get_address: fn(usize) -> _, port| {
+        build_udp((get_address(0), port), (get_address(1), 22), b"payload")
+    };
+    // Node 1 has not even seen the accept step.
+    let [first, second] = [0, 1].map(Network::plan_renumber);
+    network.apply(0, vec![first[1].clone(), second[0].clone()]);
+    let received = network.transfer(0, 1, &build_datagram(get_new_address, 1));
+    assert_eq!(received, [build_datagram(get_old_address, 1)]);
+    renumber(&mut network, 1..2);
+    let received = network.transfer(0, 1, &build_datagram(get_old_address, 2));
+    assert_eq!(received, [build_datagram(get_new_address, 2)]);
+}
+
+#[test]
+fn new_flow_to_or_from_a_retired_address_fails_at_once() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    let (old_client, old_server) = (get_client(), get_server());
+    let (new_client, new_server) = ((get_new_address(0), 50_000), (get_new_address(1), 22));
+    // The last pair reuses the ports of the open connection, with another sequence number.
+    for (client, server) in
+        [(new_client, old_server), (old_client, new_server), (old_client, old_server)]
+    {
+        network.send(0, &build_tcp(client, server, "S", 7777, None));
+        assert_eq!(network[0].take_refusals(), [RefusalReason::AddressRetired]);
+    }
+    assert_passes(&mut network, 0, &build_tcp(new_client, new_server, "S", 7777, None));
+    assert_passes(&mut network, 0, &build_client_segment());
+}
+
+#[test]
+fn errors_and_fragments_are_translated() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    renumber(&mut network, 0..2);
+    let payload = [7; 2999];
+    let old_datagram = build_udp(get_client(), get_server(), &payload);
+    let new_datagram = build_udp((get_new_address(0), 40_000), (get_new_address(1), 22), &payload);
+    assert_eq!(network.transfer(0, 1, &old_datagram), std::slice::from_ref(&new_datagram));
+    renumber(&mut network, 2..3);
+
+    let [old_fragments, new_fragments] =
+        [&old_datagram, &new_datagram].map(|datagram| split_packet(datagram, 1, 1200));
+    for (sent, expected) in old_fragments.iter().zip(new_fragments) {
+        assert_eq!(network.transfer(0, 1, sent), [expected]);
+    }
+    let [old_error, new_error] = [&old_datagram, &new_datagram]
+        .map(|datagram| build_unreachable(&datagram[..101], DestUnreachableHeader::Port));
+    assert_eq!(network.transfer(1, 0, &new_error), [old_error]);
+}
+
+#[test]
+fn reply_from_the_current_address_reaches_a_retired_one() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"request"));
+    renumber(&mut network, 0..3);
+    let reply = build_udp((get_new_address(1), 22), get_client(), b"reply");
+    assert_eq!(network.transfer(1, 0, &reply), [build_udp(get_server(), get_client(), b"reply")]);
+}
+
+#[test]
+fn connection_keeps_its_peer_when_the_address_gets_another_owner() {
+    let mut network = Network::new_star(1, 3);
+    network
+        .set_rules(&[0, 1, 2], &[build_rule(0, 1, TCP, Some(22)), build_rule(0, 2, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.broadcast(Network::plan_renumber(1)[2].clone());
+    network.broadcast(Operation::SetAddresses(NodeId(2), Addresses::Single(get_old_address(1))));
+    assert_passes(&mut network, 0, &build_client_segment());
+    let syn = build_tcp((get_client().0, 50_000), get_server(), "S", 1, None);
+    assert_eq!(network.transfer(0, 2, &syn), [syn]);
+}
+
+#[test]
+fn peer_cannot_use_a_source_address_that_it_does_not_own() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let address = get_old_address(5);
+    network.apply(0, vec![Operation::SetAddresses(NodeId(0), Addresses::Single(address))]);
+    assert!(network.transfer(0, 1, &build_udp((address, 1), get_server(), b"")).is_empty());
+    assert_eq!(network[1].get_drop_count(DropReason::InvalidAddress), 1);
+}

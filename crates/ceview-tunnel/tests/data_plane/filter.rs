@@ -1,0 +1,301 @@
+//! The stateful filter (R7).
+
+use std::sync::Arc;
+
+use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, Selector, TCP, UDP};
+use ceview_tunnel::{DropReason, RefusalReason};
+use etherparse::icmpv4::DestUnreachableHeader;
+use etherparse::{IcmpEchoHeader, Icmpv4Type};
+
+use crate::support::packets::{
+    Socket, build_icmp, build_raw, build_tcp, build_udp, build_unreachable, parse_reset,
+    split_packet,
+};
+use crate::support::{Network, build_rule, get_old_address, millis, seconds};
+
+const GRE: u8 = 47;
+const BOTH: &[usize] = &[0, 1];
+
+pub fn get_client() -> Socket {
+    (get_old_address(0), 40_000)
+}
+
+pub fn get_server() -> Socket {
+    (get_old_address(1), 22)
+}
+
+pub fn assert_passes(network: &mut Network, sender: usize, packet: &[u8]) {
+    assert_eq!(network.transfer(sender, 1 - sender, packet), [packet]);
+}
+
+/// Asserts that the sender's filter and the receiver's each block `packet` on their own.
+fn assert_blocked_at_both_ends(network: &mut Network, sender: usize, packet: &[u8]) {
+    let receiver = 1 - sender;
+    for is_skipped in [false, true] {
+        network[sender].data_plane.set_egress_check_skipped(is_skipped);
+        let initial_count = network[receiver].get_drop_count(DropReason::IngressDenied);
+        assert!(!network.transfer(sender, receiver, packet).contains(&packet.to_vec()));
+        let drop_count = network[receiver].get_drop_count(DropReason::IngressDenied);
+        assert_eq!(drop_count - initial_count, u64::from(is_skipped));
+    }
+    network[sender].data_plane.set_egress_check_skipped(false);
+}
+
+/// The client's next sequence number is then 101, and the server's is 501.
+pub fn open_connection(network: &mut Network) {
+    assert_passes(network, 0, &build_tcp(get_client(), get_server(), "S", 100, None));
+    assert_passes(network, 1, &build_tcp(get_server(), get_client(), "S", 500, Some(101)));
+    assert_passes(network, 0, &build_client_segment());
+}
+
+pub fn build_client_segment() -> Vec<u8> {
+    build_tcp(get_client(), get_server(), "", 101, Some(501))
+}
+
+pub fn build_server_segment() -> Vec<u8> {
+    build_tcp(get_server(), get_client(), "", 501, Some(101))
+}
+
+pub fn create_network(rules: &[Rule]) -> Network {
+    let mut network = Network::new_pair(1);
+    network.set_rules(BOTH, rules);
+    network
+}
+
+/// Returns a request from node 0 and its reply for each protocol, with the rule that allows them.
+fn list_exchanges() -> [(Rule, Vec<u8>, Vec<u8>); 4] {
+    let (client, server, echo) = (get_client(), get_server(), IcmpEchoHeader { id: 9, seq: 1 });
+    [
+        (
+            build_rule(0, 1, TCP, Some(22)),
+            build_tcp(client, server, "S", 100, None),
+            build_tcp(server, client, "S", 500, Some(101)),
+        ),
+        (
+            build_rule(0, 1, UDP, Some(22)),
+            build_udp(client, server, b"request"),
+            build_udp(server, client, b"reply"),
+        ),
+        (
+            build_rule(0, 1, ICMP, None),
+            build_icmp(client.0, server.0, Icmpv4Type::EchoRequest(echo), b"ping"),
+            build_icmp(server.0, client.0, Icmpv4Type::EchoReply(echo), b"ping"),
+        ),
+        (
+            build_rule(0, 1, GRE, None),
+            build_raw(client.0, server.0, GRE),
+            build_raw(server.0, client.0, GRE),
+        ),
+    ]
+}
+
+#[test]
+fn flow_passes_only_while_a_rule_allows_its_original_direction() {
+    for (rule, request, reply) in list_exchanges() {
+        let mut network = create_network(&[]);
+        assert_blocked_at_both_ends(&mut network, 0, &request);
+        network.set_rules(BOTH, std::slice::from_ref(&rule));
+        assert_passes(&mut network, 0, &request);
+        assert_passes(&mut network, 1, &reply);
+        network.set_rules(BOTH, &[]);
+        assert_blocked_at_both_ends(&mut network, 1, &reply);
+        assert_blocked_at_both_ends(&mut network, 0, &request);
+    }
+}
+
+#[test]
+fn unsolicited_reply_is_not_delivered() {
+    for (rule, _, reply) in list_exchanges() {
+        let mut network = create_network(&[rule]);
+        network[1].data_plane.set_egress_check_skipped(true);
+        assert!(network.transfer(1, 0, &reply).is_empty());
+        assert_eq!(network[0].get_drop_count(DropReason::IngressDenied), 1);
+    }
+}
+
+#[test]
+fn one_updated_end_stops_both_directions() {
+    for updated in [0, 1] {
+        for (rule, request, reply) in list_exchanges() {
+            let mut network = create_network(&[rule]);
+            assert_passes(&mut network, 0, &request);
+            network.set_rules(&[updated], &[]);
+            assert!(!network.transfer(1, 0, &reply).contains(&reply));
+            assert!(!network.transfer(0, 1, &request).contains(&request));
+        }
+    }
+}
+
+#[test]
+fn open_flow_does_not_let_the_server_open_one_on_its_ports() {
+    let mut network =
+        create_network(&[build_rule(0, 1, TCP, Some(22)), build_rule(0, 1, ICMP, None)]);
+    open_connection(&mut network);
+    let syn = build_tcp(get_server(), get_client(), "S", 100, None);
+    assert_blocked_at_both_ends(&mut network, 1, &syn);
+    assert_passes(&mut network, 1, &build_server_segment());
+
+    let request = Icmpv4Type::EchoRequest(IcmpEchoHeader { id: 0, seq: 1 });
+    let (client, server) = (get_client().0, get_server().0);
+    assert_passes(&mut network, 0, &build_icmp(client, server, request.clone(), b""));
+    assert_blocked_at_both_ends(&mut network, 1, &build_icmp(server, client, request, b""));
+}
+
+#[test]
+fn revoked_connection_is_not_resumed_under_a_rule_for_the_other_direction() {
+    let reverse_rule = build_rule(1, 0, TCP, None);
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22)), reverse_rule.clone()]);
+    open_connection(&mut network);
+    network.set_rules(BOTH, &[reverse_rule]);
+    assert_blocked_at_both_ends(&mut network, 1, &build_server_segment());
+    assert_blocked_at_both_ends(&mut network, 0, &build_client_segment());
+}
+
+#[test]
+fn datagrams_on_shared_ports_continue_under_the_remaining_rule() {
+    let reverse_rule = build_rule(1, 0, UDP, Some(get_client().1));
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22)), reverse_rule.clone()]);
+    assert_passes(&mut network, 0, &build_udp(get_client(), get_server(), b"first"));
+    network.set_rules(BOTH, &[reverse_rule]);
+    assert_passes(&mut network, 1, &build_udp(get_server(), get_client(), b"second"));
+}
+
+#[test]
+fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
+    let kept_rule = build_rule(0, 1, TCP, Some(443));
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22)), kept_rule.clone()]);
+    open_connection(&mut network);
+    let kept_server = (get_server().0, 443);
+    assert_passes(&mut network, 0, &build_tcp(get_client(), kept_server, "S", 1, None));
+    network.set_rules(BOTH, &[kept_rule]);
+    network.run_for(seconds(1));
+    for (index, expected_numbers) in [(0, (501, 101)), (1, (101, 501))] {
+        let resets: Vec<_> = network[index].take_packets().iter().map(|p| parse_reset(p)).collect();
+        assert_eq!(resets, [Some(expected_numbers)]);
+        assert_eq!(network[index].take_refusals(), [RefusalReason::DeniedByPolicy]);
+    }
+    assert_passes(&mut network, 1, &build_tcp(kept_server, get_client(), "S", 1, Some(2)));
+}
+
+#[test]
+fn denied_packet_is_answered_at_once() {
+    let mut network = create_network(&[]);
+    network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
+    assert_eq!(parse_reset(&network[0].take_packets()[0]), Some((0, 101)));
+    let datagram = build_udp(get_client(), get_server(), b"request");
+    network.send(0, &datagram);
+    let expected_error = build_unreachable(&datagram, DestUnreachableHeader::FilterProhibited);
+    assert_eq!(network[0].take_packets(), [expected_error]);
+    network.send(0, &build_tcp(get_client(), get_server(), "R", 100, None));
+    assert!(network[0].inbox.is_empty(), "a reset gets no answer");
+    assert_eq!(network[0].take_refusals(), [RefusalReason::DeniedByPolicy; 2]);
+}
+
+#[test]
+fn retagging_revokes_a_flow() {
+    let source = Selector::Tag("tag:scanner".into());
+    let mut network = create_network(&[Rule { source, ..build_rule(0, 1, TCP, Some(22)) }]);
+    let retag = |tag: &str| {
+        let identity = Identity { name: "node-0".into(), tags: vec![tag.into()], user: None };
+        Operation::SetIdentity(NodeId(0), Arc::new(identity))
+    };
+    network.broadcast(retag("tag:scanner"));
+    open_connection(&mut network);
+    network.broadcast(retag("tag:lost"));
+    assert_blocked_at_both_ends(&mut network, 0, &build_client_segment());
+}
+
+#[test]
+fn queued_packet_is_filtered_when_it_leaves() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    network.send(0, &build_udp(get_client(), get_server(), b"queued"));
+    network.set_rules(&[0], &[]);
+    network.run_for(seconds(1));
+    assert!(network[1].inbox.is_empty());
+    assert_eq!(network[0].take_refusals(), [RefusalReason::DeniedByPolicy]);
+}
+
+#[test]
+fn icmp_error_passes_only_for_a_known_flow() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, None)]);
+    let datagram = build_udp(get_client(), get_server(), b"request");
+    let error = build_unreachable(&datagram, DestUnreachableHeader::Port);
+    assert_blocked_at_both_ends(&mut network, 1, &error);
+    assert_passes(&mut network, 0, &datagram);
+    assert_passes(&mut network, 1, &error);
+    network.set_rules(BOTH, &[]);
+    assert_blocked_at_both_ends(&mut network, 1, &error);
+}
+
+#[test]
+fn fragments_follow_the_verdict_on_their_first_fragment() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let allowed = split_packet(&build_udp(get_client(), get_server(), &[1; 3000]), 1, 1200);
+    allowed.iter().for_each(|fragment| assert_passes(&mut network, 0, fragment));
+
+    // The denied datagram reuses the identification of the allowed one.
+    let denied = build_udp(get_client(), (get_server().0, 23), &[2; 3000]);
+    network[0].data_plane.set_egress_check_skipped(true);
+    for fragment in split_packet(&denied, 1, 1200) {
+        assert!(network.transfer(0, 1, &fragment).is_empty());
+    }
+    network.run_for(seconds(4));
+    assert_eq!(network[1].get_drop_count(DropReason::OrphanFragment), 2);
+}
+
+#[test]
+fn reordered_fragments_are_all_delivered() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let datagram = build_udp(get_client(), get_server(), &[1; 20_000]);
+    assert_passes(&mut network, 0, &datagram);
+    network.jitter = millis(30);
+    let mut fragments: Vec<_> = (0..5).flat_map(|id| split_packet(&datagram, id, 1200)).collect();
+    fragments.iter().for_each(|fragment| network.send(0, fragment));
+    network.run_for(seconds(1));
+    let mut received = network[1].take_packets();
+    assert!(received != fragments, "the link reorders");
+    received.sort();
+    fragments.sort();
+    assert!(received == fragments);
+}
+
+#[test]
+fn connection_survives_the_loss_of_either_entry() {
+    for restarted in [0, 1] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        open_connection(&mut network);
+        network.restart(restarted);
+        let segments = [build_client_segment(), build_server_segment()];
+        assert_passes(&mut network, restarted, &segments[restarted]);
+        assert_passes(&mut network, 1 - restarted, &segments[1 - restarted]);
+    }
+}
+
+#[test]
+fn peer_that_opens_many_flows_evicts_no_connection() {
+    let mut network = Network::new_star(1, 3);
+    network.add_peer(1, 2);
+    network.add_peer(2, 1);
+    let rules = [build_rule(0, 1, TCP, Some(22)), build_rule(2, 0, UDP, None)];
+    network.set_rules(&[0, 1, 2], &rules);
+    open_connection(&mut network);
+    for index in 0..80_000u32 {
+        let source = (get_old_address(2), index as u16);
+        network.send(2, &build_udp(source, (get_old_address(0), 1000 + (index >> 16) as u16), b""));
+        network.run_for(millis(u64::from(index < 100)));
+    }
+    network.run_for(millis(100));
+    assert!((50_000..=65_536).contains(&network[0].get_status(2, network.now).flow_count));
+    assert_passes(&mut network, 1, &build_server_segment());
+}
+
+#[test]
+fn node_without_a_lease_passes_nothing() {
+    let mut network = Network::new_pair(1);
+    network.echo_for(millis(100));
+    network.call(1, |data_plane, context| data_plane.set_forwarding(context, false));
+    let report = network.run_echoes(&[(0, 1), (1, 0)], millis(20), seconds(1), |_, _| {});
+    assert_eq!(report.lost_count, 100);
+    network.call(1, |data_plane, context| data_plane.set_forwarding(context, true));
+    assert!(network.echo_for(seconds(1)).max_gap < millis(50));
+}

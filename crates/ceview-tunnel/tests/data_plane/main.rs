@@ -1,0 +1,10 @@
+//! Drives data planes through their public interface, on a simulated network in virtual time.
+
+mod addresses;
+mod filter;
+mod handshakes;
+mod keys;
+mod nat;
+mod peerings;
+mod robustness;
+mod support;

@@ -1,0 +1,122 @@
+//! First contact, idle peers and cut-off (R2, R18).
+
+use ceview_model::control::PeeringRefusal;
+use ceview_model::{NodeId, Operation, TCP};
+use ceview_tunnel::{DropReason, Event, RefusalReason};
+
+use crate::filter::{create_network, open_connection};
+use crate::support::packets::{build_udp, parse_reset};
+use crate::support::{ECHO_PORT, Network, build_rule, get_old_address, millis, seconds};
+
+fn send_request(network: &mut Network, client: usize) {
+    let (source, destination) = (get_old_address(client), get_old_address(1 - client));
+    network.send(client, &build_udp((source, 40_000), (destination, ECHO_PORT), b"request"));
+}
+
+#[test]
+fn first_packets_and_an_early_handshake_wait_for_the_peering() {
+    let mut network = Network::new(1, 2);
+    (0..3).for_each(|_| send_request(&mut network, 0));
+    assert_eq!(network[0].events, [Event::PeeringNeeded(get_old_address(1))]);
+    network.run_for(millis(500));
+    network.add_peer(0, 1);
+    network.run_for(millis(1500));
+    network.add_peer(1, 0);
+    network.run_for(millis(20));
+    assert_eq!((network[0].inbox.len(), network.count_initiations()), (3, 1));
+}
+
+#[test]
+fn packets_wait_briefly_and_boundedly() {
+    let mut network = Network::new(2, 2);
+    (0..1000).for_each(|_| send_request(&mut network, 0));
+    assert_eq!(network[0].get_drop_count(DropReason::NoSession), 1000 - 128);
+    network.run_for(seconds(4));
+    assert_eq!(network[0].get_drop_count(DropReason::NoSession), 1000);
+    assert_eq!(network[0].get_wakeup(), None);
+}
+
+#[test]
+fn refusal_is_cached_until_it_expires_or_the_rules_change() {
+    let forget_actions: [fn(&mut Network); 2] =
+        [|network| network.run_for(seconds(3)), |network| network.set_rules(&[0], &[])];
+    for forget_refusal in forget_actions {
+        let mut network = Network::new(3, 2);
+        send_request(&mut network, 0);
+        network.call(0, |data_plane, context| {
+            let refusal = PeeringRefusal::AddressRetired;
+            data_plane.handle_peering_refusal(context, get_old_address(1), refusal);
+        });
+        send_request(&mut network, 0);
+        assert_eq!(network[0].events.len(), 3, "one request and two refusals");
+        assert_eq!(network[0].take_refusals(), [RefusalReason::AddressRetired; 2]);
+        forget_refusal(&mut network);
+        send_request(&mut network, 0);
+        assert_eq!(network[0].events, [Event::PeeringNeeded(get_old_address(1))]);
+    }
+}
+
+#[test]
+fn peer_is_idle_only_without_traffic_and_connections() {
+    let mut network = Network::new_star(4, 4);
+    network.run_echoes(&[(0, 2)], seconds(10), seconds(1000), |_, _| {});
+    network[0].data_plane.set_idle_timeout(seconds(3600));
+    network.set_rules(&[0, 1], &[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.run_for(seconds(3000));
+    assert_eq!(network[0].events, [Event::PeersIdle(vec![NodeId(3)])]);
+    network.run_for(seconds(10_000));
+    assert_eq!(network[0].events[1..], [Event::PeersIdle(vec![NodeId(2)])]);
+    let listed = network[0].data_plane.list_idle_peers(&network[0].view, network.now);
+    assert_eq!(listed, [NodeId(2), NodeId(3)]);
+}
+
+#[test]
+fn removed_peer_is_refused_and_its_connections_are_reset() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
+    assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
+    assert_eq!(network[1].get_wakeup(), None);
+    network.send(0, &crate::filter::build_client_segment());
+    network.run_for(seconds(5));
+    assert!(network[1].inbox.is_empty());
+}
+
+#[test]
+fn cut_off_peer_is_told_and_refused_until_it_has_resynced() {
+    for has_session in [true, false] {
+        let mut network = Network::new_pair(5);
+        if has_session {
+            network.echo_for(millis(100));
+        }
+        let initial_count = network[0].data_plane.get_counters().received_packet_count;
+        network.apply(0, vec![Operation::SetCutOff(NodeId(1), true)]);
+        send_request(&mut network, 0);
+        assert_eq!(network[0].take_refusals(), [RefusalReason::PeerCutOff]);
+        send_request(&mut network, 1);
+        network.run_for(millis(500));
+        assert!(network[1].events.contains(&Event::CutOffNotice(NodeId(0))));
+        send_request(&mut network, 1);
+        assert_eq!(network[1].take_refusals().last(), Some(&RefusalReason::LocalCutOff));
+        network.run_echoes(&[(1, 0)], millis(20), seconds(20), |_, _| {});
+        assert_eq!(network[0].data_plane.get_counters().received_packet_count, initial_count);
+        assert!(network.count_initiations() < 10);
+
+        network.broadcast(Operation::SetCutOff(NodeId(1), false));
+        network.apply(1, Vec::new());
+        let report = network.run_echoes(&[(1, 0)], millis(20), seconds(3), |_, _| {});
+        assert!(report.max_gap < millis(1200), "{report:?}");
+    }
+}
+
+#[test]
+fn notice_from_an_older_view_fails_no_flow() {
+    let mut network = Network::new_pair(6);
+    network.echo_for(millis(100));
+    (0..5).for_each(|_| network.apply(1, Vec::new()));
+    network.apply(0, vec![Operation::SetCutOff(NodeId(1), true)]);
+    network.run_echoes(&[(1, 0)], millis(20), seconds(5), |_, _| {});
+    assert_eq!(network[1].events, []);
+    assert!(network.count_initiations() < 10);
+}

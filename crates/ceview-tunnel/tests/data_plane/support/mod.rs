@@ -1,0 +1,382 @@
+//! A simulated network of data planes. Each node has its own view, which tests edit directly.
+
+mod nat;
+mod node;
+pub mod packets;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::{
+    Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
+};
+use ceview_tunnel::relay::{RelayDirectory, RelayServer};
+use ceview_tunnel::{Context, DataPlane, Event, Output, PrivateKey};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+pub use nat::{Nat, NatKind};
+pub use node::{Node, get_new_address, get_old_address};
+
+pub const ECHO_PORT: u16 = 7;
+pub const RELAY: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(RELAY_IP), 7000);
+const RELAY_IP: std::net::Ipv4Addr = std::net::Ipv4Addr::new(198, 51, 100, 1);
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn build_rule(source: usize, destination: usize, protocol: u8, port: Option<u16>) -> Rule {
+    let service =
+        Service { protocol, first_port: port.unwrap_or(0), last_port: port.unwrap_or(u16::MAX) };
+    let select_node = |index| Selector::Node(format!("node-{index}").into());
+    Rule { source: select_node(source), destination: select_node(destination), service }
+}
+
+pub fn build_echo_rule() -> Rule {
+    let service = Service { protocol: UDP, first_port: ECHO_PORT, last_port: ECHO_PORT };
+    Rule { source: Selector::Any, destination: Selector::Any, service }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    pub bytes: Vec<u8>,
+}
+
+/// What happened to the requests of [`Network::run_echoes`].
+#[derive(Debug, Default)]
+pub struct EchoReport {
+    pub lost_count: usize,
+    /// The longest time that any one client went without a reply.
+    pub max_gap: Duration,
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub nodes: Vec<Node>,
+    pub delay: Duration,
+    pub jitter: Duration,
+    pub loss_rate: f64,
+    /// The virtual CPU time of one `step_handshake`.
+    pub step_time: Duration,
+    /// Every datagram that was sent, with its address after NAT, while this is `Some`.
+    pub capture: Option<Vec<Datagram>>,
+    pub relay: Option<RelayServer>,
+    pub rng: StdRng,
+    started_at: Instant,
+    in_flight: BTreeMap<(Instant, u64), Datagram>,
+    datagram_count: u64,
+}
+
+impl Index<usize> for Network {
+    type Output = Node;
+
+    fn index(&self, index: usize) -> &Node {
+        &self.nodes[index]
+    }
+}
+
+impl IndexMut<usize> for Network {
+    fn index_mut(&mut self, index: usize) -> &mut Node {
+        &mut self.nodes[index]
+    }
+}
+
+impl RelayDirectory for Network {
+    fn get_keys(&mut self, node_id: NodeId) -> Option<Keys> {
+        self.nodes.get(node_id.0 as usize).map(|node| node.view.local.keys)
+    }
+
+    fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
+        self[first.0 as usize].view.peers.contains_key(&second)
+    }
+}
+
+impl Network {
+    /// Creates forwarding nodes that have no peers and allow only UDP echoes.
+    pub fn new(seed: u64, node_count: usize) -> Self {
+        let (now, mut rng) = (Instant::now(), StdRng::seed_from_u64(seed));
+        let nodes = (0..node_count).map(|index| Node::new(index, &mut rng, now)).collect();
+        let mut network = Self {
+            now,
+            nodes,
+            delay: millis(5),
+            jitter: Duration::ZERO,
+            loss_rate: 0.0,
+            step_time: Duration::from_micros(200),
+            capture: None,
+            relay: Some(RelayServer::new(PrivateKey::from_bytes(rng.random()))),
+            rng,
+            started_at: now,
+            in_flight: BTreeMap::new(),
+            datagram_count: 0,
+        };
+        (0..node_count).for_each(|index| network.restart(index));
+        network
+    }
+
+    /// Creates a network in which node 0 is peered with each of the others.
+    pub fn new_star(seed: u64, node_count: usize) -> Self {
+        let mut network = Self::new(seed, node_count);
+        for index in 1..node_count {
+            network.add_peer(0, index);
+            network.add_peer(index, 0);
+        }
+        network
+    }
+
+    pub fn new_pair(seed: u64) -> Self {
+        Self::new_star(seed, 2)
+    }
+
+    /// Replaces the node's data plane, which loses its sessions and flows.
+    pub fn restart(&mut self, index: usize) {
+        let unix_time = seconds(1_800_000_000) + (self.now - self.started_at);
+        let config = ceview_tunnel::Config { seed: self.rng.random(), unix_time };
+        self[index].data_plane = DataPlane::new(config, &self[index].view, self.now);
+        self.install_keys(index);
+        self.call(index, |data_plane, context| data_plane.set_forwarding(context, true));
+    }
+
+    /// Runs `action` on a node's data plane, and handles its output.
+    pub fn call(&mut self, index: usize, action: impl FnOnce(&mut DataPlane, &mut Context<'_>)) {
+        let (node, mut output) = (&mut self.nodes[index], Output::default());
+        action(
+            &mut node.data_plane,
+            &mut Context { view: &node.view, now: self.now, output: &mut output },
+        );
+        let is_reachable = node.is_reachable;
+        for transmit in output.iter_transmits().filter(|_| is_reachable) {
+            for bytes in transmit.iter_datagrams() {
+                let now = self.now;
+                let source = self[index].translate_outbound(transmit.destination, bytes.len(), now);
+                self.inject(source, transmit.destination, bytes);
+            }
+        }
+        for event in std::mem::take(&mut output.events) {
+            if let Event::EndpointsChanged(endpoints) = &event {
+                self.publish_endpoints(index, endpoints.clone());
+            }
+            self[index].events.push(event);
+        }
+        for packet in output.iter_packets() {
+            packets::assert_valid_checksums(packet);
+            match packets::build_echo_reply(packet) {
+                Some(reply) => self.send(index, &reply),
+                None => self.nodes[index].inbox.push((self.now, packet.to_vec())),
+            }
+        }
+    }
+
+    pub fn send(&mut self, index: usize, packet: &[u8]) {
+        self.call(index, |data_plane, context| data_plane.handle_packet(context, packet));
+    }
+
+    /// Sends `packet` from `sender`, waits 100 ms, and returns what `receiver` got meanwhile.
+    pub fn transfer(&mut self, sender: usize, receiver: usize, packet: &[u8]) -> Vec<Vec<u8>> {
+        self[receiver].inbox.clear();
+        self.send(sender, packet);
+        self.run_for(millis(100));
+        self[receiver].take_packets()
+    }
+
+    pub fn inject(&mut self, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
+        let datagram = Datagram { source, destination, bytes: bytes.to_vec() };
+        if let Some(capture) = &mut self.capture {
+            capture.push(datagram.clone());
+        }
+        if !self.rng.random_bool(self.loss_rate) {
+            let arrival = self.now + self.delay + self.jitter.mul_f64(self.rng.random());
+            self.datagram_count += 1;
+            self.in_flight.insert((arrival, self.datagram_count), datagram);
+        }
+    }
+
+    /// Applies `operations` to one node's view as one generation.
+    pub fn apply(&mut self, index: usize, operations: Vec<Operation>) {
+        let change = self[index].apply(operations);
+        self.call(index, |data_plane, context| data_plane.handle_view_change(context, &change));
+    }
+
+    /// Applies `operation` on its subject and on each node that has the subject as a peer.
+    pub fn broadcast(&mut self, operation: Operation) {
+        let subject = operation.get_node_id().unwrap();
+        for index in 0..self.nodes.len() {
+            if self[index].view.get_record(subject).is_some() {
+                self.apply(index, vec![operation.clone()]);
+            }
+        }
+    }
+
+    pub fn add_peer(&mut self, index: usize, peer_index: usize) {
+        let Node { view, endpoints, .. } = &self[peer_index];
+        let peer = Peer { record: view.local.clone(), endpoints: endpoints.clone() };
+        self.apply(index, vec![Operation::AddPeer(Arc::new(peer))]);
+    }
+
+    pub fn set_rules(&mut self, indexes: &[usize], rules: &[Rule]) {
+        for &index in indexes {
+            let delta = self[index].view.rules.diff(&RuleSet::from(rules.to_vec()));
+            self.apply(index, vec![Operation::EditRules(Arc::new(delta))]);
+        }
+    }
+
+    /// Gives the node a second key, and returns its accept, switch and retire operations.
+    pub fn generate_key(&mut self, index: usize) -> [Operation; 3] {
+        let key = PrivateKey::from_bytes(self.rng.random());
+        let (old, new) = (self[index].view.local.keys.active(), key.public_key());
+        self[index].private_keys.retain(|key| key.public_key() == old);
+        self[index].private_keys.push(key);
+        self.install_keys(index);
+        [Keys::Accepting { old, new }, Keys::Switched { old, new }, Keys::Single(new)]
+            .map(|keys| Operation::SetKeys(NodeId(index as u32), Arc::new(keys)))
+    }
+
+    /// Returns the accept, switch and retire operations that renumber a node.
+    pub fn plan_renumber(index: usize) -> [Operation; 3] {
+        let (old, new) = (get_old_address(index), get_new_address(index));
+        [
+            Addresses::Accepting { old, new },
+            Addresses::Switched { old, new },
+            Addresses::Single(new),
+        ]
+        .map(|addresses| Operation::SetAddresses(NodeId(index as u32), addresses))
+    }
+
+    /// Tells a node its local address and the relay.
+    pub fn connect_relay(&mut self, index: usize) {
+        let addresses = [self[index].socket_address];
+        self.call(index, |data_plane, context| {
+            data_plane.set_network(context, &addresses, Some(RELAY));
+        });
+    }
+
+    pub fn count_initiations(&self) -> u64 {
+        self.nodes.iter().map(|node| node.data_plane.get_counters().initiation_count).sum()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        let mut stalled_count = 0;
+        loop {
+            let arrival = self.in_flight.first_key_value().map(|(&(at, _), _)| (at, None));
+            let wakeups = (self.nodes.iter().enumerate())
+                .filter_map(|(index, node)| Some((node.get_wakeup()?, Some(index))));
+            let Some((at, index)) = wakeups.chain(arrival).min().filter(|&(at, _)| at <= end)
+            else {
+                return self.now = end;
+            };
+            stalled_count = if at > self.now { 0 } else { stalled_count + 1 };
+            assert!(stalled_count < 100_000, "the timer of node {index:?} never advances");
+            self.now = self.now.max(at);
+            match index {
+                Some(index) => self.wake(index),
+                None => self.deliver_datagram(),
+            }
+        }
+    }
+
+    /// Sends an echo request on each `(client, server)` pair every `interval`, to the addresses in
+    /// use at the start, and calls `on_tick` with the elapsed time before each round.
+    pub fn run_echoes(
+        &mut self,
+        pairs: &[(usize, usize)],
+        interval: Duration,
+        duration: Duration,
+        mut on_tick: impl FnMut(&mut Self, Duration),
+    ) -> EchoReport {
+        let build_request = |&(client, server): &(usize, usize)| {
+            let view = &self[client].view;
+            let server_address = view.peers[&NodeId(server as u32)].record.addresses.active();
+            let source = (view.local.addresses.active(), 40_000);
+            (client, packets::build_udp(source, (server_address, ECHO_PORT), b"request"))
+        };
+        let requests: Vec<_> = pairs.iter().map(build_request).collect();
+        self.nodes.iter_mut().for_each(|node| node.inbox.clear());
+        let (start, mut round_count) = (self.now, 0usize);
+        while self.now < start + duration {
+            on_tick(self, self.now - start);
+            requests.iter().for_each(|(client, request)| self.send(*client, request));
+            round_count += 1;
+            self.run_for(interval);
+        }
+        let end = self.now;
+        self.run_for(millis(500));
+        let mut report = EchoReport::default();
+        for (client, request) in &requests {
+            let expected_reply = packets::build_echo_reply(request).unwrap();
+            let replies = self[*client].inbox.iter().filter(|(_, reply)| *reply == expected_reply);
+            let times: Vec<_> = [start].into_iter().chain(replies.map(|&(at, _)| at)).collect();
+            report.lost_count += round_count.checked_sub(times.len() - 1).expect("no duplicates");
+            let next_times = times[1..].iter().chain([&end]);
+            let gaps = times.iter().zip(next_times).map(|(&earlier, &later)| later - earlier);
+            report.max_gap = report.max_gap.max(gaps.max().unwrap());
+        }
+        report
+    }
+
+    /// Sends echoes from node 0 to node 1 every 20 ms for `duration`.
+    pub fn echo_for(&mut self, duration: Duration) -> EchoReport {
+        self.run_echoes(&[(0, 1)], millis(20), duration, |_, _| {})
+    }
+
+    fn install_keys(&mut self, index: usize) {
+        let keys = self[index].private_keys.clone();
+        self.call(index, |data_plane, context| data_plane.set_private_keys(context, &keys));
+    }
+
+    fn publish_endpoints(&mut self, index: usize, endpoints: Endpoints) {
+        let version = self[index].endpoints.version + 1;
+        let (id, endpoints) = (NodeId(index as u32), Arc::new(Endpoints { version, ..endpoints }));
+        self[index].endpoints = endpoints.clone();
+        for peer_index in 0..self.nodes.len() {
+            if self[index].has_controller
+                && self[peer_index].view.set_endpoints(id, endpoints.clone())
+            {
+                self.call(peer_index, |data_plane, context| {
+                    data_plane.handle_endpoints_change(context, id);
+                });
+            }
+        }
+    }
+
+    fn wake(&mut self, index: usize) {
+        let (now, step_time, node) = (self.now, self.step_time, &mut self.nodes[index]);
+        if node.data_plane.has_handshake_work() && node.busy_until <= now {
+            node.busy_until = now + step_time;
+            self.call(index, DataPlane::step_handshake);
+        } else {
+            self.call(index, DataPlane::handle_timeout);
+        }
+    }
+
+    fn deliver_datagram(&mut self) {
+        let Datagram { source, destination, bytes } = self.in_flight.pop_first().unwrap().1;
+        let now = self.now;
+        if let Some(mut relay) = self.relay.take_if(|_| destination == RELAY) {
+            let mut output = Output::default();
+            relay.handle_datagram(self, source, &bytes, now, &mut output);
+            self.relay = Some(relay);
+            for transmit in output.iter_transmits() {
+                assert!(transmit.contents.len() <= bytes.len(), "the relay amplifies");
+                self.inject(RELAY, transmit.destination, transmit.contents);
+            }
+        } else if let Some(index) =
+            self.nodes.iter().position(|node| node.accepts(source, destination, now))
+        {
+            self[index].wire_byte_count += bytes.len() + 28;
+            self.call(index, |data_plane, context| {
+                data_plane.handle_datagram(context, source, &bytes);
+            });
+        }
+    }
+}

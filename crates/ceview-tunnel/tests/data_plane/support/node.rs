@@ -1,0 +1,137 @@
+//! One simulated node.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::{
+    Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, NodeView,
+    Operation, Update, ViewChange,
+};
+use ceview_tunnel::{Config, DataPlane, DropReason, Event, PeerStatus, PrivateKey, RefusalReason};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::{Nat, build_echo_rule};
+
+pub fn get_old_address(index: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x0a0a_0001 + index as u32)
+}
+
+pub fn get_new_address(index: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x6440_0001 + index as u32)
+}
+
+pub struct Node {
+    pub view: NodeView,
+    pub data_plane: DataPlane,
+    pub private_keys: Vec<PrivateKey>,
+    pub socket_address: SocketAddr,
+    pub endpoints: Arc<Endpoints>,
+    pub nat: Option<Nat>,
+    /// Whether the node can send and receive, and whether its endpoints reach its peers.
+    pub is_reachable: bool,
+    pub has_controller: bool,
+    /// Inbound packets other than echo requests, with their arrival times.
+    pub inbox: Vec<(Instant, Vec<u8>)>,
+    pub events: Vec<Event>,
+    /// Sent and received, with IPv4 and UDP headers.
+    pub wire_byte_count: usize,
+    pub busy_until: Instant,
+}
+
+impl Node {
+    /// All nodes share one IP address, as in the lab.
+    pub fn new(index: usize, rng: &mut StdRng, now: Instant) -> Self {
+        let key = PrivateKey::from_bytes(rng.random());
+        let local = NodeRecord {
+            id: NodeId(index as u32),
+            identity: Arc::new(Identity {
+                name: format!("node-{index}").into(),
+                ..Identity::default()
+            }),
+            addresses: Addresses::Single(get_old_address(index)),
+            keys: Keys::Single(key.public_key()),
+            is_cut_off: false,
+        };
+        let (rules, peers) = (vec![build_echo_rule()].into(), Default::default());
+        let view = NodeView { head: Head::default(), local, key_request: None, rules, peers };
+        let socket_address = SocketAddr::from(([192, 0, 2, 1], 10_000 + index as u16));
+        let config = Config { seed: rng.random(), unix_time: Duration::ZERO };
+        Self {
+            data_plane: DataPlane::new(config, &view, now),
+            view,
+            private_keys: vec![key],
+            socket_address,
+            endpoints: Arc::new(Endpoints {
+                version: 1,
+                direct: vec![socket_address],
+                relay: None,
+            }),
+            nat: None,
+            is_reachable: true,
+            has_controller: true,
+            inbox: Vec::new(),
+            events: Vec::new(),
+            wire_byte_count: 0,
+            busy_until: now,
+        }
+    }
+
+    pub fn apply(&mut self, operations: Vec<Operation>) -> ViewChange {
+        let from = self.view.head;
+        let to = Head { generation: Generation(from.generation.0 + 1), ..from };
+        let deltas = vec![(to.generation, operations.into())];
+        self.view.apply_update(&Update { from, to, deltas }).unwrap()
+    }
+
+    pub fn get_wakeup(&self) -> Option<Instant> {
+        let step_at = self.data_plane.has_handshake_work().then_some(self.busy_until);
+        step_at.into_iter().chain(self.data_plane.poll_timeout()).min()
+    }
+
+    /// Returns the source address that `destination` sees.
+    pub fn translate_outbound(
+        &mut self,
+        destination: SocketAddr,
+        size: usize,
+        now: Instant,
+    ) -> SocketAddr {
+        self.wire_byte_count += size + 28;
+        self.nat.as_mut().map_or(self.socket_address, |nat| nat.translate(destination, now))
+    }
+
+    pub fn accepts(&self, source: SocketAddr, destination: SocketAddr, now: Instant) -> bool {
+        self.is_reachable
+            && match &self.nat {
+                Some(nat) => nat.accepts(source, destination, now),
+                None => destination == self.socket_address,
+            }
+    }
+
+    pub fn take_packets(&mut self) -> Vec<Vec<u8>> {
+        self.inbox.drain(..).map(|(_, packet)| packet).collect()
+    }
+
+    pub fn take_refusals(&mut self) -> Vec<RefusalReason> {
+        let get_reason = |event| match event {
+            Event::FlowRefused(refusal) => Some(refusal.reason),
+            _ => None,
+        };
+        self.events.drain(..).filter_map(get_reason).collect()
+    }
+
+    pub fn has_confirmed(&self, owner: usize) -> bool {
+        self.events.iter().any(|event| {
+            matches!(event, Event::KeysConfirmed(owners) if owners.contains(&NodeId(owner as u32)))
+        })
+    }
+
+    pub fn get_drop_count(&self, reason: DropReason) -> u64 {
+        self.data_plane.get_counters().get_drop_count(reason)
+    }
+
+    pub fn get_status(&self, peer_index: usize, now: Instant) -> PeerStatus {
+        self.data_plane.get_peer_status(NodeId(peer_index as u32), now).expect("a session exists")
+    }
+}
