@@ -3,7 +3,7 @@
 //! An old disk has forgotten votes that it granted and entries that it acknowledged. So the
 //! controller answers only probes until it has found upper bounds on both, in one of two ways:
 //!
-//! - every other voter reports its vote and log ([`Recovery::decide`]);
+//! - every other voter reports its vote and log, and then does so again ([`Recovery::decide`]);
 //! - a leader commits a new entry, the fence, without it ([`Recovery::decide_from_fence`]).
 //!
 //! It then runs Raft under the resulting [`Constraints`]. `tests/recovery_model` checks this rule
@@ -43,39 +43,76 @@ pub fn supports_candidate<L: Ord>(min_log: &L, candidate_log: &L) -> bool {
     candidate_log >= min_log
 }
 
-/// The answers that a controller has received to probes sent since its restart.
+/// How many controllers had answered when a probe was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ProbeTicket(usize);
+
+#[derive(Clone, Copy, Debug)]
+struct Answers {
+    /// The lowest ticket of a probe that was sent after this controller's first answer.
+    after_first: ProbeTicket,
+    /// The highest ticket that it has answered.
+    latest: ProbeTicket,
+}
+
+/// What a controller has learned from the probes that it sent since its restart.
 #[derive(Clone, Debug)]
 pub struct Recovery<V, L> {
     id: ControllerId,
-    /// Includes the controller's own state.
-    probes: BTreeMap<ControllerId, Probe<V, L>>,
+    own_bounds: Constraints<V, L>,
+    /// The maximum over the own state and every answer.
+    bounds: Constraints<V, L>,
+    /// The log ID and the voters of the newest membership seen.
+    membership: (L, BTreeSet<ControllerId>),
+    answers: BTreeMap<ControllerId, Answers>,
 }
 
 impl<V: PartialOrd + Copy, L: Ord + Copy> Recovery<V, L> {
     pub fn new(id: ControllerId, own_state: Probe<V, L>) -> Self {
-        Self { id, probes: BTreeMap::from([(id, own_state)]) }
+        let bounds = Constraints { vote: own_state.vote, min_log: own_state.last_log, holder: id };
+        let membership = (own_state.membership_log, own_state.voters);
+        Self { id, own_bounds: bounds, bounds, membership, answers: BTreeMap::new() }
     }
 
-    pub fn record_probe(&mut self, from: ControllerId, probe: Probe<V, L>) {
-        self.probes.insert(from, probe);
+    /// Call this before sending a probe.
+    pub fn get_ticket(&self) -> ProbeTicket {
+        ProbeTicket(self.answers.len())
     }
 
-    /// Returns the voters of the newest known membership that have not answered.
+    pub fn record_probe(&mut self, from: ControllerId, ticket: ProbeTicket, probe: Probe<V, L>) {
+        let first = Answers { after_first: ProbeTicket(self.answers.len() + 1), latest: ticket };
+        let answers = self.answers.entry(from).or_insert(first);
+        answers.latest = answers.latest.max(ticket);
+        self.bounds = merge(
+            self.bounds,
+            Constraints { vote: probe.vote, min_log: probe.last_log, holder: from },
+        );
+        if probe.membership_log > self.membership.0 {
+            self.membership = (probe.membership_log, probe.voters);
+        }
+    }
+
+    /// Returns the other voters that have not answered. Once all have, returns those that have
+    /// not answered a probe sent since.
+    ///
+    /// One round is not enough. A leader that counted a forgotten acknowledgement can commit on a
+    /// voter that has already answered, and lose its own disk before it answers. Whatever such a
+    /// leader or candidate did is over by the end of the first round, so the second one sees it.
     pub fn find_awaited_voters(&self) -> BTreeSet<ControllerId> {
-        let newest = self.probes.values().max_by_key(|probe| probe.membership_log);
-        let voters = newest.into_iter().flat_map(|probe| &probe.voters);
-        voters.filter(|id| !self.probes.contains_key(id)).copied().collect()
+        let others = self.membership.1.iter().filter(|&&id| id != self.id);
+        let (answered, silent): (BTreeSet<_>, _) =
+            others.partition(|id| self.answers.contains_key(id));
+        if !silent.is_empty() {
+            return silent;
+        }
+        let second_round = answered.iter().map(|id| self.answers[id].after_first).max();
+        answered.into_iter().filter(|id| Some(self.answers[id].latest) < second_round).collect()
     }
 
     /// Returns `None` while a voter is awaited. A majority is not enough: the only other holder
     /// of a forgotten vote can be any one voter.
     pub fn decide(&self) -> Option<Constraints<V, L>> {
-        let bounds = self.probes.iter().map(|(&holder, probe)| Constraints {
-            vote: probe.vote,
-            min_log: probe.last_log,
-            holder,
-        });
-        self.find_awaited_voters().is_empty().then(|| bounds.fold(self.get_own_bounds(), merge))
+        self.find_awaited_voters().is_empty().then_some(self.bounds)
     }
 
     /// `fence` is an entry that `leader`, with `leader_vote`, proposed on this controller's
@@ -86,15 +123,7 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Recovery<V, L> {
         leader_vote: V,
         fence: L,
     ) -> Constraints<V, L> {
-        merge(
-            self.get_own_bounds(),
-            Constraints { vote: leader_vote, min_log: fence, holder: leader },
-        )
-    }
-
-    fn get_own_bounds(&self) -> Constraints<V, L> {
-        let own_state = &self.probes[&self.id];
-        Constraints { vote: own_state.vote, min_log: own_state.last_log, holder: self.id }
+        merge(self.own_bounds, Constraints { vote: leader_vote, min_log: fence, holder: leader })
     }
 }
 
@@ -104,4 +133,49 @@ fn merge<V: PartialOrd + Copy, L: Ord>(
 ) -> Constraints<V, L> {
     let vote = if right.vote > left.vote { right.vote } else { left.vote };
     Constraints { vote, ..if right.min_log > left.min_log { right } else { left } }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_probe(vote: u8, last_log: u8, membership_log: u8, voters: &[u64]) -> Probe<u8, u8> {
+        Probe {
+            vote,
+            last_log,
+            membership_log,
+            voters: voters.iter().copied().map(ControllerId).collect(),
+        }
+    }
+
+    fn answer_now(recovery: &mut Recovery<u8, u8>, from: u64, probe: Probe<u8, u8>) {
+        recovery.record_probe(ControllerId(from), recovery.get_ticket(), probe);
+    }
+
+    #[test]
+    fn a_newer_membership_in_any_answer_replaces_the_awaited_voters() {
+        let mut recovery = Recovery::new(ControllerId(1), build_probe(1, 5, 2, &[1, 2, 3]));
+        assert_eq!(recovery.find_awaited_voters(), [2, 3].map(ControllerId).into());
+        answer_now(&mut recovery, 2, build_probe(2, 9, 8, &[1, 2, 4, 5]));
+        answer_now(&mut recovery, 4, build_probe(7, 6, 2, &[1, 2, 3]));
+        assert_eq!(recovery.find_awaited_voters(), [ControllerId(5)].into());
+    }
+
+    #[test]
+    fn the_second_round_counts_only_later_probes_and_keeps_earlier_maximums() {
+        let build_probe = |vote, last_log| build_probe(vote, last_log, 0, &[1, 2, 3]);
+        let mut recovery = Recovery::new(ControllerId(1), build_probe(1, 5));
+        answer_now(&mut recovery, 2, build_probe(2, 9));
+        let early_ticket = recovery.get_ticket();
+        answer_now(&mut recovery, 3, build_probe(7, 6));
+        recovery.record_probe(ControllerId(2), early_ticket, build_probe(0, 0));
+        answer_now(&mut recovery, 3, build_probe(0, 0));
+        assert_eq!(recovery.find_awaited_voters(), [ControllerId(2)].into());
+        assert_eq!(recovery.decide(), None);
+        answer_now(&mut recovery, 2, build_probe(0, 0));
+        assert_eq!(
+            recovery.decide(),
+            Some(Constraints { vote: 7, min_log: 9, holder: ControllerId(2) })
+        );
+    }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
-use super::recovery::{self, Probe};
+use super::recovery::{self, Probe, ProbeTicket};
 use super::replica::Replica;
 use super::types::{ControllerId, LogId, Raft, Vote, get_proposer_vote};
 
@@ -40,9 +40,10 @@ pub enum RecoveryPhase {
 
 /// What a task that contacts one peer returns.
 enum Contact {
-    Probed(ControllerId, Box<ProbeResponse>),
+    Probed(ControllerId, ProbeTicket, Box<ProbeResponse>),
     Fenced(ControllerId, LogId),
-    Failed(ControllerId, String),
+    ProbeFailed(ControllerId, String),
+    FenceFailed,
 }
 
 impl Replica {
@@ -122,7 +123,9 @@ impl Replica {
         let start = Instant::now();
         let mut next_report = start + REPORT_DELAY;
         let (mut contacts, mut contacted) = (FuturesUnordered::new(), BTreeSet::new());
+        // For each peer with a finished contact, why the last one failed, if it did.
         let mut failures = BTreeMap::new();
+        let mut is_fencing = false;
         loop {
             let peers = self.transport.list_peers();
             // Even a sole voter hears from each known peer, or fails to, before it decides.
@@ -136,12 +139,11 @@ impl Replica {
                 self.publish_awaited_voters(&recovery, &failures, &mut next_report);
             }
             for id in peers.into_iter().filter(|&id| contacted.insert(id)) {
-                contacts.push(self.contact_peer(id, Duration::ZERO, false));
+                contacts.push(self.contact_peer(id, Duration::ZERO, Some(recovery.get_ticket())));
             }
-            let Ok(Some(contact)) = tokio::time::timeout(PROBE_INTERVAL, contacts.next()).await
-            else {
-                sleep(PROBE_INTERVAL / 5).await;
-                continue;
+            let contact = tokio::select! {
+                Some(contact) = contacts.next() => contact,
+                () = sleep(PROBE_INTERVAL) => continue,
             };
             match contact {
                 Contact::Fenced(leader, fence) => {
@@ -151,19 +153,31 @@ impl Replica {
                         Some(fence),
                     ));
                 }
-                Contact::Probed(id, response) => {
+                Contact::Probed(id, ticket, response) => {
                     self.check_still_member(&response)?;
                     self.transport.record_membership(&response.membership);
-                    recovery.record_probe(id, response.probe);
-                    failures.insert(id, String::new());
-                    let can_fence = before_raft && response.is_leader;
-                    let delay = if can_fence { Duration::ZERO } else { PROBE_INTERVAL };
-                    contacts.push(self.contact_peer(id, delay, can_fence));
+                    recovery.record_probe(id, ticket, response.probe);
+                    failures.insert(id, None);
+                    let awaited = recovery.find_awaited_voters();
+                    // A leader that needs this controller never answers a fence, so probes go on.
+                    if before_raft
+                        && response.is_leader
+                        && !std::mem::replace(&mut is_fencing, true)
+                    {
+                        contacts.push(self.contact_peer(id, Duration::ZERO, None));
+                    }
+                    let delay = if awaited.contains(&id) { Duration::ZERO } else { PROBE_INTERVAL };
+                    contacts.push(self.contact_peer(id, delay, Some(recovery.get_ticket())));
                 }
-                Contact::Failed(id, cause) => {
-                    failures.insert(id, cause);
-                    contacts.push(self.contact_peer(id, PROBE_INTERVAL, false));
+                Contact::ProbeFailed(id, cause) => {
+                    failures.insert(id, Some(cause));
+                    contacts.push(self.contact_peer(
+                        id,
+                        PROBE_INTERVAL,
+                        Some(recovery.get_ticket()),
+                    ));
                 }
+                Contact::FenceFailed => is_fencing = false,
             }
         }
     }
@@ -171,51 +185,59 @@ impl Replica {
     fn publish_awaited_voters(
         &self,
         recovery: &Recovery,
-        failures: &BTreeMap<ControllerId, String>,
+        failures: &BTreeMap<ControllerId, Option<String>>,
         next_report: &mut Instant,
     ) {
         let describe = |id| {
-            (
-                id,
-                failures
-                    .get(&id)
-                    .cloned()
-                    .unwrap_or_else(|| format!("controller {id} has not answered yet")),
-            )
+            let failure = failures.get(&id).cloned().flatten();
+            (id, failure.unwrap_or_else(|| format!("controller {id} has not answered yet")))
         };
-        *self.recovery.lock() = RecoveryPhase::Probing(
-            recovery.find_awaited_voters().into_iter().map(describe).collect(),
-        );
+        let awaited = recovery.find_awaited_voters().into_iter().map(describe).collect();
+        *self.recovery.lock() = RecoveryPhase::Probing(awaited);
         if Instant::now() >= *next_report {
             *next_report = Instant::now() + REPORT_INTERVAL;
             tracing::warn!("{}", self.get_status().blocked_reason.unwrap_or_default());
         }
     }
 
-    async fn contact_peer(&self, id: ControllerId, delay: Duration, is_fence: bool) -> Contact {
+    /// After `delay`, sends a probe with `ticket`, or without one asks for a fence.
+    async fn contact_peer(
+        &self,
+        id: ControllerId,
+        delay: Duration,
+        ticket: Option<ProbeTicket>,
+    ) -> Contact {
         sleep(delay).await;
-        let request = if is_fence { Request::Leader(LeaderRequest::Fence) } else { Request::Probe };
-        match self.transport.call(id, &request, PROBE_TIMEOUT).await {
-            Ok(Response::Probe(response)) => Contact::Probed(id, response),
-            Ok(Response::Leader(Ok(LeaderResponse { log_id: Some(fence), .. }))) => {
-                Contact::Fenced(id, fence)
-            }
-            Ok(_) => Contact::Failed(id, format!("controller {id} cannot commit an entry")),
-            Err(error) => Contact::Failed(id, error.to_string()),
+        let Some(ticket) = ticket else {
+            return match self
+                .transport
+                .call(id, &Request::Leader(LeaderRequest::Fence), PROBE_TIMEOUT)
+                .await
+            {
+                Ok(Response::Leader(Ok(LeaderResponse { log_id: Some(fence), .. }))) => {
+                    Contact::Fenced(id, fence)
+                }
+                _ => Contact::FenceFailed,
+            };
+        };
+        match self.send_probe(id).await {
+            Ok(response) => Contact::Probed(id, ticket, response),
+            Err(error) => Contact::ProbeFailed(id, error.to_string()),
+        }
+    }
+
+    async fn send_probe(&self, id: ControllerId) -> Result<Box<ProbeResponse>> {
+        match self.transport.call(id, &Request::Probe, PROBE_TIMEOUT).await? {
+            Response::Probe(response) => Ok(response),
+            _ => bail!("controller {id} sent an unexpected response"),
         }
     }
 
     /// Fails if any peer that answers a probe knows that this controller was removed.
     pub(super) async fn check_for_removal(&self) -> Result<()> {
-        let probe = |id| self.contact_peer(id, Duration::ZERO, false);
-        let mut contacts: FuturesUnordered<_> =
-            self.transport.list_peers().into_iter().map(probe).collect();
-        while let Some(contact) = contacts.next().await {
-            if let Contact::Probed(_, response) = contact {
-                self.check_still_member(&response)?;
-            }
-        }
-        Ok(())
+        let probes = self.transport.list_peers().into_iter().map(|id| self.send_probe(id));
+        let responses = futures::future::join_all(probes).await;
+        responses.iter().flatten().try_for_each(|response| self.check_still_member(response))
     }
 
     fn check_still_member(&self, response: &ProbeResponse) -> Result<()> {

@@ -40,15 +40,28 @@ impl Search {
 }
 
 fn find_violation<const N: usize>(limits: Limits) -> Option<&'static str> {
-    let mut search = Search { limits, visited: HashSet::default(), trace: Vec::new(), has_failed_over_with_old_disk: false };
+    let mut search = Search {
+        limits,
+        visited: HashSet::default(),
+        trace: Vec::new(),
+        has_failed_over_with_old_disk: false,
+    };
     let violation = search.visit(&State::<N>::new());
-    println!("voter_count={N} {limits:?}: state_count={} violation={violation:?}", search.visited.len());
+    println!(
+        "voter_count={N} {limits:?}: state_count={} violation={violation:?}",
+        search.visited.len()
+    );
     search.trace.iter().for_each(|step| println!("    {step:?}"));
     assert!(violation.is_some() || search.has_failed_over_with_old_disk, "the search is vacuous");
     violation
 }
 
-const fn build_limits(election_count: u8, extra_entry_count: u8, restart_count: u8, old_disk_count: usize) -> Limits {
+const fn build_limits(
+    election_count: u8,
+    extra_entry_count: u8,
+    restart_count: u8,
+    old_disk_count: usize,
+) -> Limits {
     Limits { election_count, extra_entry_count, restart_count, old_disk_count, weakening: None }
 }
 
@@ -88,7 +101,15 @@ fn five_voters_are_safe_with_two_old_disks() {
 #[test]
 fn each_weakened_rule_is_unsafe_with_three_voters() {
     use Weakening::*;
-    for weakening in [NoRecovery, NoVoteAdoption, NoMinLog, CampaignBelowMinLog, ProbeDurableLog, UncommittedFence, StaleFence] {
+    for weakening in [
+        NoRecovery,
+        NoVoteAdoption,
+        NoMinLog,
+        CampaignBelowMinLog,
+        ProbeDurableLog,
+        UncommittedFence,
+        StaleFence,
+    ] {
         let limits = Limits { weakening: Some(weakening), ..build_limits(2, 1, 2, 1) };
         assert!(find_violation::<3>(limits).is_some(), "weakening={weakening:?}");
     }
@@ -97,6 +118,13 @@ fn each_weakened_rule_is_unsafe_with_three_voters() {
 #[test]
 fn probing_only_a_majority_is_unsafe_with_five_voters() {
     let limits = Limits { weakening: Some(Weakening::ProbeMajority), ..build_limits(2, 0, 1, 1) };
+    assert!(find_violation::<5>(limits).is_some());
+}
+
+#[test]
+#[ignore = "needs minutes and gigabytes"]
+fn probing_only_once_is_unsafe_with_two_old_disks() {
+    let limits = Limits { weakening: Some(Weakening::SingleRound), ..build_limits(2, 0, 2, 2) };
     assert!(find_violation::<5>(limits).is_some());
 }
 

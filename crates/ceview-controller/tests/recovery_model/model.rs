@@ -20,6 +20,8 @@ pub enum Weakening {
     NoRecovery,
     /// Answers from as many other voters as form a majority are enough.
     ProbeMajority,
+    /// Each voter answers once.
+    SingleRound,
     NoVoteAdoption,
     NoMinLog,
     /// A controller whose log is behind `min_log` may still campaign.
@@ -62,6 +64,7 @@ struct Local {
     min_log: LogId,
     /// The highest vote and log of an unfinished round of probes.
     round: Option<(Ballot, LogId)>,
+    is_second_round: bool,
     /// The log that ends with the requested fence, or 0.
     fence: Log,
     /// A bit for each ballot that names this controller. An old disk can make it reuse one.
@@ -75,6 +78,12 @@ struct Controller<const N: usize> {
     /// For a candidate, 1 for each granted vote. For a leader, each acknowledged log length.
     acks: [u8; N],
     probed: [bool; N],
+}
+
+impl<const N: usize> Controller<N> {
+    fn end_probes(&mut self) {
+        (self.local.round, self.local.is_second_round, self.probed) = (None, false, [false; N]);
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -113,7 +122,8 @@ fn get_prefix(mut log: Log, length: u8) -> Log {
 impl<const N: usize> State<N> {
     pub fn new() -> Self {
         Self {
-            controllers: [Controller { local: Local::default(), acks: [0; N], probed: [false; N] }; N],
+            controllers: [Controller { local: Local::default(), acks: [0; N], probed: [false; N] };
+                N],
             entry_ballots: [0; MAX_ENTRY_COUNT],
             entry_count: 0,
             committed: 0,
@@ -134,7 +144,11 @@ impl<const N: usize> State<N> {
     pub fn normalize(&self) -> Self {
         let mut order: [usize; N] = std::array::from_fn(|index| index);
         let sort_by_links = |order: &mut [usize; N], reference: [usize; N]| {
-            let get_links = |index: usize| reference.map(|other| (self.controllers[other].acks[index], self.controllers[other].probed[index]));
+            let get_links = |index: usize| {
+                reference.map(|other| {
+                    (self.controllers[other].acks[index], self.controllers[other].probed[index])
+                })
+            };
             order.sort_by(|&left, &right| {
                 let by_local = self.controllers[left].local.cmp(&self.controllers[right].local);
                 by_local.then_with(|| get_links(left).cmp(&get_links(right)))
@@ -145,7 +159,11 @@ impl<const N: usize> State<N> {
         sort_by_links(&mut order, reference);
         let controllers = order.map(|index| {
             let Controller { local, acks, probed } = self.controllers[index];
-            Controller { local, acks: order.map(|other| acks[other]), probed: order.map(|other| probed[other]) }
+            Controller {
+                local,
+                acks: order.map(|other| acks[other]),
+                probed: order.map(|other| probed[other]),
+            }
         });
         Self { controllers, ..*self }
     }
@@ -155,29 +173,52 @@ impl<const N: usize> State<N> {
         let mut add = |step, change: &dyn Fn(&mut Self) -> bool| {
             let mut state = *self;
             if change(&mut state) && state != *self {
+                state.take_harmless_answers(limits);
                 successors.push((step, state));
             }
         };
         for index in 0..N {
             let Local { role, round, .. } = self.controllers[index].local;
             for ballot in 1..=limits.election_count {
-                add(Step::Campaign { candidate: index, ballot }, &|state| state.campaign(index, ballot, limits));
+                add(Step::Campaign { candidate: index, ballot }, &|state| {
+                    state.campaign(index, ballot, limits)
+                });
             }
             for (vote, log) in self.list_disks(index, limits) {
-                add(Step::Restart { controller: index, vote, log }, &|state| state.restart(index, vote, log, limits));
+                add(Step::Restart { controller: index, vote, log }, &|state| {
+                    state.restart(index, vote, log, limits)
+                });
             }
             add(Step::Propose { leader: index }, &|state| state.propose(index, limits));
-            add(Step::RepeatProbes { controller: index }, &|state| state.repeat_probes(index, limits));
-            add(Step::AcceptFence { controller: index }, &|state| state.accept_fence(index, limits));
+            add(Step::RepeatProbes { controller: index }, &|state| {
+                state.repeat_probes(index, limits)
+            });
+            add(Step::AcceptFence { controller: index }, &|state| {
+                state.accept_fence(index, limits)
+            });
             for other in 0..N {
                 match role {
-                    Role::Candidate => add(Step::Grant { candidate: index, voter: other }, &|state| state.grant(index, other)),
-                    Role::Leader => add(Step::Replicate { leader: index, follower: other }, &|state| state.replicate(index, other)),
-                    Role::Recovering => add(Step::RequestFence { controller: index, leader: other }, &|state| state.request_fence(index, other, limits)),
+                    Role::Candidate => {
+                        add(Step::Grant { candidate: index, voter: other }, &|state| {
+                            state.grant(index, other)
+                        })
+                    }
+                    Role::Leader => {
+                        add(Step::Replicate { leader: index, follower: other }, &|state| {
+                            state.replicate(index, other)
+                        })
+                    }
+                    Role::Recovering => {
+                        add(Step::RequestFence { controller: index, leader: other }, &|state| {
+                            state.request_fence(index, other, limits)
+                        })
+                    }
                     Role::Follower => {}
                 }
                 if round.is_some() {
-                    add(Step::Probe { controller: index, peer: other }, &|state| state.probe(index, other, limits));
+                    add(Step::Probe { controller: index, peer: other }, &|state| {
+                        state.probe(index, other, limits)
+                    });
                 }
             }
         }
@@ -185,7 +226,8 @@ impl<const N: usize> State<N> {
     }
 
     fn get_log_id(&self, log: Log) -> LogId {
-        log.checked_ilog2().map_or((0, 0), |last| (self.entry_ballots[last as usize], log.count_ones() as u8))
+        log.checked_ilog2()
+            .map_or((0, 0), |last| (self.entry_ballots[last as usize], log.count_ones() as u8))
     }
 
     fn get_durable_log(&self, index: usize) -> Log {
@@ -204,7 +246,8 @@ impl<const N: usize> State<N> {
         let controller = &mut self.controllers[index];
         controller.local.log = log;
         if supports_candidate(&controller.local.min_log, &log_id) {
-            (controller.local.min_log, controller.local.round, controller.probed) = ((0, 0), None, [false; N]);
+            controller.local.min_log = (0, 0);
+            controller.end_probes();
         }
     }
 
@@ -217,10 +260,13 @@ impl<const N: usize> State<N> {
 
     fn campaign(&mut self, index: usize, ballot: Ballot, limits: &Limits) -> bool {
         let local = self.controllers[index].local;
-        let is_taken = |other: usize| other != index && self.controllers[other].local.owned_ballots >> ballot & 1 == 1;
+        let is_taken = |other: usize| {
+            other != index && self.controllers[other].local.owned_ballots >> ballot & 1 == 1
+        };
         let supports_itself = supports_candidate(&local.min_log, &self.get_log_id(local.log))
             || limits.weakening == Some(Weakening::CampaignBelowMinLog);
-        let can_campaign = self.election_count < limits.election_count && local.role != Role::Recovering;
+        let can_campaign =
+            self.election_count < limits.election_count && local.role != Role::Recovering;
         if !can_campaign || !supports_itself || ballot <= local.vote || (0..N).any(is_taken) {
             return false;
         }
@@ -232,10 +278,16 @@ impl<const N: usize> State<N> {
     }
 
     fn grant(&mut self, index: usize, voter_index: usize) -> bool {
-        let (candidate, voter) = (self.controllers[index].local, self.controllers[voter_index].local);
+        let (candidate, voter) =
+            (self.controllers[index].local, self.controllers[voter_index].local);
         let candidate_log = self.get_log_id(candidate.log);
-        let is_raft_satisfied = candidate.vote >= voter.vote && candidate_log >= self.get_log_id(voter.log);
-        if index == voter_index || voter.role == Role::Recovering || !is_raft_satisfied || !supports_candidate(&voter.min_log, &candidate_log) {
+        let is_raft_satisfied =
+            candidate.vote >= voter.vote && candidate_log >= self.get_log_id(voter.log);
+        if index == voter_index
+            || voter.role == Role::Recovering
+            || !is_raft_satisfied
+            || !supports_candidate(&voter.min_log, &candidate_log)
+        {
             return false;
         }
         self.set_role(voter_index, Role::Follower, candidate.vote);
@@ -253,7 +305,8 @@ impl<const N: usize> State<N> {
 
     /// Copies the leader's log to `follower_index`. For the leader itself, that writes it to disk.
     fn replicate(&mut self, index: usize, follower_index: usize) -> bool {
-        let (leader, follower) = (self.controllers[index].local, self.controllers[follower_index].local);
+        let (leader, follower) =
+            (self.controllers[index].local, self.controllers[follower_index].local);
         if follower.role == Role::Recovering || follower.vote > leader.vote {
             return false;
         }
@@ -275,7 +328,8 @@ impl<const N: usize> State<N> {
     }
 
     fn propose(&mut self, index: usize, limits: &Limits) -> bool {
-        let can_propose = self.controllers[index].local.role == Role::Leader && self.extra_entry_count < limits.extra_entry_count;
+        let can_propose = self.controllers[index].local.role == Role::Leader
+            && self.extra_entry_count < limits.extra_entry_count;
         if can_propose {
             self.extra_entry_count += 1;
             self.append_entry(index);
@@ -286,21 +340,31 @@ impl<const N: usize> State<N> {
     /// Returns the current disk and, within the limit, every earlier vote with every shorter log.
     fn list_disks(&self, index: usize, limits: &Limits) -> Vec<(Ballot, Log)> {
         let (local, durable_log) = (self.controllers[index].local, self.get_durable_log(index));
-        let old_disk_count = self.controllers.iter().filter(|other| other.local.has_had_old_disk).count();
+        let old_disk_count =
+            self.controllers.iter().filter(|other| other.local.has_had_old_disk).count();
         if self.restart_count == limits.restart_count {
             return Vec::new();
         }
         if !local.has_had_old_disk && old_disk_count == limits.old_disk_count {
             return vec![(local.vote, durable_log)];
         }
-        let logs = (0..=durable_log.count_ones() as u8).map(|length| get_prefix(durable_log, length));
-        logs.flat_map(|log| (self.get_log_id(log).0..=local.vote).map(move |vote| (vote, log))).collect()
+        let logs =
+            (0..=durable_log.count_ones() as u8).map(|length| get_prefix(durable_log, length));
+        logs.flat_map(|log| (self.get_log_id(log).0..=local.vote).map(move |vote| (vote, log)))
+            .collect()
     }
 
     fn restart(&mut self, index: usize, vote: Ballot, log: Log, limits: &Limits) -> bool {
         let old = self.controllers[index].local;
-        let has_had_old_disk = old.has_had_old_disk || (vote, log) != (old.vote, self.get_durable_log(index));
-        let mut local = Local { vote, log, owned_ballots: old.owned_ballots, has_had_old_disk, ..Local::default() };
+        let has_had_old_disk =
+            old.has_had_old_disk || (vote, log) != (old.vote, self.get_durable_log(index));
+        let mut local = Local {
+            vote,
+            log,
+            owned_ballots: old.owned_ballots,
+            has_had_old_disk,
+            ..Local::default()
+        };
         if limits.weakening != Some(Weakening::NoRecovery) {
             (local.role, local.round) = (Role::Recovering, Some((vote, self.get_log_id(log))));
         }
@@ -313,61 +377,129 @@ impl<const N: usize> State<N> {
         let local = self.controllers[index].local;
         self.controllers[index].local.round = Some((local.vote, self.get_log_id(local.log)));
         self.restart_count += 1;
-        local.min_log != (0, 0) && local.round.is_none() && self.restart_count <= limits.restart_count
+        local.min_log != (0, 0)
+            && local.round.is_none()
+            && self.restart_count <= limits.restart_count
     }
 
-    fn build_probe(vote: Ballot, last_log: LogId) -> Probe<Ballot, LogId> {
-        Probe { vote, last_log, membership_log: (0, 0), voters: (0..N as u64).map(ControllerId).collect() }
+    fn build_probe((vote, last_log): (Ballot, LogId)) -> Probe<Ballot, LogId> {
+        Probe {
+            vote,
+            last_log,
+            membership_log: (0, 0),
+            voters: (0..N as u64).map(ControllerId).collect(),
+        }
+    }
+
+    fn get_answer(&self, peer: usize, limits: &Limits) -> (Ballot, LogId) {
+        let local = self.controllers[peer].local;
+        let is_durable_only = limits.weakening == Some(Weakening::ProbeDurableLog);
+        (
+            local.vote,
+            self.get_log_id(if is_durable_only { self.get_durable_log(peer) } else { local.log }),
+        )
     }
 
     /// Earlier answers are stored only as their maximum, which keeps the state space small.
     fn probe(&mut self, index: usize, peer: usize, limits: &Limits) -> bool {
-        let Controller { local, probed, .. } = self.controllers[index];
-        let Some((round_vote, round_log)) = local.round.filter(|_| peer != index && !probed[peer]) else { return false };
-        let is_durable_only = limits.weakening == Some(Weakening::ProbeDurableLog);
-        let peer_log = self.get_log_id(if is_durable_only { self.get_durable_log(peer) } else { self.controllers[peer].local.log });
-        let peer_vote = self.controllers[peer].local.vote;
-        let probed_count = 1 + probed.iter().filter(|&&is_probed| is_probed).count();
-        let skips_rest = limits.weakening == Some(Weakening::ProbeMajority) && probed_count > N / 2;
+        let Controller { local, mut probed, .. } = self.controllers[index];
+        let Some(maximum) = local.round.filter(|_| peer != index && !probed[peer]) else {
+            return false;
+        };
+        let answer = self.get_answer(peer, limits);
+        probed[peer] = true;
+        if limits.weakening == Some(Weakening::ProbeMajority)
+            && probed.iter().filter(|&&it| it).count() > N / 2
+        {
+            probed = std::array::from_fn(|other| other != index);
+        }
+        let is_round_complete = (0..N).all(|other| probed[other] || other == index);
 
-        let mut recovery = Recovery::new(ControllerId(index as u64), Self::build_probe(round_vote, round_log));
-        for earlier in (0..N).filter(|&other| probed[other] || skips_rest) {
-            recovery.record_probe(ControllerId(earlier as u64), Self::build_probe(round_vote, round_log));
+        let mut recovery = Recovery::new(ControllerId(index as u64), Self::build_probe(maximum));
+        let has_first_round =
+            local.is_second_round || limits.weakening == Some(Weakening::SingleRound);
+        let first_round =
+            (0..N).filter(|&other| has_first_round && other != index).map(|other| (other, maximum));
+        let this_round = (0..N)
+            .filter(|&other| probed[other])
+            .map(|other| (other, if other == peer { answer } else { maximum }));
+        for (from, answer) in first_round.chain(this_round) {
+            recovery.record_probe(
+                ControllerId(from as u64),
+                recovery.get_ticket(),
+                Self::build_probe(answer),
+            );
         }
-        recovery.record_probe(ControllerId(peer as u64), Self::build_probe(peer_vote, peer_log));
-        match recovery.decide() {
-            Some(constraints) => self.finish_recovery(index, constraints, limits),
-            None => {
-                self.controllers[index].probed[peer] = true;
-                self.controllers[index].local.round = Some((round_vote.max(peer_vote), round_log.max(peer_log)));
-            }
+        if let Some(constraints) = recovery.decide() {
+            self.finish_recovery(index, constraints, limits);
+            return true;
         }
+        let controller = &mut self.controllers[index];
+        controller.local.round = Some((maximum.0.max(answer.0), maximum.1.max(answer.1)));
+        controller.local.is_second_round |= is_round_complete;
+        controller.probed = if is_round_complete { [false; N] } else { probed };
         true
     }
 
+    /// Takes every answer that cannot raise a maximum or end a recovery. Taking it later could
+    /// only give a higher one, so this removes interleavings and no counterexample.
+    fn take_harmless_answers(&mut self, limits: &Limits) {
+        for index in 0..N {
+            for peer in (0..N).chain(0..N) {
+                let Controller { local, probed, .. } = self.controllers[index];
+                let Some((vote, log)) = local.round else { break };
+                let (peer_vote, peer_log) = self.get_answer(peer, limits);
+                if peer == index || probed[peer] || peer_vote > vote || peer_log > log {
+                    continue;
+                }
+                let mut state = *self;
+                if state.probe(index, peer, limits)
+                    && state.controllers[index].local.round.is_some()
+                {
+                    *self = state;
+                }
+            }
+        }
+    }
+
     fn request_fence(&mut self, index: usize, leader: usize, limits: &Limits) -> bool {
-        let is_stale = limits.weakening == Some(Weakening::StaleFence) && self.controllers[leader].local.role == Role::Leader;
-        let is_requested = self.controllers[index].local.fence == 0 && (is_stale || self.propose(leader, limits));
+        let is_stale = limits.weakening == Some(Weakening::StaleFence)
+            && self.controllers[leader].local.role == Role::Leader;
+        let is_requested =
+            self.controllers[index].local.fence == 0 && (is_stale || self.propose(leader, limits));
         self.controllers[index].local.fence = self.controllers[leader].local.log;
         is_requested
     }
 
     fn accept_fence(&mut self, index: usize, limits: &Limits) -> bool {
         let local = self.controllers[index].local;
-        let is_committed = local.fence & !self.committed == 0 || limits.weakening == Some(Weakening::UncommittedFence);
+        let is_committed = local.fence & !self.committed == 0
+            || limits.weakening == Some(Weakening::UncommittedFence);
         if local.fence == 0 || !is_committed {
             return false;
         }
         let fence = self.get_log_id(local.fence);
-        let recovery = Recovery::new(ControllerId(index as u64), Self::build_probe(local.vote, self.get_log_id(local.log)));
-        self.finish_recovery(index, recovery.decide_from_fence(ControllerId::default(), fence.0, fence), limits);
+        let recovery = Recovery::new(
+            ControllerId(index as u64),
+            Self::build_probe((local.vote, self.get_log_id(local.log))),
+        );
+        self.finish_recovery(
+            index,
+            recovery.decide_from_fence(ControllerId::default(), fence.0, fence),
+            limits,
+        );
         true
     }
 
-    fn finish_recovery(&mut self, index: usize, constraints: Constraints<Ballot, LogId>, limits: &Limits) {
-        let controller = &mut self.controllers[index];
-        let local = &mut controller.local;
-        (local.round, local.fence, controller.probed) = (None, 0, [false; N]);
+    fn finish_recovery(
+        &mut self,
+        index: usize,
+        constraints: Constraints<Ballot, LogId>,
+        limits: &Limits,
+    ) {
+        self.controllers[index].end_probes();
+        let local = &mut self.controllers[index].local;
+        local.fence = 0;
         if local.role == Role::Recovering {
             local.role = Role::Follower;
             if limits.weakening != Some(Weakening::NoVoteAdoption) {
