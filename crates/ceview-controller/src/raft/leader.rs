@@ -119,10 +119,9 @@ impl Replica {
                 self.change_membership(raft, |cluster| plan_addition(cluster, member)).await
             }
             LeaderRequest::RemoveController(id) => {
-                self.change_membership(raft, |cluster| {
-                    plan_removal(cluster, id, &find_current_controllers(raft).into_keys().collect())
-                })
-                .await?;
+                let available = self.find_available_controllers(raft).await;
+                self.change_membership(raft, |cluster| plan_removal(cluster, id, &available))
+                    .await?;
                 // The requester may be the removed controller, which receives no more entries.
                 respond_with(None)
             }
@@ -160,6 +159,14 @@ impl Replica {
         let result =
             receiver.await.map_err(|_| AdminError::OutcomeUnknown("the leader stopped".into()))?;
         convert_write_result(result.map_err(RaftError::APIError))
+    }
+
+    /// Returns the current controllers that answer now and can vote. The replication progress alone
+    /// still lists one that died a moment ago, and a membership that needs it would never commit.
+    pub(super) async fn find_available_controllers(&self, raft: &Raft) -> BTreeSet<ControllerId> {
+        let mut statuses = self.collect_statuses().await;
+        statuses.retain(|_, status| status.blocked_reason.is_none());
+        find_current_controllers(raft).into_keys().filter(|id| statuses.contains_key(id)).collect()
     }
 
     /// Returns the cluster state with every committed entry applied.
@@ -220,7 +227,7 @@ impl Replica {
         if !cluster.membership.voter_ids().any(|voter| voter == id) {
             return Err(Refusal::invalid(format!("controller {id} is not a voter")).into());
         }
-        if !find_current_controllers(raft).contains_key(&id) {
+        if !self.find_available_controllers(raft).await.contains(&id) {
             return Err(
                 Refusal::conflict(format!("controller {id} is unreachable or behind")).into()
             );

@@ -1,20 +1,18 @@
 //! The periodic tasks of a running replica.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use ceview_api::controllers::RotateAuthorityRequest;
 use ceview_model::control::ClusterInfo;
 use ceview_rollout::{Action, Command, Request};
-use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::leader::{MAX_CURRENT_LAG, find_current_controllers, is_joint};
 use super::messages::LeaderRequest;
-use super::planning::{describe_cluster, find_promotable_learners, is_in_last_fraction};
-use super::replica::Replica;
+use super::planning::{describe_cluster, is_in_last_fraction, plan_promotion};
+use super::replica::{Replica, get_leader_silence};
 use super::snapshot::ClusterState;
 use super::state_machine::StateMachine;
 use super::types::{Raft, encode};
@@ -51,7 +49,11 @@ impl Replica {
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state?;
             let applied = self.machine.read_cluster().last_applied;
-            if let Some(log_id) = applied.filter(|_| applied != last_applied)
+            // One slow entry must not look like a lost leader.
+            let is_busy = contact.is_some()
+                && self.machine.is_applying()
+                && get_leader_silence(raft) < contact_timeout;
+            if let Some(log_id) = applied.filter(|_| applied != last_applied || is_busy)
                 && log_id.leader_id == metrics.vote.leader_id
                 && metrics
                     .cluster_committed
@@ -189,16 +191,11 @@ impl Replica {
     }
 
     async fn promote_learners(&self, raft: &Raft, cluster: &ClusterState) -> Result<()> {
-        let find_promotable = |cluster: &ClusterState| -> Option<BTreeSet<_>> {
-            let current = find_current_controllers(raft).into_keys().collect();
-            Some(find_promotable_learners(cluster, &current))
-                .filter(|learners| !learners.is_empty())
-        };
-        if is_joint(cluster.membership.membership()) || find_promotable(cluster).is_some() {
-            self.change_membership(raft, |cluster| {
-                Ok(find_promotable(cluster).map(ChangeMembers::AddVoterIds))
-            })
-            .await?;
+        let current = find_current_controllers(raft).into_keys().collect();
+        if is_joint(cluster.membership.membership()) || plan_promotion(cluster, &current).is_some()
+        {
+            let available = self.find_available_controllers(raft).await;
+            self.change_membership(raft, |cluster| Ok(plan_promotion(cluster, &available))).await?;
         }
         Ok(())
     }

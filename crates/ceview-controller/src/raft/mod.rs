@@ -24,6 +24,8 @@ mod startup;
 mod state_machine;
 mod status;
 pub(crate) mod storage;
+#[cfg(test)]
+mod storage_tests;
 mod transport;
 pub(crate) mod types;
 

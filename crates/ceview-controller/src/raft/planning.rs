@@ -73,15 +73,19 @@ pub fn plan_address_change(
     }))
 }
 
-/// Returns the learners that should vote and are among the `current` controllers.
-pub fn find_promotable_learners(
+/// Promotes the learners that should vote and are among the `current` controllers.
+pub fn plan_promotion(
     cluster: &ClusterState,
     current: &BTreeSet<ControllerId>,
-) -> BTreeSet<ControllerId> {
+) -> Option<ChangeMembers<ControllerId, Member>> {
     let membership = cluster.membership.membership();
     let is_voting =
         |id: &ControllerId| membership.get_node(id).is_some_and(|member| member.is_voting);
-    membership.non_write_voter_ids().filter(|id| is_voting(id) && current.contains(id)).collect()
+    let learners: BTreeSet<_> = membership
+        .non_write_voter_ids()
+        .filter(|id| is_voting(id) && current.contains(id))
+        .collect();
+    (!learners.is_empty()).then_some(ChangeMembers::AddVoterIds(learners))
 }
 
 fn check_addresses_unused(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -77,6 +78,9 @@ pub struct ReplicaState {
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
     replica_id: ReplicaId,
+    started_read_count: AtomicU64,
+    /// The number and result of the last finished read request. Locked during a request.
+    last_read: tokio::sync::Mutex<(u64, Result<(), Unavailable>)>,
     /// Runs Raft, and owns every peer connection.
     runtime: Handle,
 }
@@ -116,6 +120,8 @@ impl Replica {
             raft: SetOnce::new(),
             leader: LeaderState::new(),
             working_leader: watch::Sender::new(None),
+            started_read_count: AtomicU64::new(0),
+            last_read: (0, Ok(())).into(),
             runtime,
         }));
         replica.transport.record_membership(&replica.get_membership());
@@ -170,12 +176,21 @@ impl Replica {
     }
 
     /// Returns once this replica has applied everything that was committed before the call.
+    ///
+    /// Concurrent calls share requests, so a storm of reads costs the leader one at a time.
     pub async fn ensure_linearizable(&self) -> Result<(), Unavailable> {
-        match self.submit(LeaderRequest::GetReadIndex, true).await {
-            Ok(_) => Ok(()),
-            Err(AdminError::OutcomeUnknown(cause)) => Err(Unavailable(cause)),
-            Err(error) => Err(Unavailable(error.to_string())),
+        let first_later_number = self.started_read_count.load(Ordering::SeqCst) + 1;
+        let mut last_read = self.last_read.lock().await;
+        if last_read.0 < first_later_number {
+            let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
+            let result = match self.submit(LeaderRequest::GetReadIndex, true).await {
+                Ok(_) => Ok(()),
+                Err(AdminError::OutcomeUnknown(cause)) => Err(Unavailable(cause)),
+                Err(error) => Err(Unavailable(error.to_string())),
+            };
+            *last_read = (number, result);
         }
+        last_read.1.clone()
     }
 
     /// Returns a snapshot of everything that was committed before the call. It holds the
@@ -297,9 +312,9 @@ impl Replica {
             biased;
             result = self.transport.call(leader, &request, REQUEST_TIMEOUT) => result,
             // A leader that went silent never answers, and never closes the connection.
-            () = async { wait_for_other_leader(raft, leader).await; tokio::time::sleep(RETRY_INTERVAL).await } => {
+            () = self.wait_for_loss_of(raft, leader) => {
                 self.transport.drop_idle_connections(leader);
-                return Err(AdminError::OutcomeUnknown(format!("controller {leader} lost the leadership")));
+                return Err(AdminError::OutcomeUnknown(format!("controller {leader}, the leader, was replaced or went silent")));
             }
         };
         match result {
@@ -310,6 +325,15 @@ impl Replica {
                 Err(AdminError::OutcomeUnknown(error.to_string()))
             }
         }
+    }
+
+    async fn wait_for_loss_of(&self, raft: &Raft, leader: ControllerId) {
+        let limit = 2 * self.options.election_timeout;
+        while timeout(limit, wait_for_other_leader(raft, leader)).await.is_err()
+            && get_leader_silence(raft) < limit
+        {}
+        // A leader that handed over may have committed the request, and be about to say so.
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 
     pub(super) async fn wait_until_applied(&self, log_id: Option<LogId>) -> Result<(), AdminError> {
@@ -337,4 +361,12 @@ pub(super) async fn wait_for_other_leader(raft: &Raft, leader: ControllerId) {
             return;
         }
     }
+}
+
+/// Returns how long ago `raft` heard from its leader or, as the leader, from a majority.
+pub(super) fn get_leader_silence(raft: &Raft) -> Duration {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let contact = metrics.last_quorum_acked.or(metrics.last_leader_contact);
+    contact.map_or(Duration::MAX, |time| openraft::Instant::elapsed(&*time))
 }

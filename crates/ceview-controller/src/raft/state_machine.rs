@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ceview_rollout::{Entry, Mesh, Reply};
 use futures::{Stream, TryStreamExt};
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::leader::to_unix_ms;
 use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode, get_entry_bytes,
@@ -86,6 +87,10 @@ impl StateMachine {
         self.0.cluster.subscribe()
     }
 
+    pub fn is_applying(&self) -> bool {
+        self.0.backlog.is_locked()
+    }
+
     /// Returns `false` while an entry is being applied, so that the caller never blocks.
     pub fn is_snapshot_due(&self, limits: &CompactionLimits) -> bool {
         self.0.backlog.try_lock().is_some_and(|backlog| {
@@ -109,7 +114,15 @@ impl StateMachine {
         backlog.bytes += get_entry_bytes(&entry) as u64;
         let reply = match &entry.payload {
             EntryPayload::Normal(LogData::Mesh { stamp, command }) => {
-                self.0.state.apply(&Entry { stamp: *stamp, command: decode(command)? })
+                let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decode(command)? });
+                tracing::debug!(
+                    index = entry.log_id.index,
+                    bytes = command.len(),
+                    apply_us = start.elapsed().as_micros() as u64,
+                    since_proposal_ms = to_unix_ms(SystemTime::now()).saturating_sub(stamp.unix_ms),
+                    "applied an entry"
+                );
+                reply
             }
             _ => Reply::Applied,
         };

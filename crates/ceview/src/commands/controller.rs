@@ -4,16 +4,18 @@ mod setup;
 mod status;
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ceview_api::Client;
 use ceview_api::controllers::RotateAuthorityRequest;
+use ceview_controller::config::CONFIG_FILE_NAME;
 use ceview_controller::provision::SavedState;
 use serde_json::json;
 
 use self::status::{fetch_status, refresh_config};
+use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
 
@@ -68,9 +70,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
         Command::Init(arguments) => setup::initialize(arguments, options),
         Command::Join(arguments) => setup::join(arguments, options),
         Command::Restore(arguments) => setup::restore(arguments, options),
-        Command::Run { data_dir, node_threads } => {
-            ceview_controller::run_controller(&data_dir, node_threads)
-        }
+        Command::Run { data_dir, node_threads } => run_controller(&data_dir, node_threads),
         Command::Status { wait } => status::show_status(wait, options),
         Command::Backup { file } => write_backup(file, options),
         Command::Remove { id } => administer(options, async |client| {
@@ -103,6 +103,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             print_result(options.json, &config.controllers, |addresses| addresses.join("\n"))
         }),
     }
+}
+
+fn run_controller(data_directory: &Path, node_thread_count: Option<NonZeroUsize>) -> Result<()> {
+    if !data_directory.join(CONFIG_FILE_NAME).try_exists()? {
+        let help = "create one with `ceview controller join`, with `--replace ID` if this machine \
+                    lost its disk; `ceview controller init` starts a new mesh";
+        let message = format!("{data_directory:?} holds no controller");
+        return Err(Failure::failed(message).with_help(help).into());
+    }
+    ceview_controller::run_controller(data_directory, node_thread_count)
 }
 
 /// Runs `change`, which returns a message, and then brings the operator's file up to date.

@@ -1,0 +1,182 @@
+//! openraft's storage contract, durability across reopening, and the stored formats.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use ceview_proto::CertificateAuthority;
+use ceview_rollout::{Action, Command, Mesh, Request, Stamp};
+use openraft::impls::leader_id_adv::LeaderId;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, RaftLogReader, StorageError};
+use tempfile::TempDir;
+
+use super::log_file::{Identity, LogContents, LogFile};
+use super::log_store::LogStore;
+use super::snapshot::{ClusterState, SnapshotFile, encode_snapshot, split_snapshot};
+use super::state_machine::StateMachine;
+use super::types::*;
+use crate::config::{ControllerConfig, Listener};
+
+const IDENTITY: Identity = Identity { cluster_id: 7, controller_id: ControllerId(1) };
+
+fn build_empty_cluster() -> ClusterState {
+    ClusterState {
+        cluster_id: IDENTITY.cluster_id,
+        last_applied: None,
+        membership: StoredMembership::default(),
+        max_controller_id: ControllerId(0),
+        authority: CertificateAuthority::generate(UNIX_EPOCH, Duration::from_secs(60)).unwrap(),
+    }
+}
+
+fn create_log_store(path: &Path) -> LogStore {
+    LogFile::create(path, IDENTITY, &[]).unwrap();
+    let (file, _, contents) = LogFile::open(path).unwrap();
+    LogStore::start(file, contents).unwrap()
+}
+
+struct EmptyStores;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for EmptyStores {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
+        let directory = TempDir::new().unwrap();
+        let log = create_log_store(&directory.path().join("log"));
+        let snapshot_file = SnapshotFile::new(directory.path().join("snapshot"), None);
+        Ok((
+            directory,
+            log,
+            StateMachine::new(Default::default(), build_empty_cluster(), snapshot_file),
+        ))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stores_pass_the_conformance_suite_of_openraft() {
+    Suite::test_all(EmptyStores).await.unwrap();
+}
+
+fn build_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(LeaderId { term, node_id: IDENTITY.controller_id }, index)
+}
+
+fn build_config() -> ControllerConfig {
+    let build_listener = |port| Listener {
+        listen: ([0; 4], port).into(),
+        address: Some(format!("one.example:{port}")),
+    };
+    ControllerConfig::new(build_listener(7100), build_listener(7101), build_listener(7102)).unwrap()
+}
+
+fn build_membership() -> Membership {
+    let member = Member { addresses: build_config().get_addresses(), is_voting: true, join_key: 9 };
+    let id = IDENTITY.controller_id;
+    Membership::new(vec![BTreeSet::from([id])], BTreeMap::from([(id, member)])).unwrap()
+}
+
+fn build_command_entry(log_id: LogId, command: Vec<u8>) -> LogEntry {
+    let stamp = Stamp { clock_id: 1, monotonic_ms: 2, unix_ms: 3 };
+    LogEntry {
+        log_id,
+        payload: EntryPayload::Normal(LogData::Mesh { stamp, command: command.into() }),
+    }
+}
+
+/// Writes a log at `path` with every kind of write, and returns what it should hold.
+async fn write_log(path: &Path) -> LogContents {
+    let action = Action::Initialize { range: "10.10.0.0/16".parse().unwrap() };
+    let request = Request { idempotency_key: 5, actor: "admin".into(), action };
+    let kept = [
+        LogEntry { log_id: build_log_id(2, 2), payload: EntryPayload::Blank },
+        LogEntry {
+            log_id: build_log_id(2, 3),
+            payload: EntryPayload::Membership(build_membership()),
+        },
+        build_command_entry(build_log_id(2, 4), encode(&Command::Operate(request.into()))),
+    ];
+    let (vote, committed, purged) =
+        (get_proposer_vote(&kept[0].log_id), Some(kept[1].log_id), build_log_id(1, 1));
+    let mut log = create_log_store(path);
+    let ticks =
+        (0..7).map(|index| build_command_entry(build_log_id(1, index), encode(&Command::Tick)));
+    log.append(ticks, IOFlushed::noop()).await.unwrap();
+    log.save_vote(&vote).await.unwrap();
+    log.truncate_after(Some(purged)).await.unwrap();
+    log.append(kept.clone(), IOFlushed::noop()).await.unwrap();
+    log.purge(purged).await.unwrap();
+    log.save_committed(committed).await.unwrap();
+    log.close().await;
+    LogContents { vote: Some(vote), committed, last_purged: Some(purged), entries: kept.into() }
+}
+
+/// Returns the path of a committed sample. `CEVIEW_WRITE_SAMPLES=1` first replaces it by `current`.
+fn locate_sample(name: &str, current: &Path) -> PathBuf {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/v1").join(name);
+    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::copy(current, &path).unwrap();
+    }
+    path
+}
+
+#[tokio::test]
+async fn a_new_log_and_the_version_1_sample_reopen_with_every_write() {
+    let directory = TempDir::new().unwrap();
+    let (path, sample_copy) = (directory.path().join("log"), directory.path().join("sample"));
+    let expected = write_log(&path).await;
+    redb::Database::open(&path).unwrap().compact(Default::default()).unwrap();
+    std::fs::copy(locate_sample("log.redb", &path), &sample_copy).unwrap();
+    for path in [path, sample_copy] {
+        let (_, identity, contents) = LogFile::open(&path).unwrap();
+        assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
+    }
+}
+
+#[test]
+fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
+    let last_applied = Some(build_log_id(2, 4));
+    let membership = StoredMembership::new(last_applied, build_membership());
+    let expected = ClusterState { last_applied, membership, ..build_empty_cluster() };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, encode_snapshot(&expected, &Mesh::default())).unwrap();
+    let sample = std::fs::read(locate_sample("snapshot", file.path())).unwrap();
+
+    // The mesh has its own version and sample.
+    let (cluster, _) = split_snapshot(&sample).unwrap();
+    crate::credentials::Credentials::new(&cluster.authority, "one.example".into()).unwrap();
+    assert_eq!(ClusterState { authority: expected.authority.clone(), ..cluster }, expected);
+    for offset in 0..sample.len() {
+        let mut damaged = sample.clone();
+        damaged[offset] ^= 1;
+        assert!(
+            split_snapshot(&damaged).is_err() && split_snapshot(&sample[..offset]).is_err(),
+            "offset={offset}"
+        );
+    }
+}
+
+#[test]
+fn the_version_1_configuration_opens() {
+    let directory = TempDir::new().unwrap();
+    build_config().save(directory.path()).unwrap();
+    let sample = locate_sample("controller.toml", &directory.path().join("controller.toml"));
+    assert_eq!(ControllerConfig::load(sample.parent().unwrap()).unwrap(), build_config());
+}
+
+#[tokio::test]
+async fn batches_and_the_retained_tail_are_limited_by_bytes_and_by_count() {
+    let directory = TempDir::new().unwrap();
+    let mut log = create_log_store(&directory.path().join("log"));
+    let sizes = [3 << 20, 1, 1 << 20, 1 << 20, 1, 1, 1];
+    let entries = (0..)
+        .zip(sizes)
+        .map(|(index, size)| build_command_entry(build_log_id(1, index), vec![0; size]));
+    log.append(entries, IOFlushed::noop()).await.unwrap();
+    assert_eq!(log.limited_get_log_entries(0, 7).await.unwrap().len(), 1);
+    assert_eq!(log.limited_get_log_entries(1, 7).await.unwrap().len(), 3);
+    assert_eq!(log.find_purge_index(5, 100, 3 << 19), Some(2));
+    assert_eq!(log.find_purge_index(5, 1, u64::MAX), Some(4));
+    assert_eq!(log.find_purge_index(5, 100, u64::MAX), None);
+    log.close().await;
+}

@@ -1,0 +1,6 @@
+//! Controllers as real processes: faults, membership, certificates, backups and bad input.
+
+mod administration;
+mod bad_input;
+mod cluster;
+mod faults;
