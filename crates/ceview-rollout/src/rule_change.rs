@@ -158,6 +158,12 @@ impl Mesh {
             if node.standing != Standing::Removed && node.record.identity != *identity {
                 previous_identities.entry(*node_id).or_insert(node.record.identity.clone());
                 self.edit_record(&mut draft, Operation::SetIdentity(*node_id, identity.clone()));
+                // A peer that has not applied its drop still sees the old tags. Repeating the drop
+                // puts it in the audience, so that `enforced` waits for it.
+                let peerings = self.nodes[*node_id].peerings.iter();
+                for (&peer, _) in peerings.filter(|(_, peering)| peering.is_dropped) {
+                    draft.send(peer, Operation::RemovePeer(*node_id));
+                }
             }
         }
         let delta = previous_rules.diff(&self.policies.current.rules);

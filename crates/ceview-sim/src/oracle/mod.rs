@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
-pub(crate) use self::nodes::{RunningNode, check_projection};
+pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use crate::policy::{Rules, format_name};
 use crate::{Operation, RuleChange, Slot};
 

@@ -38,6 +38,11 @@ impl<'a> RunningNode<'a> {
     }
 }
 
+/// A revoked node is assumed to be hostile, so only the members around it are bound (R8).
+pub(crate) fn is_member(mesh: &Mesh, record: &NodeRecord) -> bool {
+    mesh.get_node(record.id).is_some_and(|node| node.is_member())
+}
+
 /// Checks R2: `view` equals the `projection` of its generation. Endpoints belong to no generation.
 pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result<()> {
     let records = [view, projection].map(|view| view.peers.values().map(|peer| &peer.record));
@@ -58,7 +63,9 @@ impl Oracle {
             self.check_forwarding_node(mesh, node)?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
-                    self.check_rules(node, remote, other, local)?;
+                    if is_member(mesh, local) || is_member(mesh, remote) {
+                        self.check_rules(node, remote, other, local)?;
+                    }
                     if self.are_current_members(node, other) {
                         check_tunnel(node, remote, other, local)?;
                     }
@@ -82,9 +89,8 @@ impl Oracle {
         let enforced_version = self.newly_enforced.filter(|_| is_live);
         for peer in view.peers.values().map(|peer| &peer.record) {
             let peer_id = peer.id;
-            // Nothing binds a node that is revoked itself (R8).
             ensure!(
-                !self.expelled.contains(&peer_id) || !state.is_member(),
+                !self.expelled.contains(&peer_id) || !is_member(mesh, &view.local),
                 "P2: {name} still accepts the revoked node={peer_id}"
             );
             for (source, destination) in [(&view.local, peer), (peer, &view.local)] {
@@ -99,8 +105,7 @@ impl Oracle {
                         "P6: {name} has is_allowed={is_allowed} for flow={flow:?}, unlike version={own_version}"
                     );
                     // `enforced` speaks of the flows that the change itself opens or closes.
-                    if let Some(version) =
-                        enforced_version.filter(|_| state.is_peered_with(peer_id))
+                    if let Some(version) = enforced_version.filter(|_| is_member(mesh, peer))
                         && !matches(version..=self.get_newest_version())
                         && matches(version - 1..=version - 1)
                     {
