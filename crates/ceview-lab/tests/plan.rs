@@ -63,7 +63,7 @@ fn every_freight_variant_expands_at_small_scales() {
     let names = Vec::from_iter(names.filter(|name| name.starts_with("freight")));
     assert!(names.len() >= 7);
     for (name, scale) in names.iter().flat_map(|name| [(name, 0.005), (name, 0.1)]) {
-        let plan = expand_file(name, scale_by(scale));
+        let plan = expand_file(name, PlanOptions { machine_count: 20, ..scale_by(scale) });
         assert!(plan.flows.iter().all(|flow| flow.source != flow.destination), "name={name}");
     }
 }
