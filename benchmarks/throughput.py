@@ -1,0 +1,225 @@
+#!/usr/bin/env python3
+"""Compares Ceview with nebula and wireguard-go: one TCP stream, latency and idle memory.
+
+Each tunnel joins two network namespaces over a veth pair with a 1,500-byte MTU. The tunnels take
+turns in every round. Needs root, and the Debian packages iproute2, iperf3, nebula, wireguard-go
+and wireguard-tools.
+
+    cargo build --release && sudo benchmarks/throughput.py
+"""
+
+import argparse
+import json
+import os
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+SERVER_UNDERLAY, CLIENT_UNDERLAY = "192.0.2.1", "192.0.2.2"
+IPERF_PORT, ECHO_PORT, TUNNEL_PORT = 5201, 5202, 51820
+ECHO_COUNT = 2000
+STARTUP_TIMEOUT_SECONDS = 30
+# Lets start-up allocations be returned before memory is read.
+IDLE_SECONDS = 3
+
+
+class Namespace:
+    """A network namespace. `cleanup` stops its processes and deletes it."""
+
+    def __init__(self, role: str, underlay: str, directory: Path, cleanup: ExitStack) -> None:
+        self.name = f"ceview-bench-{os.getpid()}-{role}"
+        self.role, self.underlay, self.directory, self.cleanup = role, underlay, directory, cleanup
+        subprocess.run(["ip", "netns", "add", self.name], check=True)
+        cleanup.callback(subprocess.run, ["ip", "netns", "delete", self.name])
+        self.run_command("ip", "link", "set", "lo", "up")
+
+    def build_command(self, arguments: tuple[object, ...]) -> list[str]:
+        return ["ip", "netns", "exec", self.name, *map(str, arguments)]
+
+    def run_command(self, *arguments: object, stdin: str | None = None) -> str:
+        command = self.build_command(arguments)
+        result = subprocess.run(command, cwd=self.directory, input=stdin, text=True, capture_output=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"{command} failed: {result.stderr or result.stdout}")
+        return result.stdout.strip()
+
+    def retry_command(self, *arguments: object) -> str:
+        deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.run_command(*arguments)
+            except RuntimeError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.1)
+
+    def start_process(self, *arguments: object) -> int:
+        with open(self.directory / f"{self.role}.log", "a") as log:
+            process = subprocess.Popen(self.build_command(arguments), cwd=self.directory, stdout=log, stderr=log)
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.terminate)
+        return process.pid
+
+
+@dataclass
+class Tunnel:
+    """`address` is where the client namespace reaches the server's services."""
+
+    address: str
+    client_pid: int
+
+
+@dataclass
+class Sample:
+    gigabits_per_second: float
+    median_latency_us: float
+    idle_resident_mb: float
+
+
+def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: bool) -> Tunnel:
+    config = ["--config", "operator.toml"]
+    listeners = {"--node-listen": 7001, "--peer-listen": 7002, "--api-listen": 7003}
+    addresses = [f"{flag}={SERVER_UNDERLAY}:{port}" for flag, port in listeners.items()]
+    server.run_command(binary, "controller", "init", "--data-dir=controller", "--range=10.10.0.0/16", *config, *addresses)
+    server.start_process(binary, "controller", "run", "--data-dir=controller")
+    token = server.run_command(binary, "token", "create", "--reusable", "--tag=tag:bench", *config)
+    (server.directory / "policy.json").write_text('{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}')
+    server.run_command(binary, "policy", "apply", "policy.json", *config)
+    ports = (IPERF_PORT, ECHO_PORT)
+    options = {
+        server: [f"--expose=tcp:{port}=127.0.0.1:{port}" for port in ports],
+        client: [f"--forward=tcp:{port}=server:{port}" for port in ports],
+    }
+    for side in (server, client):
+        identity = [f"--data-dir={side.role}", f"--name={side.role}", f"--token={token}"]
+        services = ["--tun", "--tun-route=10.10.0.0/16"] if is_tun else options[side]
+        pid = side.start_process(binary, "agent", *identity, f"--listen={side.underlay}:{TUNNEL_PORT}", *services)
+    node = json.loads(server.retry_command(binary, "node", "show", "server", "--json", *config))
+    return Tunnel(node["addresses"][0] if is_tun else "127.0.0.1", pid)
+
+
+def start_nebula(server: Namespace, client: Namespace) -> Tunnel:
+    server.run_command("nebula-cert", "ca", "-name", "bench")
+    allow_all = [{"port": "any", "proto": "any", "host": "any"}]
+    for index, side in enumerate((server, client), start=1):
+        side.run_command("nebula-cert", "sign", "-name", side.role, "-ip", f"10.20.0.{index}/24")
+        config = {
+            "pki": {"ca": "ca.crt", "cert": f"{side.role}.crt", "key": f"{side.role}.key"},
+            "static_host_map": {"10.20.0.1": [f"{SERVER_UNDERLAY}:{TUNNEL_PORT}"]},
+            "listen": {"host": side.underlay, "port": TUNNEL_PORT},
+            "firewall": {"inbound": allow_all, "outbound": allow_all},
+        }
+        (side.directory / f"{side.role}.yml").write_text(json.dumps(config))
+        pid = side.start_process("nebula", "-config", f"{side.role}.yml")
+    return Tunnel("10.20.0.1", pid)
+
+
+def start_wireguard_go(server: Namespace, client: Namespace) -> Tunnel:
+    keys = {side: side.run_command("wg", "genkey") for side in (server, client)}
+    for index, (side, peer) in enumerate([(server, client), (client, server)], start=1):
+        # Control sockets share one directory across namespaces, so the names must differ.
+        interface = f"wg{os.getpid()}-{index}"
+        (side.directory / f"{side.role}.key").write_text(keys[side])
+        pid = side.start_process("wireguard-go", "--foreground", interface)
+        side.retry_command(
+            *("wg", "set", interface, "private-key", f"{side.role}.key", "listen-port", TUNNEL_PORT),
+            *("peer", side.run_command("wg", "pubkey", stdin=keys[peer]), "allowed-ips", "10.30.0.0/24"),
+            *("endpoint", f"{peer.underlay}:{TUNNEL_PORT}"),
+        )
+        side.run_command("ip", "address", "add", f"10.30.0.{index}/24", "dev", interface)
+        side.run_command("ip", "link", "set", interface, "up")
+    return Tunnel("10.30.0.1", pid)
+
+
+def serve_echo() -> None:
+    with socket.create_server(("", ECHO_PORT)) as listener:
+        while True:
+            with listener.accept()[0] as connection:
+                while byte := connection.recv(1):
+                    connection.send(byte)
+
+
+def measure_latency_us(address: str) -> float:
+    """Returns the median round trip of one byte on a TCP connection."""
+    samples_us = []
+    with socket.create_connection((address, ECHO_PORT), timeout=5) as connection:
+        for _ in range(ECHO_COUNT):
+            started_ns = time.perf_counter_ns()
+            connection.send(b"x")
+            if connection.recv(1) != b"x":
+                raise ConnectionError("the echo server closed the connection")
+            samples_us.append((time.perf_counter_ns() - started_ns) / 1000)
+    return statistics.median(samples_us)
+
+
+def read_resident_mb(pid: int) -> float:
+    page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], duration_seconds: int) -> Sample:
+    with ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        server = Namespace("server", SERVER_UNDERLAY, directory, cleanup)
+        client = Namespace("client", CLIENT_UNDERLAY, directory, cleanup)
+        server.run_command("ip", "link", "add", "veth0", "type", "veth", "peer", "veth0", "netns", client.name)
+        for side in (server, client):
+            side.run_command("ip", "address", "add", f"{side.underlay}/24", "dev", "veth0")
+            side.run_command("ip", "link", "set", "veth0", "mtu", 1500, "up")
+        script = (sys.executable, Path(__file__).resolve())
+        server.start_process(*script, "--serve-echo")
+        server.start_process("iperf3", "--server", "--port", IPERF_PORT)
+        tunnel = start_tunnel(server, client)
+        latency_us = float(client.retry_command(*script, "--measure-latency", tunnel.address))
+        time.sleep(IDLE_SECONDS)
+        resident_mb = read_resident_mb(tunnel.client_pid)
+        iperf = ("iperf3", "--client", tunnel.address, "--port", IPERF_PORT, "--time", duration_seconds)
+        report = json.loads(client.run_command(*iperf, "--json"))
+        return Sample(report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, resident_mb)
+
+
+def print_table(samples: dict[str, list[Sample]]) -> None:
+    print("| tunnel | one TCP stream, Gbit/s | median round trip, us | idle RSS, MB |\n|---|---|---|---|")
+    for name, rounds in samples.items():
+        rates = ", ".join(f"{sample.gigabits_per_second:.2f}" for sample in rounds)
+        latencies = ", ".join(f"{sample.median_latency_us:.0f}" for sample in rounds)
+        memory = ", ".join(f"{sample.idle_resident_mb:.1f}" for sample in rounds)
+        print(f"| {name} | {rates} | {latencies} | {memory} |")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parent / "../target/release/ceview")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=5, help="the duration of each transfer")
+    parser.add_argument("--serve-echo", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--measure-latency", help=argparse.SUPPRESS)
+    starters: dict[str, Callable[[Namespace, Namespace], Tunnel]] = {
+        "ceview": lambda server, client: start_ceview(server, client, arguments.binary.resolve(), is_tun=False),
+        "ceview-tun": lambda server, client: start_ceview(server, client, arguments.binary.resolve(), is_tun=True),
+        "nebula": start_nebula,
+        "wireguard-go": start_wireguard_go,
+    }
+    parser.add_argument("--tunnels", nargs="+", choices=starters, default=list(starters))
+    arguments = parser.parse_args()
+    if arguments.serve_echo:
+        return serve_echo()
+    if arguments.measure_latency:
+        return print(measure_latency_us(arguments.measure_latency))
+    samples: dict[str, list[Sample]] = {name: [] for name in arguments.tunnels}
+    for _ in range(arguments.rounds):
+        for name, rounds in samples.items():
+            rounds.append(measure_tunnel(starters[name], arguments.seconds))
+            print(name, rounds[-1], file=sys.stderr)
+    print_table(samples)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,360 @@
+//! Ordinary clients and servers behind agents, with one process for each node.
+
+mod app_support;
+mod support;
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use app_support::*;
+use rustix::process::Signal;
+use support::{
+    Agent, Cluster, allocate_address, exchange_echo, send_signal, start_echo_server, wait_until,
+};
+
+const SOCKS_NOT_ALLOWED: u8 = 2;
+const SOCKS_NETWORK_UNREACHABLE: u8 = 3;
+const SOCKS_HOST_UNREACHABLE: u8 = 4;
+const SOCKS_CONNECTION_REFUSED: u8 = 5;
+
+/// A client node with every service, and a server node that echoes on TCP and UDP port 7.
+struct Mesh {
+    client: Agent,
+    server: Agent,
+    cluster: Cluster,
+    socks: SocketAddr,
+    http: SocketAddr,
+    dns: SocketAddr,
+    /// Forwards TCP and UDP to the echo port.
+    forward: SocketAddr,
+    /// Accepts the connections to TCP port 80 of the server.
+    service: TcpListener,
+}
+
+impl Mesh {
+    fn start(services: &[&str]) -> Self {
+        let cluster = Cluster::start(1);
+        cluster.apply_policy(&build_policy(services), "complete");
+        let service = TcpListener::bind("127.0.0.1:0").unwrap();
+        let server = cluster.start_agent(
+            "server",
+            &[
+                &format!("--expose=tcp:7={}", start_echo_server()),
+                &format!("--expose=udp:7={}", start_udp_echo_server()),
+                &format!("--expose=tcp:80={}", service.local_addr().unwrap()),
+            ],
+        );
+        let [socks, http, dns, forward] = [(); 4].map(|()| allocate_address());
+        let client = cluster.start_agent(
+            "client",
+            &[
+                &format!("--socks5={socks}"),
+                &format!("--http-proxy={http}"),
+                &format!("--dns={dns}"),
+                &format!("--forward=tcp:{forward}=server:7"),
+                &format!("--forward=udp:{forward}=server:7"),
+            ],
+        );
+        Self { client, server, cluster, socks, http, dns, forward, service }
+    }
+
+    /// Returns the client's and the server's end of a connection to port 80.
+    fn connect_to_service(&self) -> (TcpStream, TcpStream) {
+        let client = connect_through_socks(self.socks, "server", 80).unwrap();
+        let server = self.service.accept().unwrap().0;
+        server.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        (client, server)
+    }
+
+    /// Returns the whole response to a CONNECT request that fails.
+    fn read_http_refusal(&self, target: &str) -> String {
+        send_http_request(self.http, &format!("CONNECT {target} HTTP/1.1\r\n\r\n"))
+    }
+
+    fn run_ping(&self, arguments: &[&str]) -> std::process::Output {
+        let data_directory = self.client.data_directory.to_str().unwrap();
+        self.cluster.run_command(&[&["ping", "--data-dir", data_directory], arguments].concat())
+    }
+
+    /// Returns the response code and the address in the answer to an A query for `label`.
+    fn query_dns(&self, label: &str) -> (u8, Option<Ipv4Addr>) {
+        let header = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0";
+        let query =
+            [&header[..], &[label.len() as u8], label.as_bytes(), b"\0\0\x01\0\x01"].concat();
+        let response = exchange_datagram(&connect_udp(self.dns), &query);
+        let has_answer = response[7] == 1;
+        (
+            response[3] & 0xf,
+            has_answer.then(|| Ipv4Addr::from(*response.last_chunk::<4>().unwrap())),
+        )
+    }
+}
+
+fn start_udp_echo_server() -> SocketAddr {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok((length, source)) = socket.recv_from(&mut buffer) {
+            let _ = socket.send_to(&buffer[..length], source);
+        }
+    });
+    address
+}
+
+fn connect_udp(address: impl Into<SocketAddr>) -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(address.into()).unwrap();
+    socket.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    socket
+}
+
+/// Does not retry, so a lost datagram fails the test.
+fn exchange_datagram(socket: &UdpSocket, payload: &[u8]) -> Vec<u8> {
+    socket.send(payload).unwrap();
+    let mut reply = vec![0; 1 << 16];
+    let length = socket.recv(&mut reply).unwrap();
+    reply.truncate(length);
+    reply
+}
+
+fn send_http_request(proxy: SocketAddr, request: &str) -> String {
+    let (mut stream, mut response) = (connect_tcp(proxy), String::new());
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn generate_bytes(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::fill(&mut bytes[..]);
+    bytes
+}
+
+#[test]
+fn tcp_connections_survive_all_three_changes_and_the_old_address_takes_no_new_one() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    let old_address = get_address(&mesh.cluster, "server").to_string();
+    let by_name = connect_through_socks(mesh.socks, "server", 7).unwrap();
+    let by_address = connect_through_socks(mesh.socks, &old_address, 7).unwrap();
+    let idle = connect_tcp(mesh.forward);
+    exchange_echo(&idle).unwrap();
+    assert_streams_survive(&[&by_name, &by_address], || {
+        run_all_changes(&mesh.cluster, &build_policy(&["tcp:7", "tcp:80"]))
+    });
+    exchange_echo(&idle).unwrap();
+
+    let refusal = connect_through_socks(mesh.socks, &old_address, 7).err();
+    assert_eq!(refusal, Some(SOCKS_NETWORK_UNREACHABLE));
+    let response = mesh.read_http_refusal(&format!("{old_address}:7"));
+    assert!(
+        response.starts_with("HTTP/1.1 410") && response.ends_with("address retired\n"),
+        "{response}"
+    );
+    for host in ["server", &get_address(&mesh.cluster, "server").to_string()] {
+        exchange_echo(&connect_through_socks(mesh.socks, host, 7).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn udp_flows_lose_no_datagram_in_all_three_changes() {
+    let mesh = Mesh::start(&["udp:7"]);
+    let old_address = get_address(&mesh.cluster, "server").to_string();
+    let mut flows = vec![(connect_udp(mesh.forward), Vec::new())];
+    let _controls = ["server", &old_address].map(|host| {
+        let (control, relay) =
+            request_socks(mesh.socks, SOCKS_UDP_ASSOCIATE, "0.0.0.0", 0).unwrap();
+        flows.push((connect_udp(relay), [&[0; 3][..], &encode_socks_address(host, 7)].concat()));
+        control
+    });
+    let exchange = || {
+        for (socket, header) in &flows {
+            // Half of these exceed the tunnel's MTU.
+            let payload = generate_bytes(rand::random_range(16..2500));
+            assert!(
+                exchange_datagram(socket, &[&header[..], &payload].concat()).ends_with(&payload)
+            );
+        }
+    };
+    let max_gap = measure_max_gap(exchange, || {
+        run_all_changes(&mesh.cluster, &build_policy(&["udp:7", "tcp:7"]))
+    });
+    assert!(max_gap < MAX_GAP, "max_gap={max_gap:?}");
+    let largest = generate_bytes(65_507);
+    assert!(exchange_datagram(&flows[0].0, &largest) == largest);
+}
+
+#[test]
+fn revoked_connection_stops_in_both_directions() {
+    let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
+    let allowed = connect_through_socks(mesh.socks, "server", 7).unwrap();
+    let (mut client, mut server) = mesh.connect_to_service();
+    client.write_all(b"a").unwrap();
+    server.write_all(b"b").unwrap();
+    assert_eq!((read_array(&server).unwrap(), read_array(&client).unwrap()), (*b"a", *b"b"));
+
+    mesh.cluster.apply_policy(&build_policy(&["tcp:7"]), "complete");
+    let write_results = [&mut client, &mut server].map(|end| end.write_all(b"forbidden"));
+    for (end, write_result) in [client, server].iter().zip(write_results) {
+        // The kernel reports a reset once, to whichever call comes first.
+        let error = read_array::<1>(end).unwrap_err();
+        assert_eq!(write_result.err().unwrap_or(error).kind(), ErrorKind::ConnectionReset);
+    }
+    exchange_echo(&allowed).unwrap();
+    wait_until(|| mesh.client.read_log(), |log| log.contains("denied by policy"));
+}
+
+#[test]
+fn refusals_name_their_reason() {
+    let mesh = Mesh::start(&["tcp:7", "tcp:9"]);
+    exchange_echo(&connect_through_socks(mesh.socks, "server", 7).unwrap()).unwrap();
+    let test_cases = [
+        ("server", 80, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
+        ("no-such-node", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
+        ("10.10.200.1", 7, SOCKS_NOT_ALLOWED, "403", "denied by policy"),
+        ("server", 9, SOCKS_CONNECTION_REFUSED, "502", "refused the connection"),
+        ("example.com", 7, SOCKS_NETWORK_UNREACHABLE, "400", "not an IPv4 address, a node name"),
+    ];
+    for (host, port, expected_code, expected_status, expected_reason) in test_cases {
+        assert_eq!(
+            connect_through_socks(mesh.socks, host, port).err(),
+            Some(expected_code),
+            "{host}:{port}"
+        );
+        let response = mesh.read_http_refusal(&format!("{host}:{port}"));
+        assert!(
+            response[9..].starts_with(expected_status) && response.contains(expected_reason),
+            "{response}"
+        );
+    }
+
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    mesh.cluster.run_ok(&["settings", "set", "grace=1s"]);
+    mesh.cluster.submit_change(&["key", "rotate", "--all", "--deadline", "100ms"], "complete");
+    mesh.client.wait_for_status(|status| status["peers"][0]["is_cut_off"] == true);
+    assert_eq!(connect_through_socks(mesh.socks, "server", 7).err(), Some(SOCKS_HOST_UNREACHABLE));
+    assert!(mesh.read_http_refusal("server:7").ends_with("peer cut off\n"));
+}
+
+#[test]
+fn half_close_backpressure_and_reset_reach_the_other_application() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, mut server) = mesh.connect_to_service();
+    // The server reads nothing yet, so the writes have to block.
+    let (request, mut sent_length) = (generate_bytes(64 << 20), 0);
+    client.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    while let Ok(length) = client.write(&request[sent_length..]) {
+        sent_length += length;
+        assert!(sent_length < request.len(), "the agents buffered the whole request");
+    }
+    client.shutdown(Shutdown::Write).unwrap();
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).unwrap();
+    assert!(received == request[..sent_length]);
+    server.write_all(b"reply").unwrap();
+    drop(server);
+    assert_eq!(std::io::read_to_string(client).unwrap(), "reply");
+
+    let (mut client, server) = mesh.connect_to_service();
+    client.write_all(b"unread").unwrap();
+    server.peek(&mut [0]).unwrap();
+    drop(server);
+    assert_eq!(read_array::<1>(&client).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn dns_and_ping_follow_the_switch_step() {
+    let mesh = Mesh::start(&["icmp:*"]);
+    let old_address = get_address(&mesh.cluster, "server");
+    assert_eq!(mesh.query_dns("Server"), (0, Some(old_address)));
+    assert_eq!(mesh.query_dns("client"), (0, Some(get_address(&mesh.cluster, "client"))));
+    assert_eq!(mesh.query_dns("no-such-node"), (3, None));
+
+    mesh.cluster.submit_change(&["renumber", "100.64.0.0/10", "--manual-retire"], "enforced");
+    let new_address = get_address(&mesh.cluster, "server");
+    assert_ne!(new_address, old_address);
+    wait_until(|| mesh.query_dns("server"), |answer| *answer == (0, Some(new_address)));
+    for (host, expected_address) in
+        [("server".into(), new_address), (old_address.to_string(), old_address)]
+    {
+        let output = mesh.run_ping(&[&host, "-c2", "-i10ms", "-s3000", "--json", "--timeout=30s"]);
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(summary["received_count"], 2, "{summary}");
+        assert_eq!(summary["replies"][0]["address"], expected_address.to_string());
+    }
+
+    mesh.cluster.apply_policy(&build_policy(&["tcp:7"]), "enforced");
+    let output = mesh.run_ping(&["server"]);
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr),
+        "error: cannot ping server: denied by policy\n"
+    );
+}
+
+#[test]
+fn proxies_require_credentials_beyond_loopback_and_check_them() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    let token = format!("--token={}", mesh.cluster.create_token("tag:client"));
+    for flag in ["--socks5=0.0.0.0:0", "--http-proxy=0.0.0.0:0"] {
+        let mut agent = mesh.cluster.spawn_agent("open", &[flag, &token]);
+        assert_eq!(agent.wait_for_exit().code(), Some(1));
+        assert!(agent.read_log().contains("add --proxy-credentials"));
+    }
+
+    let path = mesh.cluster.get_path("credentials");
+    std::fs::write(&path, "\u{feff}user:secret\r\n").unwrap();
+    let [socks, http] = [(); 2].map(|()| allocate_address());
+    let flags = [
+        format!("--socks5={socks}"),
+        format!("--http-proxy={http}"),
+        format!("--proxy-credentials={}", path.display()),
+        token,
+    ];
+    let agent = mesh.cluster.spawn_agent("guarded", &flags.each_ref().map(String::as_str));
+    agent.wait_until_forwarding();
+    let test_cases: [(&[u8], &[u8]); 3] = [
+        (b"\x05\x01\x00", b"\x05\xff"),
+        (b"\x05\x01\x02\x01\x04user\x05wrong", b"\x05\x02\x01\x01"),
+        (
+            b"\x05\x01\x02\x01\x04user\x06secret\x05\x01\x00\x03\x06server\x00\x07",
+            b"\x05\x02\x01\x00\x05\x00",
+        ),
+    ];
+    for (request, expected) in test_cases {
+        let (mut stream, mut reply) = (connect_tcp(socks), vec![0; expected.len()]);
+        stream.write_all(request).unwrap();
+        stream.read_exact(&mut reply).unwrap();
+        assert_eq!(reply, expected);
+    }
+    let send_connect = |token: &str| {
+        let request =
+            format!("CONNECT server:7 HTTP/1.1\r\nproxy-authorization: Basic {token}\r\n\r\nearly");
+        send_http_request(http, &request)
+    };
+    assert!(send_connect("dXNlcjp3cm9uZw==").starts_with("HTTP/1.1 407"));
+    assert_eq!(
+        send_connect("dXNlcjpzZWNyZXQ="),
+        "HTTP/1.1 200 Connection established\r\n\r\nearly"
+    );
+}
+
+#[test]
+fn garbage_and_silent_clients_leave_the_services_running() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    let _silent_clients = [mesh.socks, mesh.http, mesh.dns].map(connect_tcp);
+    for length in [0, 1, 2, 12, 300, 60_000] {
+        for address in [mesh.socks, mesh.http, mesh.dns] {
+            let _ = connect_tcp(address).write_all(&generate_bytes(length));
+        }
+        connect_udp(mesh.dns).send(&generate_bytes(length)).unwrap();
+    }
+    assert!(
+        send_http_request(mesh.http, "GET http://server/ HTTP/1.1\r\n\r\n")
+            .starts_with("HTTP/1.1 405")
+    );
+    assert_eq!(mesh.query_dns("server").0, 0);
+    exchange_echo(&connect_through_socks(mesh.socks, "server", 7).unwrap()).unwrap();
+}

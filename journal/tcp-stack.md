@@ -1,0 +1,86 @@
+# The userspace TCP stack
+
+## Problem
+
+The agent needs TCP without root. smoltcp is the only Rust stack that can both dial and listen on
+a stream of IP packets, but it was written for microcontrollers:
+
+- Each packet scans every socket of its interface, and a listener has no backlog.
+- Buffers have a fixed size, chosen when the socket is created.
+- It ignores SACK blocks, and its retransmission timeout is at least 1 s.
+
+A hub has 10,000 connections, a truck has 1% loss, and P3 allows no gap over 2 s. All figures below
+are from `cargo bench -p ceview-stack`. The lossy links run for 60 s of virtual time with three
+seeds, so they do not depend on the machine's load. The hub runs in real time on a busy machine.
+
+## Many connections
+
+Each connection has its own smoltcp interface with one socket. A hash table demultiplexes, a queue
+holds the connections that have something to send, and one ordered set holds their deadlines. A SYN
+creates the socket, which gives a real backlog. UDP and ICMP do not use smoltcp's sockets at all.
+
+Opening 10,000 connections took 0.19-0.33 s. One stream, with both ends on one core and no
+encryption, ran at 7.7-10.1 Gbit/s alone and at 4.5-10.3 Gbit/s beside them, in three runs. The
+spread is the machine's other load; the order of the two figures changed from run to run.
+
+Buffers are anonymous mappings, so a 1 MiB buffer costs nothing until it is touched. That was not
+enough, because a ring buffer walks through all its pages. Returning the pages of drained buffers
+after 1 s fixed it:
+
+| memory for each end of 10,000 connections | mapped buffers | and pages returned |
+|---|---|---|
+| just opened | 1.3 KiB | 1.8 KiB (includes the loss recovery below) |
+| 3 s after 100 kB on each | 65.8 KiB | 2.3-2.8 KiB |
+
+## Loss
+
+Mbit/s, with the longest gap between reads. Loss applies in both directions. A bottleneck has a
+20 ms queue, and loses packets only when that overflows.
+
+| link | smoltcp with CUBIC (82ce746) | + RACK-TLP | + split acknowledgements |
+|---|---|---|---|
+| 20 ms, no loss | 360 | 360 | 416 |
+| 20 ms, 0.1% | 5.1-5.9, 1.0 s | 7.1-8.0, 85 ms | 18.8-19.6, 85 ms |
+| 20 ms, 1% | 1.1-1.5, 3.0 s | 2.9-3.1, 114 ms | 5.7-6.3, 152 ms |
+| 20 ms, 5% | 0.14-0.18, 6.0 s | 1.4-1.5, 220 ms | 2.3-2.4, 330 ms |
+| 90 ms, 1% | 0.43-0.60, 1.1 s | 0.67-0.75, 385 ms | 1.4-1.6, 500 ms |
+| 90 ms, 1%, up to 10 ms of jitter on each packet | 0.70-0.85, 1.2 s | 0.65-0.70, 325 ms | 0.73-0.79, 398 ms |
+| 20 ms, 100 Mbit/s bottleneck | 32, 1.0 s | 95, 41 ms | 96, 41 ms |
+| 90 ms, 10 Mbit/s bottleneck | 2.6, 1.1 s | 5.7, 166 ms | 6.5, 167 ms |
+
+Plain smoltcp breaks P3 at 1% loss. It also stalls for 1 s on a link with no random loss at all,
+whenever a full queue drops two packets of one window, which we had not expected.
+
+**RACK-TLP** (`tcp/recovery.rs`) keeps a copy of each unacknowledged segment, and retransmits from
+the SACK blocks and on its own probe timer. It reports one loss per window to smoltcp's CUBIC. A
+lost SYN is repeated after 200 ms, and after an outage a connection resumes within a quarter of the
+outage's length.
+
+**Split acknowledgements.** We expected RACK-TLP to reach the limit of loss-based congestion control,
+1.22 x MSS / (RTT x sqrt(p)) = 6.05 Mbit/s at 20 ms and 1%. It reached half. smoltcp grows its window
+per acknowledgement, and our receiver sends one for a whole batch. Feeding smoltcp one per covered
+segment closed the gap.
+
+The link with jitter gained nothing in rate, only in gaps. It reorders packets constantly. We did
+not find the cause; a likely one is that smoltcp's own duplicate counting still cuts its window.
+
+Options that were not built:
+
+- Running smoltcp's clock faster shortens its timeout, but still restarts from one segment after each
+  window with two losses, and distorts CUBIC's curve.
+- No congestion control is faster under random loss, and floods a real bottleneck.
+- A patched smoltcp would be cleaner than a layer around it, but it means carrying a fork.
+
+## Faults in smoltcp 0.14
+
+The seeded transfer test (loss up to 25%, reordering, duplicates, slow readers) and a reading of the
+source found these. `tcp/transport.rs` and `tcp/connection.rs` correct them from outside.
+
+| fault | effect | found by |
+|---|---|---|
+| Unread data is discarded when TIME-WAIT ends | A reader that is 10 s behind loses the end of the stream | test, seed 9 |
+| After a timeout, acknowledgements carry an old sequence number, and those are ignored | Two ends that time out together cannot recover | source; a two-way transfer at 10% loss timed out before the correction (seed 4) |
+| The acknowledgement in an out-of-window segment is ignored | Our recovery took a SYN-ACK for delivered while smoltcp did not | test |
+| A FIN is accepted when the data before it is trimmed | Silent truncation at the edge of the window | source |
+| The SYN's unscaled window is scaled | A peer can send beyond the buffer and trigger an assertion | source |
+| A data segment with an old acknowledgement is dropped | Reordering counts as loss in two-way traffic | source |
