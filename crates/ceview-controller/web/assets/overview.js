@@ -73,6 +73,10 @@ function renderControllers({ controllers, warnings }) {
   );
   return createElement("div.stack", [
     createElement("section.controllers", cards, { "aria-label": "Controllers" }),
-    warnings.map((warning) => createElement("p.card.cause", warning)),
+    warnings.length > 0 &&
+      createElement(
+        "div.card.cause",
+        warnings.map((warning) => createElement("p", warning)),
+      ),
   ]);
 }

@@ -68,7 +68,7 @@ export function renderPipeline(steps) {
       createElement("span.muted", caption),
     ]);
   });
-  return createElement("div.pipeline", [
+  return createElement("div.pipeline.scroll", [
     createElement("div.stages", stages),
     renderDots(nodeCounts, nodesPerDot),
   ]);

@@ -98,6 +98,10 @@ impl Cluster {
         self.directory.path().join(name)
     }
 
+    pub fn get_config_path(&self) -> PathBuf {
+        self.lab["config"].as_str().unwrap().into()
+    }
+
     pub fn get_controller_pid(&self, index: usize) -> u32 {
         self.lab["controllers"][index]["pid"].as_u64().unwrap() as u32
     }
