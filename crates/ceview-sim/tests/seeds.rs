@@ -28,6 +28,7 @@ fn quick_seeds_keep_the_promises() {
         coverage.abort_count,
         coverage.cut_off_count,
         coverage.resync_count,
+        coverage.restore_count,
     ];
     assert!(counts.iter().all(|&count| count >= 20), "{coverage:?}");
 }

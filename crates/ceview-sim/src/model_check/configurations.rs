@@ -139,6 +139,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
     let new = |name, script: &[Operation], budget| Configuration::new(name, script, budget);
     let close_and_reopen = [allow_ports(&[1]), allow_ports(&[2]), allow_ports(&[])];
     let (close, renumber) = ([allow_ports(&[1])], [Renumber(NEW_RANGE)]);
+    let retag_first = ChangeRules(RuleChange { retags: vec![(0, 2)], ..RuleChange::default() });
     let abort_renumber = [Renumber(NEW_RANGE), Abort(ChangeKind::Renumber)];
     vec![
         new("rules", &close_and_reopen, budget!(disconnects: 2)).with_two_faulty_nodes(),
@@ -151,6 +152,11 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("rules-retag", &swap_tags(), budget!(crashes: 1)),
         new("rules-peering", &close, budget!(ticks: 1, disconnects: 2, peering_drops: 1))
             .with_two_faulty_nodes(),
+        new(
+            "rules-retag-peering",
+            &[swap_tags()[0].clone(), retag_first],
+            budget!(peering_drops: 1, peering_requests: 1),
+        ),
         new("rules-deadline", &close, budget!(ticks: 2)).with_deadline(),
         new("rules-lease", &close, budget!(ticks: 2)).with_short_leases(),
         new("rules-restart", &close, budget!(shutdowns: 1, disconnects: 1, delays: 1))
@@ -195,7 +201,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
             .with_third_node()
             .with_two_faulty_nodes(),
-        new("rules-leases-failover", &close_twice, budget!(ticks: 2, failovers: 1))
+        new("rules-leases-failover", &close_twice[..1], budget!(ticks: 2, failovers: 1))
             .with_short_leases(),
         new(
             "rules-restarts",

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, Head, NodeId, NodeView};
 use ceview_rollout::{Command, CutOffReason, Entry, Mesh, NodeState, ReplicaId, Reply, Stamp};
 
+use super::INITIAL_UNIX_MS;
 use super::network::Environment;
 use crate::Operation;
 use crate::oracle::Oracle;
@@ -21,7 +22,7 @@ pub(super) struct Proposal {
     pub proposer: Option<ReplicaId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Cluster {
     /// The state after the last committed entry.
     pub mesh: Mesh,
@@ -65,6 +66,10 @@ impl Cluster {
         self.proposals.retain(|proposal| proposal.proposer != Some(replica));
     }
 
+    pub fn discard_all_proposals(&mut self) {
+        self.proposals.clear();
+    }
+
     pub fn has_pending_operation(&self) -> bool {
         self.proposals.iter().any(|proposal| proposal.operation.is_some())
     }
@@ -91,7 +96,8 @@ impl Cluster {
         let now_ms = environment.now_ms;
         // Every other leader's clock runs 0.4% fast.
         let monotonic_ms = self.clock_offset_ms + now_ms + now_ms * (self.clock_id % 2) / 250;
-        let stamp = Stamp { clock_id: self.clock_id, monotonic_ms, unix_ms: monotonic_ms };
+        let stamp =
+            Stamp { clock_id: self.clock_id, monotonic_ms, unix_ms: INITIAL_UNIX_MS + now_ms };
         let entry = Entry { stamp, command: proposal.command };
         let (previous_head, last_event) = (self.mesh.head(), self.mesh.last_event_sequence());
         let reply = self.oracle.apply_entry(

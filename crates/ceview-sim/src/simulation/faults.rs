@@ -2,11 +2,14 @@
 
 use anyhow::Result;
 use ceview_node::StoredNode;
-use ceview_rollout::{ReplicaId, TokenScope};
+use ceview_rollout::{Action, ReplicaId, TokenScope};
 use rand::RngExt;
 
-use super::Simulation;
-use crate::policy::format_name;
+use super::cluster::Cluster;
+use super::replica::Replica;
+use super::{Flow, Simulation};
+use crate::operation::get_token_secret;
+use crate::policy::{format_name, get_initial_tag};
 use crate::{Operation, Slot};
 
 impl Simulation {
@@ -28,6 +31,24 @@ impl Simulation {
 
     pub fn isolate_replica(&mut self, index: usize, duration_ms: u64) {
         self.replicas[index].isolated_until_ms = self.record_controller_fault(duration_ms);
+    }
+
+    /// Replaces every controller by one that starts from `backup`, in a new recovery epoch.
+    pub(super) fn restore_backup(&mut self, backup: Cluster) -> Result<()> {
+        self.cluster = backup;
+        self.cluster.discard_all_proposals();
+        self.cluster.fail_over(&mut self.environment, 0);
+        self.has_lost_history = true;
+        self.operate(Operation::Other(Action::StartRecoveryEpoch), None)?;
+        for replica in &mut self.replicas {
+            self.last_id += 1;
+            *replica = Replica::new(ReplicaId(self.last_id), 0);
+        }
+        self.record_controller_fault(0);
+        self.flows
+            .iter_mut()
+            .for_each(|flow| *flow = Flow::new(flow.source, flow.destination, flow.port));
+        Ok(())
     }
 
     /// Returns the time at which the fault ends.
@@ -52,13 +73,16 @@ impl Simulation {
         machine.booted_at_ms = self.environment.now_ms;
     }
 
-    /// Wipes the machine, and lets it enroll in place of its earlier node.
+    /// Wipes the machine, and lets it enroll in place of its earlier node, if there is one.
     pub fn replace_machine(&mut self, slot: Slot) -> Result<()> {
-        let secret = self.environment.random.random();
-        self.operate(
-            Operation::create_token(secret, TokenScope::Replace { name: format_name(slot) }),
-            None,
-        )?;
+        let mut secret = get_token_secret(get_initial_tag(slot));
+        if self.get_node_state(slot).is_some() {
+            secret = self.environment.random.random();
+            self.operate(
+                Operation::create_token(secret, TokenScope::Replace { name: format_name(slot) }),
+                None,
+            )?;
+        }
         self.crash_machine(slot, 0);
         let machine = &mut self.machines[slot];
         (machine.disk, machine.token_secret, machine.rejection) =
@@ -73,7 +97,7 @@ impl Simulation {
             for flow in
                 self.flows.iter_mut().filter(|flow| (flow.source, flow.destination) == (slot, peer))
             {
-                flow.paused_until_ms = self.environment.now_ms + duration_ms;
+                flow.paused_until_ms = self.environment.now_ms + duration_ms.max(2 * self.step_ms);
             }
             if let Some(peer_id) = self.machines[peer].get_view().map(|view| view.local.id) {
                 self.machines[slot].report_idle(peer_id);

@@ -14,17 +14,16 @@ use ceview_node::{
 use ceview_tunnel::{Output, PrivateKey};
 use rand::RngExt;
 
-use super::HEARTBEAT_TIMEOUT_MS;
 use super::cluster::Cluster;
 use super::network::{Datagram, Environment, Stream, get_endpoint};
 use super::replica::Replica;
+use super::{HEARTBEAT_TIMEOUT_MS, INITIAL_UNIX_MS};
 use crate::Slot;
 use crate::operation::{create_proof, get_token_secret};
 use crate::oracle::{RunningNode, check_projection};
 use crate::policy::{format_name, get_initial_tag};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 1000;
-const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
 
 struct Process {
     node: Node,

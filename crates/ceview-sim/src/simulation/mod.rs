@@ -30,6 +30,7 @@ pub use self::traffic::Flow;
 use crate::policy::format_name;
 use crate::{Operation, Slot};
 
+const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
 const HEARTBEAT_TIMEOUT_MS: u64 = 3000;
 /// How long after its last fault a node or flow has to work again.
 const RECOVERY_TIMEOUT_MS: u64 = 12_000;
@@ -49,6 +50,8 @@ pub struct Simulation {
     versions_by_slot: Vec<usize>,
     /// What the invariants depend on, as of their last check.
     checked_state: Vec<u64>,
+    /// A backup was restored, and the promises are suspended until every node has resynced (R21).
+    has_lost_history: bool,
     last_id: u64,
     delivery_count: u64,
 }
@@ -74,6 +77,7 @@ impl Simulation {
             controller_fault_end_ms: 0,
             versions_by_slot: vec![0; node_count],
             checked_state: Vec::new(),
+            has_lost_history: false,
             last_id: 2,
             delivery_count: 0,
         };
@@ -147,6 +151,9 @@ impl Simulation {
         result.with_context(|| {
             format!("while {}", self.find_unfinished_work().unwrap_or_default())
         })?;
+        self.has_lost_history = false;
+        self.checked_state.clear();
+        self.check_invariants()?;
         for replica in self.replicas.iter().filter(|replica| replica.applied_count > 0) {
             let mut mesh = replica.mesh.clone();
             self.cluster.log[replica.applied_count..]
@@ -162,7 +169,7 @@ impl Simulation {
     }
 
     /// Describes something that keeps the mesh from being final everywhere, with every allowed flow
-    /// between members working.
+    /// working.
     pub fn find_unfinished_work(&self) -> Option<String> {
         let (mesh, oracle) = (self.mesh(), &self.cluster.oracle);
         if let Some(change) = mesh.iter_open_changes().next() {
@@ -176,8 +183,8 @@ impl Simulation {
         if self.cluster.has_pending_operation() || mesh.is_reconciling_peerings() {
             return Some("an operation or peering is pending".into());
         }
-        let is_member = |slot: Slot| self.get_node_state(slot) != Some(NodeState::Revoked);
-        for (slot, machine) in self.machines.iter().enumerate().filter(|entry| is_member(entry.0)) {
+
+        for (slot, machine) in self.machines.iter().enumerate() {
             let is_current = machine.get_running_node().is_some_and(|node| {
                 node.is_forwarding
                     && node.view.head == mesh.head()
@@ -194,11 +201,7 @@ impl Simulation {
         }
         let newest = oracle.get_newest_version();
         let is_waiting = |flow: &&Flow| {
-            is_member(flow.source)
-                && is_member(flow.destination)
-                && oracle
-                    .iter_verdicts(newest..=newest, flow.get_key())
-                    .all(|is_allowed| is_allowed)
+            oracle.iter_verdicts(newest..=newest, flow.get_key()).all(|is_allowed| is_allowed)
                 && flow
                     .last_reply_ms
                     .is_none_or(|time_ms| time_ms + 2 * self.probe_interval_ms < self.now_ms())
@@ -228,6 +231,9 @@ impl Simulation {
                 self.advance_machine(slot)?;
             }
         }
+        if self.has_lost_history {
+            return Ok(());
+        }
         self.check_invariants()?;
         self.check_availability()?;
         self.check_gaps()
@@ -250,7 +256,9 @@ impl Simulation {
 
     fn commit(&mut self, proposal: Proposal) -> Result<Reply> {
         let reply = self.cluster.commit(&self.environment, proposal)?;
-        self.check_invariants()?;
+        if !self.has_lost_history {
+            self.check_invariants()?;
+        }
         Ok(reply)
     }
 

@@ -12,6 +12,7 @@ use ipnet::Ipv4Net;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::cluster::Cluster;
 use super::{Flow, Simulation};
 use crate::operation::INITIAL_RANGE;
 use crate::policy::{TAG_COUNT, format_name, format_tag, get_slot};
@@ -39,6 +40,7 @@ pub struct Coverage {
     pub abort_count: u64,
     pub cut_off_count: u64,
     pub resync_count: u64,
+    pub restore_count: u64,
 }
 
 struct Schedule {
@@ -51,6 +53,10 @@ struct Schedule {
     fault_mask: u64,
     backups: Vec<StoredNode>,
     has_old_disk: Vec<bool>,
+    /// The controllers' state at some point of the fault phase, if the run ends with a restore.
+    controller_backup: Option<Cluster>,
+    /// Stretches pauses and faults. A few runs are slow, so that faults outlast WireGuard sessions.
+    time_scale: u64,
     fault_count: u64,
 }
 
@@ -60,7 +66,13 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
     schedule.simulation.environment.is_tracing = is_tracing;
     schedule.run_fault_phase()?;
     schedule.run_convergence_phase()?;
-    Ok(schedule.measure_coverage())
+    let mut coverage = schedule.measure_coverage();
+    if let Some(backup) = schedule.controller_backup.take() {
+        schedule.simulation.restore_backup(backup)?;
+        schedule.run_convergence_phase()?;
+        coverage.restore_count = 1;
+    }
+    Ok(coverage)
 }
 
 fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
@@ -90,6 +102,7 @@ impl Schedule {
         let (settings, node_count) =
             (draw_settings(&mut random), random.random_range(2..=5u32) as usize);
         let mut simulation = Simulation::new(seed, node_count, &settings)?;
+        let time_scale = if random.random_bool(0.01) { 20 } else { 1 };
         let environment = &mut simulation.environment;
         environment.max_delay_ms = [0, 30, 100][environment.draw_index(3)];
         environment.datagram_loss_rate = [0.0, 0.0, 0.01][environment.draw_index(3)];
@@ -119,6 +132,8 @@ impl Schedule {
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],
             has_old_disk: vec![false; node_count],
+            controller_backup: None,
+            time_scale,
             fault_count: 0,
         })
     }
@@ -137,14 +152,18 @@ impl Schedule {
             None,
         )?;
         let (max_pause_ms, fault_percent) = (500 + self.draw(2000), self.draw(60));
-        while self.simulation.now_ms() < FAULT_PHASE_MS {
+        while self.simulation.now_ms() < FAULT_PHASE_MS * self.time_scale {
             // Short pauses put a fault between the steps of the operation before it.
-            let max_ms = if self.draw(2) == 0 { max_pause_ms / 5 } else { max_pause_ms };
+            let max_ms =
+                if self.draw(2) == 0 { max_pause_ms / 5 } else { max_pause_ms * self.time_scale };
             let pause = Duration::from_millis(self.draw(max_ms));
             self.simulation.run_for(pause)?;
             let slot = self.draw_slot();
             if self.simulation.machines[slot].disk.checkpoint.is_some() {
                 self.backups[slot] = self.simulation.machines[slot].disk.clone();
+            }
+            if self.draw(199) == 0 && self.simulation.cluster.has_quorum(self.simulation.now_ms()) {
+                self.controller_backup = Some(self.simulation.cluster.clone());
             }
             if self.draw(99) < fault_percent {
                 self.inject_fault()?;
@@ -221,7 +240,7 @@ impl Schedule {
 
     fn inject_fault(&mut self) -> Result<()> {
         let (kind, slot, other) = (self.draw(18), self.draw_slot(), self.draw_slot());
-        let max_ms = [500, 4000, MAX_FAULT_MS][self.draw(2) as usize];
+        let max_ms = [500, 4000, MAX_FAULT_MS * self.time_scale][self.draw(2) as usize];
         let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(7_200_000));
         if self.fault_mask >> kind & 1 == 0 {
             return Ok(());
@@ -295,10 +314,13 @@ impl Schedule {
             .map(|it| it.get_control_fault_end_ms().max(it.get_tunnel_fault_end_ms()));
         let end_ms = fault_ends.fold(self.simulation.controller_fault_end_ms, u64::max);
         self.simulation
-            .run_until(CONVERGENCE_TIMEOUT, |simulation| simulation.now_ms() >= end_ms)?;
+            .run_for(Duration::from_millis(end_ms.saturating_sub(self.simulation.now_ms())))?;
         let find_rejected = |simulation: &Simulation| {
             simulation.machines.iter().position(|it| {
-                matches!(it.rejection, Some(Rejection::UnknownKey | Rejection::Revoked))
+                matches!(
+                    it.rejection,
+                    Some(Rejection::UnknownKey | Rejection::Revoked | Rejection::Enrollment(_))
+                )
             })
         };
         loop {
@@ -311,7 +333,7 @@ impl Schedule {
             let Some(slot) = find_rejected(&self.simulation) else { break };
             let is_revoked = self.simulation.get_node_state(slot) == Some(NodeState::Revoked);
             ensure!(
-                is_revoked || self.has_old_disk[slot],
+                is_revoked || self.has_old_disk[slot] || self.simulation.has_lost_history,
                 "P4: n{slot} kept its disk, and is locked out"
             );
             self.replace_machine(slot)?;
@@ -340,6 +362,7 @@ impl Schedule {
                 .count() as u64,
             cut_off_count: count_events(NodeCutOff),
             resync_count: count_events(NodeResynced),
+            restore_count: 0,
         }
     }
 }

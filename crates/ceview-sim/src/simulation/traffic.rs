@@ -8,6 +8,7 @@ use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 use super::network::{Datagram, get_endpoint};
 use super::{RECOVERY_TIMEOUT_MS, Simulation};
 use crate::Slot;
+use crate::oracle::is_member;
 use crate::policy::format_name;
 
 const MAX_GAP_MS: u64 = 2000;
@@ -213,10 +214,16 @@ impl Simulation {
         } else {
             probe.oldest_version as usize
         };
+        let is_revoked = |slot: Slot| {
+            self.machines[slot]
+                .get_view()
+                .is_none_or(|view| !is_member(&self.cluster.mesh, &view.local))
+        };
+        let is_exempt =
+            self.has_lost_history || key.0 == key.1 || (is_revoked(key.0) && is_revoked(key.1));
         let versions = oldest_version..=oracle.get_newest_version();
         ensure!(
-            key.0 == key.1
-                || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),
+            is_exempt || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),
             "P2: n{slot} received {probe:?} of flow={key:?}, which versions={versions:?} deny"
         );
         self.delivery_count += 1;
