@@ -3,13 +3,11 @@
 // CEVIEW_BINARY names the binary. If CEVIEW_SCREENSHOTS names a directory, it gets screenshots.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { chromium } from "playwright-core";
-
 import { countNodesByStage } from "../assets/pipeline.js";
+import { launchBrowser, signIn } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
 
 const GROUPS = {
@@ -42,11 +40,6 @@ async function saveScreenshot(name) {
   await page.screenshot({ path: join(directory, `${name}.png`), ...options });
 }
 
-async function signIn(text) {
-  await page.getByLabel("Operator token").fill(text);
-  await page.getByRole("button", { name: "Sign in" }).click();
-}
-
 const waitForText = (text, parent = page) => parent.getByText(text).first().waitFor();
 const findCard = (name) => page.locator(".card", { has: page.getByRole("heading", { name }) });
 const openScreen = (name) => page.getByRole("navigation").getByRole("link", { name }).click();
@@ -58,12 +51,7 @@ before(async () => {
   );
   await cluster.applyPolicy(formatPolicy(443, "Scanners use the warehouse servers."));
   token = await cluster.runCommand("token", "create", "--operator", "viewer", "--read-only");
-  browser = await chromium.launch({
-    executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--disable-gpu", "--disable-quic"],
-  });
-  // The controllers' certificates come from the cluster's own authority.
-  page = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1280, height: 720 } });
+  ({ browser, page } = await launchBrowser());
   page.on("pageerror", (error) => pageErrors.push(error.message));
   await page.exposeFunction("reportViolation", (directive) => pageErrors.push(directive));
   await page.addInitScript(() => {
@@ -86,14 +74,14 @@ test("each node is in exactly one stage", () => {
 test("a wrong token shows an error and no data", async () => {
   const response = await page.goto(cluster.url);
   assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
-  await signIn("wrong");
+  await signIn(page, "wrong");
   await waitForText("token", page.getByRole("alert"));
   assert.equal(await page.locator("main").textContent(), "");
   await saveScreenshot("sign-in");
 });
 
 test("the overview shows the nodes and the controllers", async () => {
-  await signIn(token);
+  await signIn(page, token);
   await waitForText("Live nodes164");
   const roles = await page.locator(".controller .badge").allTextContents();
   assert.deepEqual(roles.sort(), ["Follower", "Follower", "Leader"]);
