@@ -40,6 +40,11 @@ pub(crate) fn read_table<const N: usize>(
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
+        if rows.has_unclosed_quote() {
+            return Err(
+                rows.build_error("a quoted cell includes the next rows: close its quote".into())
+            );
+        }
         if record.iter().eq(&header) {
             continue;
         }
@@ -90,6 +95,13 @@ impl<'a> Rows<'a> {
                 return true;
             }
         }
+    }
+
+    /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
+    /// drop rows unnoticed if the cell is in an ignored column.
+    fn has_unclosed_quote(&self) -> bool {
+        let row = self.text[self.offset..self.reader.position().byte() as usize].trim_end();
+        row.contains(['\r', '\n']) && row.matches('"').count() % 2 == 1
     }
 
     fn build_error(&self, message: String) -> CsvError {

@@ -35,6 +35,7 @@ fn errors_name_the_line_and_the_value() {
         ("laptop", "\n\nmy laptop", "line 5: invalid node name \"my laptop\""),
         ("laptop", "=1+1", "line 3: invalid node name \"=1+1\""),
         ("10.0.0.2", "10.0.0.02", "line 3: invalid address \"10.0.0.02\""),
+        ("user\n", "note\nx,,,\"open\n", "line 2: a quoted cell includes the next rows"),
         ("a@x", "a", "line 3: invalid user \"a\""),
         ("tag:a tag:b,", "a,b,c", "line 2: cell \"c\" is beyond the header's 4 columns"),
         ("address", "adress", "line 1: unknown column \"adress\": did you mean \"address\"?"),
