@@ -11,6 +11,7 @@ use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::Notice;
 use crate::events::push_bounded;
 use crate::{
     Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, Settings, TokenScope,
@@ -80,7 +81,7 @@ impl Mesh {
                 (None, format!("initialize the mesh with range {range}"))
             }
             Action::SetCluster(cluster) => {
-                if !self.set_cluster(cluster) {
+                if !self.set_cluster(cluster, observer) {
                     return Ok(None);
                 }
                 (None, format!("set the controllers to {}", cluster.controllers.join(", ")))
@@ -147,7 +148,7 @@ impl Mesh {
     }
 
     /// Returns whether the description changed.
-    fn set_cluster(&mut self, cluster: &ClusterInfo) -> bool {
+    fn set_cluster(&mut self, cluster: &ClusterInfo, observer: &mut dyn Observer) -> bool {
         let mut cluster = ClusterInfo { version: self.cluster.version, ..cluster.clone() };
         if cluster == *self.cluster {
             return false;
@@ -155,6 +156,9 @@ impl Mesh {
         // The wall clock keeps versions increasing across a restore from an old backup.
         cluster.version = (cluster.version + 1).max(self.clock.unix_ms());
         self.cluster = Arc::new(cluster);
+        for node in self.nodes.iter().filter(|node| node.is_member()) {
+            observer.notify(node.id(), Notice::Cluster(self.cluster.clone()));
+        }
         true
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::control::{LeaseGrant, PeerTarget, PeeringRefusal};
+use ceview_model::control::{ClusterInfo, LeaseGrant, PeerTarget, PeeringRefusal};
 use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId};
 
 use crate::ReplicaId;
@@ -25,6 +25,8 @@ pub enum Notice {
         grant: Box<LeaseGrant>,
     },
     LeaseReleased,
+    /// Sent at once, because the node's controller may be the last one that it knows.
+    Cluster(Arc<ClusterInfo>),
     PeeringRefused {
         target: PeerTarget,
         reason: PeeringRefusal,

@@ -95,6 +95,7 @@ impl Session {
                 }),
             },
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
+            Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });
             }

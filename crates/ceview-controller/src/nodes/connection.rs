@@ -28,7 +28,6 @@ pub struct Connection {
     notices: Vec<Notice>,
     heartbeat_timeout: Duration,
     last_heard_at: Instant,
-    cluster_version: u64,
     /// The start of the current second, and the reports in it.
     report_window: (Instant, usize),
 }
@@ -40,7 +39,6 @@ impl Connection {
         output: SessionOutput,
         mailbox: Arc<Mailbox>,
         heartbeat_timeout: Duration,
-        cluster_version: u64,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -52,7 +50,6 @@ impl Connection {
             notices: Vec::new(),
             heartbeat_timeout,
             last_heard_at: now,
-            cluster_version,
             report_window: (now, 0),
         }
     }
@@ -138,22 +135,10 @@ impl Connection {
             self.handle_notices()?;
         }
         self.session.handle_message(message, head, &mut self.output)?;
-        if is_heartbeat {
-            self.send_cluster_news(server);
+        if is_heartbeat && let Some(address) = server.redirects.take() {
+            self.output.messages.push(ControllerMessage::Redirect { address });
         }
         Ok(())
-    }
-
-    fn send_cluster_news(&mut self, server: &Server) {
-        let cluster = server.cluster.borrow();
-        if cluster.version > self.cluster_version {
-            self.cluster_version = cluster.version;
-            self.output.messages.push(ControllerMessage::Cluster(cluster.clone()));
-        }
-        let redirect = server.redirects.take();
-        self.output
-            .messages
-            .extend(redirect.map(|address| ControllerMessage::Redirect { address }));
     }
 
     async fn dispatch_output(&mut self, server: &Server) {

@@ -63,19 +63,10 @@ async fn negotiate(
     let mut is_up_to_date = false;
     let mut rejection = Rejection::Unavailable;
     for _ in 0..MAX_ROUND_COUNT {
-        // Read first, so that a description published during the admission is not missed.
-        let cluster_version = server.cluster.borrow().version;
         match decide(server, &applicant, &mailbox).await? {
             Admission::Accept(session, output) => {
                 node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
-                return Ok(Connection::new(
-                    node,
-                    session,
-                    output,
-                    mailbox,
-                    heartbeat_timeout,
-                    cluster_version,
-                ));
+                return Ok(Connection::new(node, session, output, mailbox, heartbeat_timeout));
             }
             // A lagging replica must not tell a node that it is unknown or cut off.
             Admission::Reject(_) | Admission::Resync { .. } if !is_up_to_date => {

@@ -8,7 +8,6 @@ mod rebalance;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::control::ClusterInfo;
 use ceview_proto::NodeAcceptor;
 use ceview_rollout::ReplicaId;
 use tokio::net::TcpListener;
@@ -36,7 +35,6 @@ struct Server {
     batcher: Batcher,
     /// Whether this replica's proposals commit. Without that, its nodes are better off elsewhere.
     is_healthy: watch::Receiver<bool>,
-    cluster: watch::Receiver<Arc<ClusterInfo>>,
     admissions: Semaphore,
     redirects: Redirects,
 }
@@ -52,7 +50,6 @@ pub async fn serve(
 ) {
     let replica_id = ReplicaId::new(&advertised_address, rand::random());
     let (batcher, is_healthy, commit_loop) = Batcher::new(replica.clone(), replica_id);
-    let (cluster_sender, cluster) = watch::channel(Arc::default());
     let server = Arc::new(Server {
         acceptor,
         state,
@@ -60,13 +57,12 @@ pub async fn serve(
         replica_id,
         batcher,
         is_healthy,
-        cluster,
         admissions: Semaphore::new(MAX_ADMISSION_COUNT),
         redirects: Redirects::default(),
     });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
-    tasks.spawn(rebalance::watch_cluster(server.clone(), cluster_sender));
+    tasks.spawn(rebalance::watch_loads(server.clone()));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
 }

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::control::ClusterInfo;
 use ceview_rollout::ReplicaId;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use super::Server;
 
@@ -26,7 +24,7 @@ impl Redirects {
     }
 }
 
-pub async fn watch_cluster(server: Arc<Server>, cluster_sender: watch::Sender<Arc<ClusterInfo>>) {
+pub async fn watch_loads(server: Arc<Server>) {
     loop {
         let state = server.state.clone();
         let read = move || {
@@ -36,7 +34,6 @@ pub async fn watch_cluster(server: Arc<Server>, cluster_sender: watch::Sender<Ar
         let Ok((cluster, loads)) = tokio::task::spawn_blocking(read).await else { return };
         *server.redirects.0.lock() =
             plan_redirects(server.replica_id, &loads, &cluster.controllers);
-        cluster_sender.send_replace(cluster);
         tokio::time::sleep(INTERVAL).await;
     }
 }
