@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ceview_api::controllers::{ControllerAddresses, JoinRequest, RotateAuthorityRequest};
-use ceview_rollout::{Command, Refusal, ReplicaId, Reply};
+use ceview_rollout::{Command, Refusal, Reply};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::leader::LeaderState;
@@ -77,7 +78,8 @@ pub struct ReplicaState {
     pub(super) raft: SetOnce<Raft>,
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
-    replica_id: ReplicaId,
+    /// Ends the peer server, so that no message reaches a stopped Raft.
+    pub(super) stopping: CancellationToken,
     started_read_count: AtomicU64,
     /// The number and result of the last finished read request. Locked during a request.
     last_read: tokio::sync::Mutex<(u64, Result<(), Unavailable>)>,
@@ -110,7 +112,6 @@ impl Replica {
         );
         let replica = Self(Arc::new(ReplicaState {
             id: storage.identity.controller_id,
-            replica_id: ReplicaId(rand::random()),
             options,
             log: LogStore::start(storage.log_file, storage.log)?,
             machine: storage.machine,
@@ -120,6 +121,7 @@ impl Replica {
             raft: SetOnce::new(),
             leader: LeaderState::new(),
             working_leader: watch::Sender::new(None),
+            stopping: CancellationToken::new(),
             started_read_count: AtomicU64::new(0),
             last_read: (0, Ok(())).into(),
             runtime,
@@ -141,13 +143,10 @@ impl Replica {
             if self.hand_over_leadership(raft).await {
                 timeout(SHUTDOWN_STEP_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
             }
+            self.stopping.cancel();
             timeout(SHUTDOWN_STEP_TIMEOUT, raft.shutdown()).await.ok();
         }
         timeout(SHUTDOWN_STEP_TIMEOUT, self.log.close()).await.ok();
-    }
-
-    pub fn get_replica_id(&self) -> ReplicaId {
-        self.replica_id
     }
 
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.

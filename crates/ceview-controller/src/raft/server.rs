@@ -73,6 +73,8 @@ async fn serve_connection(
         }
     };
     tokio::select! {
+        biased;
+        () = replica.stopping.cancelled() => Ok(()),
         result = serve => result,
         () = retirement => bail!("a certificate authority was retired"),
     }

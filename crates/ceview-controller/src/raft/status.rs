@@ -28,14 +28,17 @@ impl Replica {
         let get_index = |log_id: Option<LogId>| log_id.map_or(0, |log_id| log_id.index);
         let metrics = self.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
         let recovery = self.describe_recovery();
-        let is_voting =
-            self.get_membership().get_node(&self.id).is_some_and(|member| member.is_voting);
+        let membership = self.get_membership();
+        let is_voter = membership.voter_ids().any(|voter| voter == self.id);
+        let is_voting = membership.get_node(&self.id).is_some_and(|member| member.is_voting);
         let role =
             match metrics.as_ref().map(|metrics| metrics.state).filter(|_| recovery.is_none()) {
                 None | Some(ServerState::Shutdown) => ControllerRole::Recovering,
                 Some(ServerState::Leader) => ControllerRole::Leader,
                 Some(ServerState::Follower) => ControllerRole::Follower,
                 Some(ServerState::Candidate) => ControllerRole::Candidate,
+                // openraft reports a learner until it has published its first metrics.
+                Some(ServerState::Learner) if is_voter => ControllerRole::Follower,
                 Some(ServerState::Learner) if is_voting => ControllerRole::Joining,
                 Some(ServerState::Learner) => ControllerRole::NonVoting,
             };

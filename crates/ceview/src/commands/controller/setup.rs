@@ -15,8 +15,9 @@ use ceview_proto::CertificateAuthority;
 use ipnet::Ipv4Net;
 use serde_json::json;
 
-use super::status::{format_time, try_refresh_config};
+use super::status::try_refresh_config;
 use crate::exit::Failure;
+use crate::operator::format::format_timestamp;
 use crate::options::{GlobalOptions, get_default_config_path};
 use crate::output::{note, print_result};
 
@@ -155,7 +156,7 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
 
 fn describe_loss(saved: &SavedState) -> String {
     let mesh = &saved.mesh;
-    let time = format_time(mesh.to_unix_ms(mesh.now()));
+    let time = format_timestamp(mesh.to_unix_ms(mesh.now()));
     let (term, index) = saved.get_log_position();
     let last_change =
         mesh.iter_changes().next_back().map_or("none".into(), |change| change.id.to_string());

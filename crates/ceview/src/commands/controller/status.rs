@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use base64::Engine;
@@ -11,6 +11,7 @@ use ceview_api::controllers::{ClusterStatus, Controller};
 use ceview_api::{Client, Config};
 
 use crate::exit::Failure;
+use crate::operator::format::{format_table, format_timestamp};
 use crate::options::GlobalOptions;
 use crate::output::{print_result, warn};
 
@@ -41,27 +42,15 @@ pub fn show_status(should_wait: bool, options: &GlobalOptions) -> Result<()> {
     Ok(())
 }
 
-pub fn format_time(unix_ms: u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
-}
-
 fn render_status(status: &ClusterStatus) -> String {
-    let header = ["ID", "ROLE", "TERM", "APPLIED", "NODES", "PEERS", "API"].map(String::from);
-    let rows: Vec<_> =
-        std::iter::once(header).chain(status.controllers.iter().map(render_row)).collect();
-    let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let mut text = String::new();
-    for row in &rows {
-        let cells =
-            row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}  ", get_width(column)));
-        text += cells.collect::<String>().trim_end();
-        text += "\n";
-    }
+    let header = ["ID", "ROLE", "TERM", "APPLIED", "NODES", "PEERS", "API"];
+    let table = format_table(header, status.controllers.iter().map(render_row));
+    let mut text = format!("{}\n", table.trim_end());
     let authority = &status.authority;
     text += &format!(
         "\nauthority: {}, expires {}",
         authority.name,
-        format_time(authority.expires_unix_ms)
+        format_timestamp(authority.expires_unix_ms)
     );
     if authority.previous_count > 0 {
         text += &format!("; {} earlier not yet retired", authority.previous_count);
