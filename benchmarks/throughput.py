@@ -11,6 +11,8 @@ and wireguard-tools.
 import argparse
 import json
 import os
+import resource
+import selectors
 import socket
 import statistics
 import subprocess
@@ -18,7 +20,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -139,11 +141,39 @@ def start_wireguard_go(server: Namespace, client: Namespace) -> Tunnel:
 
 
 def serve_echo() -> None:
-    with socket.create_server(("", ECHO_PORT)) as listener:
-        while True:
-            with listener.accept()[0] as connection:
-                while byte := connection.recv(1):
-                    connection.send(byte)
+    listener = socket.create_server(("", ECHO_PORT), backlog=socket.SOMAXCONN)
+    selector = selectors.DefaultSelector()
+    selector.register(listener, selectors.EVENT_READ, listener)
+    while True:
+        for key, _ in selector.select():
+            ready: socket.socket = key.data
+            if ready is listener:
+                connection = listener.accept()[0]
+                selector.register(connection, selectors.EVENT_READ, connection)
+                continue
+            with suppress(ConnectionError):
+                if byte := ready.recv(1):
+                    ready.send(byte)
+                    continue
+            selector.unregister(ready)
+            ready.close()
+
+
+def exchange_byte(connection: socket.socket) -> None:
+    connection.send(b"x")
+    if connection.recv(1) != b"x":
+        raise ConnectionError("the echo server closed the connection")
+
+
+def hold_connections(address: str, connection_count: int) -> None:
+    """Opens and uses each connection, prints the seconds that took, and waits for stdin to close."""
+    started_at = time.monotonic()
+    connections = []
+    for _ in range(connection_count):
+        connections.append(socket.create_connection((address, ECHO_PORT), timeout=30))
+        exchange_byte(connections[-1])
+    print(f"{time.monotonic() - started_at:.1f}", flush=True)
+    sys.stdin.read()
 
 
 def measure_latency_us(address: str) -> float:
@@ -152,9 +182,7 @@ def measure_latency_us(address: str) -> float:
     with socket.create_connection((address, ECHO_PORT), timeout=5) as connection:
         for _ in range(ECHO_COUNT):
             started_ns = time.perf_counter_ns()
-            connection.send(b"x")
-            if connection.recv(1) != b"x":
-                raise ConnectionError("the echo server closed the connection")
+            exchange_byte(connection)
             samples_us.append((time.perf_counter_ns() - started_ns) / 1000)
     return statistics.median(samples_us)
 
@@ -164,7 +192,7 @@ def read_resident_mb(pid: int) -> float:
     return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
 
 
-def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], duration_seconds: int) -> Sample:
+def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], arguments: argparse.Namespace) -> Sample:
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         server = Namespace("server", SERVER_UNDERLAY, directory, cleanup)
@@ -178,9 +206,15 @@ def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], durat
         server.start_process("iperf3", "--server", "--port", IPERF_PORT)
         tunnel = start_tunnel(server, client)
         latency_us = float(client.retry_command(*script, "--measure-latency", tunnel.address))
+        if arguments.connections:
+            command = client.build_command((*script, "--connections", arguments.connections, "--hold", tunnel.address))
+            holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            cleanup.enter_context(holder)
+            opening_seconds = float(holder.stdout.readline() if holder.stdout else "")
+            print(f"opened {arguments.connections} connections in {opening_seconds} s", file=sys.stderr)
         time.sleep(IDLE_SECONDS)
         resident_mb = read_resident_mb(tunnel.client_pid)
-        iperf = ("iperf3", "--client", tunnel.address, "--port", IPERF_PORT, "--time", duration_seconds)
+        iperf = ("iperf3", "--client", tunnel.address, "--port", IPERF_PORT, "--time", arguments.seconds)
         report = json.loads(client.run_command(*iperf, "--json"))
         return Sample(report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, resident_mb)
 
@@ -199,6 +233,8 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path(__file__).parent / "../target/release/ceview")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5, help="the duration of each transfer")
+    parser.add_argument("--connections", type=int, default=0, help="idle connections to hold open meanwhile")
+    parser.add_argument("--hold", help=argparse.SUPPRESS)
     parser.add_argument("--serve-echo", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--measure-latency", help=argparse.SUPPRESS)
     starters: dict[str, Callable[[Namespace, Namespace], Tunnel]] = {
@@ -209,6 +245,10 @@ def main() -> None:
     }
     parser.add_argument("--tunnels", nargs="+", choices=starters, default=list(starters))
     arguments = parser.parse_args()
+    max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    if arguments.hold:
+        return hold_connections(arguments.hold, arguments.connections)
     if arguments.serve_echo:
         return serve_echo()
     if arguments.measure_latency:
@@ -216,7 +256,7 @@ def main() -> None:
     samples: dict[str, list[Sample]] = {name: [] for name in arguments.tunnels}
     for _ in range(arguments.rounds):
         for name, rounds in samples.items():
-            rounds.append(measure_tunnel(starters[name], arguments.seconds))
+            rounds.append(measure_tunnel(starters[name], arguments))
             print(name, rounds[-1], file=sys.stderr)
     print_table(samples)
 

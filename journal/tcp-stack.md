@@ -81,6 +81,7 @@ source found these. `tcp/transport.rs` and `tcp/connection.rs` correct them from
 | Unread data is discarded when TIME-WAIT ends | A reader that is 10 s behind loses the end of the stream | test, seed 9 |
 | After a timeout, acknowledgements carry an old sequence number, and those are ignored | Two ends that time out together cannot recover | source; a two-way transfer at 10% loss timed out before the correction (seed 4) |
 | The acknowledgement in an out-of-window segment is ignored | Our recovery took a SYN-ACK for delivered while smoltcp did not | test |
-| A FIN is accepted when the data before it is trimmed | Silent truncation at the edge of the window | source |
-| The SYN's unscaled window is scaled | A peer can send beyond the buffer and trigger an assertion | source |
+| A FIN is accepted when the data before it is trimmed | Silent truncation at the edge of the window | source, then confirmed by a test |
+| The SYN's unscaled window is scaled | A peer can send beyond the buffer and trigger an assertion | source, then confirmed by a test |
 | A data segment with an old acknowledgement is dropped | Reordering counts as loss in two-way traffic | source |
+| Data after the peer's FIN is appended to the stream | The application reads bytes past the end | hostile-peer test, seed 7 |

@@ -49,8 +49,7 @@ async fn assert_round_trip(client: &mut TcpStream, server: &mut TcpStream) {
 /// Set `CEVIEW_SEED_COUNT` for a longer search.
 #[tokio::test(start_paused = true)]
 async fn streams_stay_intact_under_loss_reordering_and_slow_readers() {
-    let seed_count = std::env::var("CEVIEW_SEED_COUNT").map_or(100, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    for seed in 0..common::get_seed_count(100) {
         let mut random = StdRng::seed_from_u64(seed);
         let conditions = Conditions {
             delay: Duration::from_millis(random.random_range(0..50)),

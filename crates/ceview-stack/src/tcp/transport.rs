@@ -71,12 +71,12 @@ impl Transport {
 
     /// Returns the sequence number that the socket expects next.
     fn get_receive_position(&self) -> TcpSeqNumber {
-        let socket = self.get_socket();
-        let has_received_fin = matches!(
-            socket.state(),
-            State::CloseWait | State::LastAck | State::Closing | State::TimeWait
-        );
-        self.read_position + socket.recv_queue() + usize::from(has_received_fin)
+        self.read_position + self.get_socket().recv_queue() + usize::from(self.has_received_fin())
+    }
+
+    fn has_received_fin(&self) -> bool {
+        let state = self.get_socket().state();
+        matches!(state, State::CloseWait | State::LastAck | State::Closing | State::TimeWait)
     }
 
     /// Processes `segment`, which was parsed from `packet`.
@@ -96,11 +96,8 @@ impl Transport {
         let (Some(number), Some(sent_ack)) = (segment.ack_number, self.last_sent_ack) else {
             return;
         };
-        // smoltcp scales the unscaled window of its SYN. It would accept data beyond its buffer,
-        // and then panic. A segment that is far out of the window can also overflow its arithmetic.
-        let (end, capacity) =
-            (segment.seq_number + segment.payload.len(), self.get_socket().recv_capacity());
-        if !(sent_ack.number - 2 * capacity..=sent_ack.number + capacity + 1).contains(&end) {
+        let end = segment.seq_number + segment.payload.len();
+        if !self.is_plausible(segment, sent_ack) {
             return;
         }
         if end > self.highest_received_end && !segment.payload.is_empty() {
@@ -131,6 +128,20 @@ impl Transport {
                 TcpRepr { control: TcpControl::Fin, seq_number: end, payload: &[], ..corrected };
             self.feed_segment(&fin, outbox, now);
         }
+    }
+
+    /// Returns `false` for a segment that no correct peer sends, and that smoltcp would mishandle.
+    fn is_plausible(&self, segment: &TcpRepr, sent_ack: Acknowledgement) -> bool {
+        // smoltcp scales the unscaled window of its SYN. It would accept data beyond its buffer,
+        // and then panic. A segment that is far out of the window can also overflow its arithmetic.
+        let capacity = self.get_socket().recv_capacity();
+        let end = segment.seq_number + segment.payload.len();
+        let is_near_window =
+            (sent_ack.number - 2 * capacity..=sent_ack.number + capacity + 1).contains(&end);
+        let follows_fin = self.has_received_fin()
+            && !segment.payload.is_empty()
+            && end >= self.get_receive_position();
+        is_near_window && !follows_fin
     }
 
     fn handle_opening_segment(

@@ -140,3 +140,7 @@ pub fn generate_bytes(length: usize, seed: u64) -> Vec<u8> {
     StdRng::seed_from_u64(seed).fill(&mut bytes[..]);
     bytes
 }
+
+pub fn get_seed_count(default: u64) -> u64 {
+    std::env::var("CEVIEW_SEED_COUNT").map_or(default, |count| count.parse().unwrap())
+}
