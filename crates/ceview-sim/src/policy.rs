@@ -20,6 +20,10 @@ pub(crate) fn format_tag(tag: u8) -> SmolStr {
     format_smolstr!("tag:t{tag}")
 }
 
+pub(crate) fn create_identity(slot: Slot, tag: u8) -> Identity {
+    Identity { name: format_name(slot), tags: vec![format_tag(tag)], user: None }
+}
+
 pub(crate) fn get_slot(record: &NodeRecord) -> Slot {
     record.identity.name[1..].parse().expect("names come from format_name")
 }
@@ -89,12 +93,7 @@ impl RuleChange {
     }
 
     pub(crate) fn list_identities(&self) -> Vec<Identity> {
-        let to_identity = |&(slot, tag)| Identity {
-            name: format_name(slot),
-            tags: vec![format_tag(tag)],
-            user: None,
-        };
-        self.retags.iter().map(to_identity).collect()
+        self.retags.iter().map(|&(slot, tag)| create_identity(slot, tag)).collect()
     }
 }
 

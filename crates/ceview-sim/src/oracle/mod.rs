@@ -5,7 +5,7 @@
 
 mod nodes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
@@ -14,7 +14,7 @@ use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
-use crate::policy::{Rules, format_name};
+use crate::policy::Rules;
 use crate::{Operation, RuleChange, Slot};
 
 #[derive(Clone, Debug, Hash)]
@@ -41,14 +41,13 @@ pub(crate) struct Oracle {
     oldest_version: usize,
     /// The changes that were open after the last entry.
     open_states: BTreeMap<ChangeId, ChangeState>,
-    /// The rule changes that the last entry made `enforced`, as indexes of `versions`.
+    /// The newest version that the last entry made `enforced`.
     newly_enforced: Option<usize>,
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
     members: BTreeMap<NodeId, Member>,
-    open_revocations: BTreeMap<ChangeId, NodeId>,
-    /// The nodes whose revocation is complete.
-    pub expelled: BTreeSet<NodeId>,
+    /// Each revoked node, with the changes that the entry which revoked it saved.
+    revocations: BTreeMap<NodeId, RangeInclusive<ChangeId>>,
 }
 
 impl Default for Oracle {
@@ -63,8 +62,7 @@ impl Default for Oracle {
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
             members: BTreeMap::new(),
-            open_revocations: BTreeMap::new(),
-            expelled: BTreeSet::new(),
+            revocations: BTreeMap::new(),
         }
     }
 }
@@ -86,7 +84,7 @@ impl Oracle {
             let first_outcome = self.outcomes.get(&request.idempotency_key);
             if let (&Reply::Operated(Ok(outcome)), None) = (&reply, first_outcome) {
                 self.outcomes.insert(request.idempotency_key, outcome);
-                self.record_operation(mesh, operation, outcome)?;
+                self.queued.extend(outcome.zip(operation.get_rule_change().cloned()));
             } else {
                 let is_same_reply =
                     first_outcome.is_none_or(|&first| reply == Reply::Operated(Ok(first)));
@@ -98,24 +96,10 @@ impl Oracle {
                 );
             }
         }
+        let last_change = self.last_change;
         self.follow_changes(mesh)?;
-        self.follow_members(mesh);
+        self.follow_members(mesh, last_change);
         Ok(reply)
-    }
-
-    fn record_operation(
-        &mut self,
-        mesh: &Mesh,
-        operation: &Operation,
-        id: Option<ChangeId>,
-    ) -> Result<()> {
-        if let (Some(change), Some(id)) = (operation.get_rule_change(), id) {
-            self.queued.push((id, change.clone()));
-        }
-        if let (&Operation::Revoke(slot), Some(id)) = (operation, id) {
-            self.open_revocations.insert(id, mesh.find_node(&format_name(slot))?.id());
-        }
-        Ok(())
     }
 
     fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
@@ -141,8 +125,6 @@ impl Oracle {
             );
             if change.state < ChangeState::Complete {
                 self.open_states.insert(id, change.state);
-            } else {
-                self.expelled.extend(self.open_revocations.remove(&id));
             }
             if change.kind != ChangeKind::Policy
                 || change.generation.is_none()
@@ -176,10 +158,15 @@ impl Oracle {
         Ok(())
     }
 
-    fn follow_members(&mut self, mesh: &Mesh) {
+    fn follow_members(&mut self, mesh: &Mesh, previous_change: ChangeId) {
         for (&node_id, member) in &mut self.members {
-            // Covers a removed node, which `iter_nodes` omits.
-            member.is_active &= mesh.get_node(node_id).is_some_and(|node| node.is_active());
+            let node = mesh.get_node(node_id).expect("nodes are never deleted");
+            member.is_active &= node.is_active();
+            if !node.is_member() {
+                self.revocations
+                    .entry(node_id)
+                    .or_insert(ChangeId(previous_change.0 + 1)..=self.last_change);
+            }
         }
         for node in mesh.iter_nodes().filter(|node| node.is_active()) {
             let member = self.members.entry(node.id()).or_default();
@@ -191,6 +178,12 @@ impl Oracle {
                 };
             }
         }
+    }
+
+    fn is_revocation_complete(&self, node_id: NodeId) -> bool {
+        self.revocations
+            .get(&node_id)
+            .is_some_and(|ids| !self.open_states.keys().any(|id| ids.contains(id)))
     }
 
     pub fn get_newest_version(&self) -> usize {

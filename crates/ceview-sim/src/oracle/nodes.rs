@@ -90,7 +90,7 @@ impl Oracle {
         for peer in view.peers.values().map(|peer| &peer.record) {
             let peer_id = peer.id;
             ensure!(
-                !self.expelled.contains(&peer_id) || !is_member(mesh, &view.local),
+                !self.is_revocation_complete(peer_id) || !is_member(mesh, &view.local),
                 "P2: {name} still accepts the revoked node={peer_id}"
             );
             for (source, destination) in [(&view.local, peer), (peer, &view.local)] {

@@ -35,8 +35,8 @@ pub(super) struct Cluster {
     proposals: Vec<Proposal>,
     clock_id: u64,
     clock_offset_ms: u64,
-    /// What each active node has to see at each head that an entry ended on.
-    pub projections: BTreeMap<(Generation, NodeId), NodeView>,
+    /// What each active node has to see at each epoch and generation that an entry ended on.
+    pub projections: BTreeMap<(u64, Generation, NodeId), NodeView>,
     /// The earliest virtual time at which each change may cut a node off.
     deadlines_ms: BTreeMap<ChangeId, u64>,
 }
@@ -127,7 +127,8 @@ impl Cluster {
         }
         for node in mesh.iter_nodes().filter(|_| head != previous_head) {
             if node.is_active() {
-                self.projections.insert((head.generation, node.id()), mesh.project(node.id()));
+                self.projections
+                    .insert((head.epoch, head.generation, node.id()), mesh.project(node.id()));
             } else if let NodeState::CutOff(CutOffReason::Deadline(id)) = node.get_state(mesh.now())
             {
                 let deadline_ms = self.deadlines_ms.get(&id).copied().unwrap_or(u64::MAX);

@@ -97,7 +97,7 @@ impl Simulation {
             for flow in
                 self.flows.iter_mut().filter(|flow| (flow.source, flow.destination) == (slot, peer))
             {
-                flow.paused_until_ms = self.environment.now_ms + duration_ms.max(2 * self.step_ms);
+                flow.close_until(self.environment.now_ms + duration_ms.max(2 * self.step_ms));
             }
             if let Some(peer_id) = self.machines[peer].get_view().map(|view| view.local.id) {
                 self.machines[slot].report_idle(peer_id);

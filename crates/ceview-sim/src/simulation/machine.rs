@@ -108,6 +108,14 @@ impl Machine {
         RunningNode::new(self.get_client()?, self.clock.boot_ms)
     }
 
+    /// Returns whether a controller has told the node that only an operator can let it in again.
+    pub(super) fn is_locked_out(&self) -> bool {
+        matches!(
+            self.rejection,
+            Some(Rejection::UnknownKey | Rejection::Revoked | Rejection::Enrollment(_))
+        )
+    }
+
     pub fn block_control(&mut self, until_ms: u64) {
         (self.uplink_blocked_until_ms, self.downlink_blocked_until_ms) = (until_ms, until_ms);
     }
@@ -288,7 +296,7 @@ impl Machine {
             }
             let Some(view) = process.node.client().view() else { bail!("n{slot} has no view") };
             if let Some(projection) =
-                cluster.projections.get(&(view.head.generation, view.local.id))
+                cluster.projections.get(&(view.head.epoch, view.head.generation, view.local.id))
             {
                 check_projection(view, projection)?;
             }

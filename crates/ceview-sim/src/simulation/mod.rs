@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
-use ceview_model::control::Rejection;
+
 use ceview_rollout::{Mesh, NodeState, ReplicaId, Reply, Settings};
 use rand::SeedableRng;
 
@@ -302,8 +302,7 @@ impl Simulation {
                 .map(|node| node.get_state(self.mesh().now()));
             let is_live =
                 state == Some(NodeState::Live) && node.is_some_and(|node| node.is_forwarding);
-            let is_excused = state == Some(NodeState::Revoked)
-                || matches!(machine.rejection, Some(Rejection::UnknownKey | Rejection::Revoked));
+            let is_excused = state == Some(NodeState::Revoked) || machine.is_locked_out();
             ensure!(
                 is_live || is_excused,
                 "P4: n{slot} has no fault, but is {state:?} with {:?}",

@@ -287,6 +287,9 @@ impl Replica {
             }
             Admission::Reject(_) | Admission::Resync { .. } if !is_up_to_date => return Ok(None),
             Admission::Reject(rejection) => connection.reject(environment, rejection),
+            Admission::Enroll(_) if connection.round_count > 0 => {
+                connection.reject(environment, Rejection::Enrollment("refused".into()))
+            }
             _ if connection.round_count >= MAX_ROUND_COUNT => {
                 connection.reject(environment, Rejection::Unavailable)
             }

@@ -7,15 +7,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
-use ceview_rollout::{Action, ChangeKind, ChangeState, NodeState, Settings};
+use ceview_rollout::{Action, ChangeKind, ChangeState, Reservation, Settings};
 use ipnet::Ipv4Net;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::{Flow, Simulation};
+use super::{Flow, Machine, Simulation};
 use crate::operation::INITIAL_RANGE;
-use crate::policy::{TAG_COUNT, format_name, format_tag, get_slot};
+use crate::policy::{
+    TAG_COUNT, create_identity, format_name, format_tag, get_initial_tag, get_slot,
+};
 use crate::{Grant, Operation, PORTS, RuleChange, Selector, Slot};
 
 const FAULT_PHASE_MS: u64 = 20_000;
@@ -47,6 +49,9 @@ struct Schedule {
     simulation: Simulation,
     /// Some nodes resume from disk, which is safe only without the faults that R19 excludes.
     has_offline_start: bool,
+    /// The last slot can be removed. It then enrolls with a new address and its first tag, so the
+    /// run's policies have no literals and never retag it.
+    has_removals: bool,
     /// The kinds of operation and of fault that this run uses. Runs that lack some kinds reach
     /// deeper into the others.
     operation_mask: u64,
@@ -86,6 +91,7 @@ fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
         grace: choose_ms(&[3000, 5000]),
         replica_timeout: choose_ms(&[3000, 10_000]),
         peering_idle_timeout: choose_ms(&[5000, 3_600_000]),
+        key_lifetime: random.random_bool(0.05).then_some(Duration::from_secs(15)),
         is_overlapping: random.random_bool(0.1),
         offline_start_tags: (0..TAG_COUNT)
             .filter(|_| random.random_bool(0.05))
@@ -124,10 +130,12 @@ impl Schedule {
                 PORTS.start + environment.draw_index(PORTS.len()) as u16,
             ));
         }
+        let has_removals = random.random_bool(0.25);
         let mut draw_mask = || random.random::<u64>() | random.random::<u64>() | 1;
         Ok(Self {
             simulation,
             has_offline_start: !settings.offline_start_tags.is_empty(),
+            has_removals,
             operation_mask: draw_mask(),
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],
@@ -179,10 +187,11 @@ impl Schedule {
     }
 
     fn draw_operation(&mut self) -> Option<Operation> {
-        let (kind, slot) = (self.draw(15), self.draw_slot());
+        let (kind, slot) = (self.draw(17), self.draw_slot());
         let change_kind = [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]
             [self.draw(2) as usize];
         let range = self.simulation.mesh().get_range()?;
+        let last_slot = self.simulation.machines.len() - 1;
         let operation = match kind {
             0..=4 => Operation::ChangeRules(self.draw_rule_change()),
             5 | 6 => Operation::Renumber(RANGES[self.draw(2) as usize]),
@@ -199,6 +208,14 @@ impl Schedule {
                 self.simulation.record_controller_fault(MAX_FAULT_MS);
                 Operation::Other(Action::StartRecoveryEpoch)
             }
+            16 if self.has_removals => Operation::Other(Action::Remove(format_name(last_slot))),
+            17 if self.has_removals => {
+                let identity = create_identity(last_slot, get_initial_tag(last_slot));
+                Operation::Other(Action::ImportInventory(vec![Reservation {
+                    identity,
+                    address: None,
+                }]))
+            }
             _ => return None,
         };
         (self.operation_mask >> kind & 1 == 1).then_some(operation)
@@ -212,9 +229,10 @@ impl Schedule {
         let mut grants: Vec<_> = (0..self.draw(4)).map(|_| draw_grant(self)).collect();
         grants.extend((self.draw(1) == 0).then(|| Grant::allow_all(PORTS.start)));
         let retag_count = self.draw(4).saturating_sub(2);
-        let retags: Vec<_> = (0..retag_count)
+        let mut retags: Vec<_> = (0..retag_count)
             .map(|_| (self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8))
             .collect();
+        retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
         let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
         RuleChange { grants, retags, is_overlapping: self.draw(5) == 0 }
     }
@@ -230,6 +248,7 @@ impl Schedule {
         let members: Vec<_> = members.map(|node| get_slot(&node.record)).collect();
         match kind {
             0 => Selector::Name(slot),
+            1 | 2 if self.has_removals => Selector::Name(slot),
             1 => Selector::Network(node.record.addresses.active().into(), vec![slot]),
             // A network with a free address would also select a node that enrolls later.
             2 if members.len() == 2 => Selector::Network(pair, members),
@@ -312,17 +331,13 @@ impl Schedule {
         let fault_ends = machines
             .iter()
             .map(|it| it.get_control_fault_end_ms().max(it.get_tunnel_fault_end_ms()));
-        let end_ms = fault_ends.fold(self.simulation.controller_fault_end_ms, u64::max);
+        let pause_ends = self.simulation.flows.iter().map(|flow| flow.paused_until_ms);
+        let end_ms =
+            fault_ends.chain(pause_ends).fold(self.simulation.controller_fault_end_ms, u64::max);
         self.simulation
             .run_for(Duration::from_millis(end_ms.saturating_sub(self.simulation.now_ms())))?;
-        let find_rejected = |simulation: &Simulation| {
-            simulation.machines.iter().position(|it| {
-                matches!(
-                    it.rejection,
-                    Some(Rejection::UnknownKey | Rejection::Revoked | Rejection::Enrollment(_))
-                )
-            })
-        };
+        let find_rejected =
+            |simulation: &Simulation| simulation.machines.iter().position(Machine::is_locked_out);
         loop {
             let is_decided = |simulation: &Simulation| {
                 find_rejected(simulation).is_some() || simulation.find_unfinished_work().is_none()
@@ -331,9 +346,14 @@ impl Schedule {
             let work = self.simulation.find_unfinished_work().unwrap_or_default();
             result.map_err(|error| error.context(format!("while {work}")))?;
             let Some(slot) = find_rejected(&self.simulation) else { break };
-            let is_revoked = self.simulation.get_node_state(slot) == Some(NodeState::Revoked);
+            let is_justified = match self.simulation.machines[slot].rejection {
+                Some(Rejection::UnknownKey) => self.has_old_disk[slot],
+                // The name was revoked or removed before the node could claim it.
+                Some(Rejection::Enrollment(_)) => self.has_removals,
+                _ => true,
+            };
             ensure!(
-                is_revoked || self.has_old_disk[slot] || self.simulation.has_lost_history,
+                is_justified || self.simulation.has_lost_history,
                 "P4: n{slot} kept its disk, and is locked out"
             );
             self.replace_machine(slot)?;

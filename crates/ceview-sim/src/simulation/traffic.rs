@@ -53,6 +53,11 @@ impl Flow {
         }
     }
 
+    /// Ends the flow's connection. It opens a new one at `until_ms`.
+    pub(super) fn close_until(&mut self, until_ms: u64) {
+        (self.paused_until_ms, self.addresses) = (until_ms, None);
+    }
+
     pub(super) fn get_key(&self) -> (Slot, Slot, u16) {
         (self.source, self.destination, self.port)
     }
