@@ -1,62 +1,61 @@
 //! Follows a change of the view, in time proportional to the records that it touched.
 
-use ceview_model::{NodeRecord, ViewChange};
+use ceview_model::{NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
-use crate::tunnel::get_replaced_key;
+use crate::tunnel::{Tunnel, get_replaced_key};
+
+/// A record before and after a view change. `None` marks a node that is not a peer.
+struct Edit<'a> {
+    id: NodeId,
+    previous: Option<&'a NodeRecord>,
+    current: Option<&'a NodeRecord>,
+}
+
+impl Edit<'_> {
+    fn affects_filter(&self) -> bool {
+        self.previous.zip(self.current).is_some_and(|(previous, current)| {
+            previous.identity != current.identity
+                || previous.addresses.target() != current.addresses.target()
+                || previous.is_cut_off != current.is_cut_off
+        })
+    }
+}
 
 impl DataPlane {
     /// Must follow each `NodeView::apply_update` and `apply_snapshot`, before any other call.
     pub fn handle_view_change(&mut self, context: &mut Context<'_>, change: &ViewChange) {
-        let view = context.view;
+        let (view, now) = (context.view, context.now);
         let edits: Vec<_> = (change.previous_records.iter())
-            .map(|(&id, previous)| (id, previous.as_ref(), view.get_record(id)))
+            .map(|(&id, previous)| Edit {
+                id,
+                previous: previous.as_ref(),
+                current: view.get_record(id),
+            })
             .collect();
+        let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
 
         // Every index and version is updated before any waiting packet is released.
-        let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
         if let Some(previous) = previous_local {
             self.update_local_indexes(previous, &view.local);
         }
-        let mut has_filter_change = change.has_rule_changes;
-        for &(_, previous, current) in &edits {
-            let Some(previous) = previous else { continue };
-            self.directory.remove_stale(previous, current);
-            if let Some(current) = current {
-                self.keep_retired_addresses(previous, current);
-                has_filter_change |= previous.identity != current.identity
-                    || previous.addresses.target() != current.addresses.target()
-                    || previous.is_cut_off != current.is_cut_off;
-            }
-        }
-        for &(id, previous, current) in edits.iter().filter(|&&(id, ..)| id != view.local.id) {
-            let Some(current) = current else {
-                self.idle.forget_peer(id);
-                continue;
-            };
-            self.directory.insert_new(previous, current);
-            if previous.is_none() {
-                self.idle.record_use(id, context.now);
-            }
-        }
-        if has_filter_change {
+        self.update_indexes(context, &edits);
+        if change.has_rule_changes || edits.iter().any(Edit::affects_filter) {
             self.rule_version += 1;
             self.peerings.forget_refusals();
             if !self.peers.is_empty() {
-                self.revocation_sweep.schedule(context.now);
+                self.revocation_sweep.schedule(now);
             }
         }
 
-        for &(id, previous, current) in edits.iter().filter(|&&(id, ..)| id != view.local.id) {
-            match current {
-                Some(current) => self.handle_peer_edit(context, previous, current),
-                None => self.poll_peer(context, id),
-            }
-        }
-        if previous_local.is_some_and(|previous| {
+        let affects_all_tunnels = previous_local.is_some_and(|previous| {
             previous.keys != view.local.keys || previous.is_cut_off != view.local.is_cut_off
-        }) {
+        });
+        if affects_all_tunnels {
             self.handle_local_keys_change(context);
+        }
+        for edit in edits.iter().filter(|edit| edit.id != view.local.id) {
+            self.handle_peer_edit(context, edit, affects_all_tunnels);
         }
         if !edits.is_empty() {
             self.release_early_initiations();
@@ -66,7 +65,7 @@ impl DataPlane {
 
     pub(super) fn handle_local_keys_change(&mut self, context: &mut Context<'_>) {
         self.transport.relays.handle_keys_change();
-        self.update_all_tunnels(context, |tunnel, _| tunnel.handle_keys_change());
+        self.update_all_tunnels(context, Tunnel::handle_keys_change);
         if get_replaced_key(&context.view.local.keys).is_some() {
             self.confirmations.push(context.view.local.id, context.now);
         }
@@ -89,6 +88,24 @@ impl DataPlane {
         }
     }
 
+    fn update_indexes(&mut self, context: &Context<'_>, edits: &[Edit<'_>]) {
+        for edit in edits {
+            let Some(previous) = edit.previous else { continue };
+            self.directory.remove_stale(previous, edit.current);
+            match edit.current {
+                Some(current) => self.keep_retired_addresses(previous, current),
+                None => self.idle.forget_peer(edit.id),
+            }
+        }
+        for edit in edits.iter().filter(|edit| edit.id != context.view.local.id) {
+            let Some(current) = edit.current else { continue };
+            self.directory.insert_new(edit.previous, current);
+            if edit.previous.is_none() {
+                self.idle.record_use(edit.id, context.now);
+            }
+        }
+    }
+
     /// Keeps routing the addresses that an active peer has lost, for the flows that use them (R16).
     fn keep_retired_addresses(&mut self, previous: &NodeRecord, current: &NodeRecord) {
         for address in previous.addresses.iter() {
@@ -102,14 +119,13 @@ impl DataPlane {
         }
     }
 
-    fn handle_peer_edit(
-        &mut self,
-        context: &mut Context<'_>,
-        previous: Option<&NodeRecord>,
-        current: &NodeRecord,
-    ) {
-        if previous.is_none_or(|previous| previous.keys != current.keys) {
-            self.update_tunnel(context, current.id, |tunnel, _| tunnel.handle_keys_change());
+    /// `is_polled` tells that the tunnel has already seen the new keys.
+    fn handle_peer_edit(&mut self, context: &mut Context<'_>, edit: &Edit<'_>, is_polled: bool) {
+        let Some(current) = edit.current else { return self.poll_peer(context, edit.id) };
+        if edit.previous.is_none_or(|previous| previous.keys != current.keys) {
+            if !is_polled {
+                self.update_tunnel(context, current.id, Tunnel::handle_keys_change);
+            }
             if get_replaced_key(&current.keys).is_some() {
                 self.confirmations.push(current.id, context.now);
             }

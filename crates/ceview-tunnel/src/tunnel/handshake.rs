@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use super::reachability::Arrival;
 use super::session::{INITIATION_REUSE_TIME, Session, State};
 use super::{Tunnel, TunnelContext};
 use crate::DropReason;
@@ -134,7 +135,8 @@ impl Tunnel {
         session.state = State::Keyed { pings: Backoff::default() };
         (session.created_at, session.keyed_order) = (now, keyed_order);
         session.set_remote_index(context, response.sender_index);
-        self.reachability.record_receive(response.path, true, now);
+        let arrival = Arrival { path: response.path, is_newest: true, is_ping: false };
+        self.reachability.record_receive(arrival, now);
         Ok(())
     }
 

@@ -186,6 +186,12 @@ impl Tunnel {
         }
     }
 
+    /// Sends a message that needs no answer, on the current session and path.
+    fn send_pong(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let peer_count = self.announce_peer_count(context);
+        self.send_message(context, TunnelMessage::Pong { peer_count });
+    }
+
     /// Returns the `peer_count` for a message that is about to be sent.
     fn announce_peer_count(&mut self, context: &TunnelContext<'_, '_>) -> u32 {
         self.local_peer_count = context.node.view.peers.len() as u32;

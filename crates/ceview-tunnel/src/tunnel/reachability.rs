@@ -45,6 +45,15 @@ pub(super) struct Reachability {
     stream_stalls_at: Option<Instant>,
 }
 
+pub(super) struct Arrival {
+    pub path: Path,
+    /// False for a reordered message, which must not move the tunnel back to an earlier address.
+    pub is_newest: bool,
+    /// A ping can arrive on a path that works in one direction only. Any other message shows that
+    /// the peer has received on that path.
+    pub is_ping: bool,
+}
+
 struct Probe {
     started_at: Instant,
     pings: Backoff,
@@ -61,12 +70,13 @@ impl Reachability {
         is_probe_due
     }
 
-    /// Records an authentic message. A reordered one, for which `is_newest` is false, does not
-    /// move the tunnel back to an earlier address. Returns whether the tunnel needs a poll.
-    pub fn record_receive(&mut self, path: Path, is_newest: bool, now: Instant) -> bool {
+    /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
+    pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
+        let Arrival { path, is_newest, is_ping } = arrival;
         (self.unanswered_since, self.probe) = (None, None);
         let is_adopted = match (self.path, path) {
-            (None, _) | (Some(Path::Relayed { .. }), Path::Direct(_)) => true,
+            (None, _) => true,
+            (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
                 self.path_heard_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
             }
@@ -80,7 +90,7 @@ impl Reachability {
         if was_relayed && !path.is_relayed() {
             self.hole_punches = Backoff::default();
         }
-        path.is_relayed() && !was_relayed
+        path.is_relayed() != was_relayed
     }
 
     /// Records an inbound IP packet on a node behind NAT. Returns whether the tunnel needs a poll.
@@ -141,8 +151,7 @@ impl Tunnel {
         self.poll_hole_punch(context, deadline);
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
-            let peer_count = self.announce_peer_count(context);
-            self.send_message(context, TunnelMessage::Pong { peer_count });
+            self.send_pong(context);
             context.transport.relays.expedite_keepalive();
         }
     }

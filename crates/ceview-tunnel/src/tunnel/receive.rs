@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::message::{TunnelMessage, is_ip_packet};
+use super::reachability::Arrival;
 use super::session::{CONFIRMATION_TIMEOUT, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::engine::{TransportData, read_counter};
@@ -41,10 +42,16 @@ impl Tunnel {
 
         let counter = read_counter(datagram);
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
-        self.needs_poll |=
-            self.reachability.record_receive(path, counter >= session.next_counter, now);
+        let is_ping = matches!(message, Some(TunnelMessage::Ping { .. }));
+        let arrival = Arrival { path, is_newest: counter >= session.next_counter, is_ping };
         session.next_counter = session.next_counter.max(counter.saturating_add(1));
-        self.advance_sessions(context, index, path, message);
+        let has_switched_path = self.reachability.record_receive(arrival, now);
+        self.advance_sessions(context, index, path, is_ping);
+        self.needs_poll |= has_switched_path;
+        if has_switched_path && !path.is_relayed() {
+            // The peer follows even if this end has no packets to send.
+            self.send_pong(context);
+        }
         if context.peer.record.is_cut_off {
             self.close_with_notice(context);
             self.needs_poll = true;
@@ -80,7 +87,7 @@ impl Tunnel {
         context: &mut TunnelContext<'_, '_>,
         index: usize,
         path: Path,
-        message: Option<TunnelMessage>,
+        is_ping: bool,
     ) {
         let drain_end = context.node.now + DRAIN_TIME;
         match &mut self.sessions[index].state {
@@ -90,7 +97,7 @@ impl Tunnel {
         }
         // An initiator pings a new session before it trusts it. Anything else shows that the peer
         // has left the replaced sessions.
-        if !matches!(message, Some(TunnelMessage::Ping { .. })) {
+        if !is_ping {
             for session in &mut self.sessions {
                 if let State::Draining { until } = &mut session.state
                     && *until > drain_end

@@ -99,7 +99,15 @@ impl Schedule {
 
 impl Tunnel {
     /// Restarts the schedule, because the keys of either end have changed.
-    pub fn handle_keys_change(&mut self) {
+    pub fn handle_keys_change(&mut self, context: &mut TunnelContext<'_, '_>) {
+        // An unanswered initiation does not delay a key confirmation, so it must not become a
+        // session on the old key afterwards.
+        let local = get_replaced_key(&context.node.view.local.keys);
+        let remote = get_replaced_key(&context.peer.record.keys);
+        self.remove_sessions(context.transport, |session| {
+            matches!(session.state, State::Initiated { .. })
+                && (Some(session.keys.local) == local || Some(session.keys.remote) == remote)
+        });
         self.schedule.upgrade = None;
         self.schedule.retries = Backoff::default();
     }

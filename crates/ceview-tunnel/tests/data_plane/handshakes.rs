@@ -156,7 +156,8 @@ fn flood_of_foreign_and_replayed_initiations_starves_no_peer() {
         });
     assert!(report.max_gap < millis(400), "{report:?}");
     assert!(network[0].get_drop_count(DropReason::HandshakeOverload) > 0);
-    assert_eq!(network[0].data_plane.get_counters().session_count - initial_count, 4);
+    // Two sessions each with nodes 1 and 2. The replays make node 0 handshake once with node 4.
+    assert_eq!(network[0].data_plane.get_counters().session_count - initial_count, 5);
 }
 
 #[test]

@@ -162,6 +162,27 @@ fn owner_is_confirmed_only_without_a_session_on_its_old_key() {
 }
 
 #[test]
+fn handshake_that_started_before_a_switch_does_not_outlive_its_confirmation() {
+    for owner in [0, 1] {
+        let mut network = Network::new_pair(8);
+        network.delay = millis(70);
+        let [_, switch, retire] = network.generate_key(owner);
+        let report =
+            network.run_echoes(&[(0, 1)], millis(20), seconds(2), |network, elapsed| match elapsed
+                .as_millis()
+            {
+                20 => network.broadcast(switch.clone()),
+                500 => {
+                    assert!(network[0].has_confirmed(owner) && network[1].has_confirmed(owner));
+                    network.broadcast(retire.clone());
+                }
+                _ => {}
+            });
+        assert_eq!(report.lost_count, 0, "owner={owner}");
+    }
+}
+
+#[test]
 fn session_on_a_retired_key_is_replaced_at_once() {
     let mut network = Network::new_pair(5);
     network.echo_for(seconds(1));

@@ -93,6 +93,24 @@ fn relayed_tunnel_survives_a_rotation_and_a_relay_restart() {
 }
 
 #[test]
+fn direct_path_that_works_in_one_direction_is_not_used() {
+    let mut network = create_network([None, Some(Symmetric)]);
+    network.is_blocked = |sent| sent.source.port() == 10_000 && sent.destination != RELAY;
+    let report = network.echo_for(seconds(30));
+    assert_eq!(report.lost_count, 0);
+    assert!(network[0].get_status(1, network.now).is_relayed);
+}
+
+#[test]
+fn one_way_traffic_to_a_gateway_leaves_the_relay() {
+    let mut network = create_network([None, Some(Symmetric)]);
+    network.set_rules(&[0, 1], &[build_rule(0, 1, ceview_model::UDP, None)]);
+    let packet = build_udp((get_old_address(0), 1), (get_old_address(1), 2), b"telemetry");
+    (0..10).for_each(|_| drop(network.transfer(0, 1, &packet)));
+    assert!(!network[0].get_status(1, network.now).is_relayed);
+}
+
+#[test]
 fn direct_path_needs_no_relay() {
     let mut network = create_network([None, Some(Symmetric)]);
     network.relay = None;

@@ -94,6 +94,11 @@ impl Cluster {
         cluster
     }
 
+    /// Wraps controllers that the test runs itself. `config` is the path of their operator file.
+    pub fn attach(directory: TempDir, config: &Path) -> Self {
+        Self { directory, lab: serde_json::json!({ "config": config }) }
+    }
+
     pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }

@@ -66,6 +66,7 @@ pub struct Network {
     pub delay: Duration,
     pub jitter: Duration,
     pub loss_rate: f64,
+    pub is_blocked: fn(&Datagram) -> bool,
     /// The virtual CPU time of one `step_handshake`.
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
@@ -112,6 +113,7 @@ impl Network {
             delay: millis(5),
             jitter: Duration::ZERO,
             loss_rate: 0.0,
+            is_blocked: |_| false,
             step_time: Duration::from_micros(200),
             capture: None,
             relay: Some(RelayServer::new(PrivateKey::from_bytes(rng.random()))),
@@ -194,7 +196,7 @@ impl Network {
         if let Some(capture) = &mut self.capture {
             capture.push(datagram.clone());
         }
-        if !self.rng.random_bool(self.loss_rate) {
+        if !self.rng.random_bool(self.loss_rate) && !(self.is_blocked)(&datagram) {
             let arrival = self.now + self.delay + self.jitter.mul_f64(self.rng.random());
             self.datagram_count += 1;
             self.in_flight.insert((arrival, self.datagram_count), datagram);
