@@ -106,21 +106,19 @@ impl Coordinator {
             self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
         self.spawn_background(self.clone().resume_restarted_machines());
         self.spawn_background(self.clone().sample_nodes());
-        self.limit_phase(
-            "ending the warm-up",
-            self.machines.call_hosts(&MachineRequest::MarkSteady),
-        )
-        .await?;
+        self.count_control_bytes().await?;
         self.history.record(Event::Steady);
         let steady_at = Instant::now();
         self.wait_for_start().await;
+        let idle = (self.count_control_bytes().await?, steady_at.elapsed());
         self.play_timeline().await;
         let pending = self.limit_phase("waiting for recovery", self.wait_for_recovery()).await?;
         tokio::time::sleep(self.plan.scenario.cooldown).await;
         self.history.record(Event::Draining);
         self.declare_run(&awaited_flows, steady_at.elapsed())?;
-        let tally = self.limit_phase("ending the traffic", self.end_traffic()).await?;
-        self.record_figures(tally.control_byte_counts, pending);
+        self.record_control_bytes(idle, self.count_control_bytes().await?);
+        self.limit_phase("ending the traffic", self.end_traffic()).await?;
+        self.record_open_measurements(pending);
         let last_offsets = self
             .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
             .await?;
@@ -168,14 +166,19 @@ impl Coordinator {
         }
     }
 
-    async fn end_traffic(&self) -> Result<crate::host::messages::Tally> {
+    async fn count_control_bytes(&self) -> Result<Vec<u64>> {
+        let tally = self.machines.call_hosts(&MachineRequest::CountControlBytes);
+        Ok(self.limit_phase("counting control bytes", tally).await?.control_byte_counts)
+    }
+
+    async fn end_traffic(&self) -> Result<()> {
         self.machines.call_hosts(&MachineRequest::StopTraffic).await?;
         tokio::time::sleep(DRAIN_DURATION).await;
         self.background_tasks.lock().abort_all();
         if let Err(error) = self.observe_final_state().await {
             self.add_failure(format!("cannot read the final state: {error:#}"));
         }
-        self.machines.call_hosts(&MachineRequest::Finish).await
+        self.machines.call_hosts(&MachineRequest::Finish).await.map(drop)
     }
 
     /// Tells each machine that the run has ended in order. One that is down does not matter now.

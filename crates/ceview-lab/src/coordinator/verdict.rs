@@ -16,7 +16,10 @@ use crate::scenario::{Action, FaultKind, Protocol, Settings};
 
 /// The share of the scheduled probes that the hosts must have sent.
 const MIN_SENT_FRACTION: f64 = 0.9;
-const DEFAULT_OFFLINE_DEADLINE: Duration = Duration::from_secs(24 * 3600);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const DEFAULT_OFFLINE_DEADLINE: Duration = DAY;
+/// A shorter warm-up has too few heartbeats to extrapolate to a day.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(60);
 
 /// What a finished run leaves to judge.
 pub struct Recording {
@@ -120,20 +123,21 @@ impl Coordinator {
         Ok(())
     }
 
-    /// `open_measurements` has a name for each node that did not finish that measurement.
-    pub(super) fn record_figures(
-        &self,
-        mut control_byte_counts: Vec<u64>,
-        open_measurements: Vec<String>,
-    ) {
-        control_byte_counts.sort_unstable();
-        if let Some(&max) = control_byte_counts.last() {
-            self.record_measurement(
-                "metered_control_bytes_median",
-                control_byte_counts[control_byte_counts.len() / 2] as f64,
-            );
-            self.record_measurement("metered_control_bytes_max", max as f64);
+    /// Takes each metered node's bytes during the warm-up, and during the timeline.
+    pub(super) fn record_control_bytes(&self, (idle_counts, idle_duration): (Vec<u64>, Duration), mut counts: Vec<u64>) {
+        counts.sort_unstable();
+        let Some(&max) = counts.last() else { return };
+        let median = counts[counts.len() / 2] as f64;
+        self.record_measurement("metered_control_bytes_median", median);
+        self.record_measurement("metered_control_bytes_max", max as f64);
+        if idle_duration >= MIN_IDLE_DURATION && !idle_counts.is_empty() {
+            let idle_mean = idle_counts.iter().sum::<u64>() as f64 / idle_counts.len() as f64;
+            self.record_measurement("metered_control_bytes_per_day", median + idle_mean * DAY.div_duration_f64(idle_duration));
         }
+    }
+
+    /// `open_measurements` has a name for each node that did not finish that measurement.
+    pub(super) fn record_open_measurements(&self, open_measurements: Vec<String>) {
         let mut counts = BTreeMap::<_, f64>::new();
         open_measurements.into_iter().for_each(|name| *counts.entry(name).or_default() += 1.0);
         counts.into_iter().for_each(|(name, count)| {

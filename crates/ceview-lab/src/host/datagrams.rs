@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ceview_agent::hooks::PacketHandler;
 use ceview_agent::{NodeHandle, PacketBatch};
-use ceview_checker::{Event, Timestamp};
+use ceview_checker::{Event, HistoryWriter, Timestamp};
 use ceview_model::control::PeerTarget;
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 use parking_lot::Mutex;
@@ -43,18 +43,18 @@ pub struct DatagramFlow {
 struct Route {
     source: Ipv4Addr,
     destination: Ipv4Addr,
-    /// The node's record version at the last successful lookup.
-    record_version: Option<u32>,
+    /// The node's address version at the last successful lookup.
+    address_version: u32,
     next_lookup_at: Timestamp,
     source_port: u16,
 }
 
 impl DatagramFlow {
-    pub fn new(outgoing: OutgoingFlow, source: Ipv4Addr, source_port: u16) -> Self {
+    pub fn new(outgoing: OutgoingFlow, recorder: &Recorder, source_port: u16) -> Self {
+        let (source, address_version) = (recorder.get_address(), recorder.get_address_version());
         let destination = outgoing.destination_address;
-        let next_lookup_at = Timestamp::now() + RESOLVE_RETRY_INTERVAL + outgoing.flow.interval;
         let route =
-            Route { source, destination, record_version: None, next_lookup_at, source_port };
+            Route { source, destination, address_version, next_lookup_at: Timestamp::MIN, source_port };
         Self { outgoing, last_reply_at: NEVER.into(), route: route.into() }
     }
 
@@ -66,8 +66,8 @@ impl DatagramFlow {
         self.outgoing.is_awaited && self.last_reply_at.load(Relaxed) == NEVER
     }
 
-    /// Returns the route, and whether to look it up again: the flow gets no replies, and the node
-    /// has learned something since the last lookup.
+    /// Returns the route, and whether to look it up again: the flow gets no replies, and an address
+    /// has changed since the last lookup.
     fn get_route(&self, now: Timestamp, recorder: &Recorder) -> (Route, bool) {
         let silence = now.since(Timestamp(self.last_reply_at.load(Relaxed)));
         let mut route = self.route.lock();
@@ -77,7 +77,7 @@ impl DatagramFlow {
             return (*route, false);
         }
         let is_stale = silence > self.outgoing.flow.interval + REPLY_TIMEOUT
-            && route.record_version != Some(recorder.get_record_version())
+            && route.address_version != recorder.get_address_version()
             && route.next_lookup_at <= now;
         if is_stale {
             route.next_lookup_at = now + RESOLVE_RETRY_INTERVAL;
@@ -88,13 +88,13 @@ impl DatagramFlow {
 
 async fn refresh_route(node: Arc<LabNode>, handle: NodeHandle, slot: usize) {
     let Some(flow) = node.datagram_flows.get().and_then(|flows| flows.get(slot)) else { return };
-    let record_version = Some(node.recorder.get_record_version());
+    let address_version = node.recorder.get_address_version();
     let target = PeerTarget::Name(flow.outgoing.destination_name.as_str().into());
     let result = handle.resolve(target).await;
     let mut route = flow.route.lock();
     route.source = node.recorder.get_address();
     if let Ok(destination) = result {
-        *route = Route { destination, record_version, next_lookup_at: Timestamp::MIN, ..*route };
+        *route = Route { destination, address_version, next_lookup_at: Timestamp::MIN, ..*route };
     }
 }
 
@@ -236,10 +236,12 @@ pub fn spawn_sender<'a>(
     nodes: impl Iterator<Item = &'a Arc<LabNode>>,
     seed: u64,
     is_stopped: Arc<AtomicBool>,
+    history: HistoryWriter,
 ) -> std::io::Result<()> {
     let mut wheels = build_wheels(nodes, seed);
     let runtime = tokio::runtime::Handle::current();
     let send_until_stopped = move || {
+        let mut max_delay = TICK;
         while let Some(deadline) = wheels.iter().map(Wheel::get_deadline).min() {
             std::thread::sleep(deadline.since(Timestamp::now()).max(TICK));
             if is_stopped.load(Relaxed) {
@@ -247,6 +249,13 @@ pub fn spawn_sender<'a>(
             }
             let now = Timestamp::now();
             wheels.iter_mut().for_each(|wheel| wheel.advance(now, &runtime));
+            // A gap no longer than this delay may be the lab's, and not the product's.
+            let delay = Timestamp::now().since(deadline);
+            if delay > max_delay {
+                max_delay = delay;
+                let value = delay.as_secs_f64() * 1e3;
+                history.record(Event::Measurement { name: "probe_sender_max_delay_ms".into(), value });
+            }
         }
     };
     std::thread::Builder::new().name("probes".into()).spawn(send_until_stopped).map(drop)

@@ -16,8 +16,8 @@ pub enum HostRequest {
     StartTraffic(Vec<OutgoingFlow>),
     /// Counts the awaited flows that have had no reply, and lists the open measurements.
     CountPending,
-    /// Starts counting control bytes.
-    MarkSteady,
+    /// Returns the control bytes since the previous such request.
+    CountControlBytes,
     /// Copies the nodes' disks for a later restart by `fault`.
     CopyDisks {
         fault: usize,
@@ -41,7 +41,7 @@ pub enum HostRequest {
         name: String,
     },
     StopTraffic,
-    /// Records the last measurements and closes the history.
+    /// Closes the history.
     Finish,
 }
 
@@ -50,7 +50,7 @@ pub enum HostRequest {
 pub struct Tally {
     pub addresses: Vec<(u32, Ipv4Addr)>,
     pub unanswered_flow_count: u64,
-    /// Since `MarkSteady`, for each metered node.
+    /// One for each metered node.
     pub control_byte_counts: Vec<u64>,
     /// A measurement's name, once for each node that has not ended it.
     pub open_measurements: Vec<String>,

@@ -50,8 +50,8 @@ struct HostProcess {
     faults: FaultInjector,
     blocked_controllers: BlockedControllers,
     is_traffic_stopped: Arc<AtomicBool>,
-    /// The control bytes of each metered node at the end of the warm-up.
-    initial_byte_counts: Mutex<HashMap<u32, u64>>,
+    /// The control bytes of each metered node at the last count.
+    previous_byte_counts: Mutex<HashMap<u32, u64>>,
 }
 
 impl HostProcess {
@@ -75,7 +75,7 @@ impl HostProcess {
             seed: setup.seed,
             is_resumed: setup.is_resumed,
             is_traffic_stopped,
-            initial_byte_counts: Mutex::default(),
+            previous_byte_counts: Mutex::default(),
             blocked_controllers,
             history,
         };
@@ -102,10 +102,7 @@ impl HostProcess {
                     self.nodes.values().flat_map(|node| node.recorder.list_open_measurements());
                 tally.open_measurements = names.map(|name| name.to_string()).collect();
             }
-            HostRequest::MarkSteady => {
-                let byte_counts = self.count_control_bytes().await;
-                *self.initial_byte_counts.lock() = byte_counts;
-            }
+            HostRequest::CountControlBytes => tally.control_byte_counts = self.count_control_bytes().await,
             HostRequest::CopyDisks { fault, nodes } => {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?
             }
@@ -118,7 +115,7 @@ impl HostProcess {
             HostRequest::BlockControllers(blocked) => *self.blocked_controllers.write() = blocked,
             HostRequest::MeasureReconnect { name } => self.measure_reconnect(&name),
             HostRequest::StopTraffic => self.is_traffic_stopped.store(true, Ordering::Relaxed),
-            HostRequest::Finish => tally = self.finish().await?,
+            HostRequest::Finish => self.history.close().context("cannot write the history")?,
         }
         Ok(tally)
     }
@@ -139,6 +136,7 @@ impl HostProcess {
             self.nodes.values(),
             self.seed,
             self.is_traffic_stopped.clone(),
+ self.history.clone(),
         )?)
     }
 
@@ -153,25 +151,13 @@ impl HostProcess {
         }
     }
 
-    async fn count_control_bytes(&self) -> HashMap<u32, u64> {
-        let mut byte_counts = HashMap::new();
+    async fn count_control_bytes(&self) -> Vec<u64> {
+        let mut increases = Vec::new();
         for node in self.nodes.values().filter(|node| node.setup.is_metered) {
-            byte_counts
-                .extend(node.count_control_bytes().await.map(|count| (node.setup.index, count)));
+            let Some(count) = node.count_control_bytes().await else { continue };
+            let previous = self.previous_byte_counts.lock().insert(node.setup.index, count);
+            increases.extend(previous.and_then(|previous| count.checked_sub(previous)));
         }
-        byte_counts
-    }
-
-    async fn finish(&self) -> Result<Tally> {
-        let final_counts = self.count_control_bytes().await;
-        let initial_counts = self.initial_byte_counts.lock();
-        let get_increase =
-            |(node, count): (u32, u64)| count.checked_sub(*initial_counts.get(&node)?);
-        let tally = Tally {
-            control_byte_counts: final_counts.into_iter().filter_map(get_increase).collect(),
-            ..Tally::default()
-        };
-        self.history.close().context("cannot write the history")?;
-        Ok(tally)
+        increases
     }
 }

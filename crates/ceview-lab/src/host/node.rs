@@ -120,7 +120,7 @@ impl LabNode {
             } else {
                 datagram_flows.push(DatagramFlow::new(
                     outgoing,
-                    self.recorder.get_address(),
+                    &self.recorder,
                     source_port,
                 ));
             }

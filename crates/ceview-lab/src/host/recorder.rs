@@ -22,8 +22,8 @@ pub struct Recorder {
     node: u32,
     history: HistoryWriter,
     active_address: AtomicU32,
-    /// Counts the updates that edited this node's record or a peer's.
-    record_version: AtomicU32,
+    /// Increases whenever this node's addresses or a peer's may have changed.
+    address_version: AtomicU32,
     /// The node has caught up after a fault, and its next delivery ends the recovery.
     is_awaiting_delivery: AtomicBool,
     state: Mutex<State>,
@@ -47,7 +47,7 @@ impl Recorder {
             node,
             history,
             active_address: AtomicU32::default(),
-            record_version: AtomicU32::default(),
+            address_version: AtomicU32::default(),
             is_awaiting_delivery: AtomicBool::default(),
             state: Mutex::default(),
         }
@@ -57,8 +57,8 @@ impl Recorder {
         self.active_address.load(Relaxed).into()
     }
 
-    pub fn get_record_version(&self) -> u32 {
-        self.record_version.load(Relaxed)
+    pub fn get_address_version(&self) -> u32 {
+        self.address_version.load(Relaxed)
     }
 
     /// Stops `stopwatch` at the first delivery after the node has reached `generation`.
@@ -110,7 +110,6 @@ impl Recorder {
     fn record_local(&self, state: &mut State, now: Timestamp, local: &NodeRecord) {
         let (active, standby) = (local.addresses.active(), local.addresses.iter().nth(1));
         self.active_address.store(active.into(), Relaxed);
-        self.record_version.fetch_add(1, Relaxed);
         let addresses = NodeEvent::Addresses { active, standby };
         let shorten = |key: WireguardKey| take_prefix(&key.0);
         let (active, standby) =
@@ -132,12 +131,17 @@ impl Observer for Recorder {
             AgentEvent::Restored { view } => {
                 self.record(now, NodeEvent::Started { head: Some(convert_head(view.head)) });
                 self.record_local(state, now, &view.local);
+                self.address_version.fetch_add(1, Relaxed);
                 state.generation = view.head.generation.0;
             }
             AgentEvent::Applied { update, view, change } => {
                 let (from, to) = (convert_head(update.from), convert_head(update.to));
                 self.record(now, NodeEvent::Applied { from, to });
-                if !change.previous_records.is_empty() {
+                let mut edited = change.previous_records.values().flatten();
+                if edited.any(|old| view.get_record(old.id).is_none_or(|new| new.addresses != old.addresses)) {
+                    self.address_version.fetch_add(1, Relaxed);
+                }
+                if change.previous_records.contains_key(&view.local.id) {
                     self.record_local(state, now, &view.local);
                 }
                 state.generation = to.generation;
@@ -146,6 +150,7 @@ impl Observer for Recorder {
                 let head = convert_head(view.head);
                 self.record(now, NodeEvent::Snapshot { head, incarnation: state.incarnation });
                 self.record_local(state, now, &view.local);
+                self.address_version.fetch_add(1, Relaxed);
                 state.generation = head.generation;
             }
             AgentEvent::Acked(head) => {

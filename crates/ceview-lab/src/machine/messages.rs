@@ -25,7 +25,7 @@ pub enum MachineRequest {
     /// Has an entry for each flow whose source is on this machine.
     StartTraffic(Vec<FlowStart>),
     CountPending,
-    MarkSteady,
+    CountControlBytes,
     CopyDisks {
         fault: usize,
     },

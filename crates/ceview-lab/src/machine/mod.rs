@@ -163,7 +163,7 @@ impl Machine {
                 HostRequest::BlockControllers(blocked)
             }
             MachineRequest::CountPending => HostRequest::CountPending,
-            MachineRequest::MarkSteady => HostRequest::MarkSteady,
+            MachineRequest::CountControlBytes => HostRequest::CountControlBytes,
             MachineRequest::StopTraffic => HostRequest::StopTraffic,
             MachineRequest::Finish => HostRequest::Finish,
             request => anyhow::bail!("{request:?} is not for the hosts"),
