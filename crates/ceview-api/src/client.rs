@@ -21,6 +21,7 @@ const POLL_DURATION: Duration = Duration::from_millis(500);
 /// A client of one cluster. Clones share connections, and the choice of controller.
 #[derive(Clone, Debug)]
 pub struct Client {
+    transport: Arc<Transport>,
     failover: Arc<Failover>,
     timeout: Duration,
     is_stale_allowed: bool,
@@ -31,8 +32,8 @@ impl Client {
 
     /// Connects on first use, to the first of `config.controllers` that answers.
     pub fn new(config: &Config) -> Result<Self, ConfigError> {
-        let failover = Arc::new(Failover::new(Transport::new(config)?));
-        Ok(Self { failover, timeout: Self::DEFAULT_TIMEOUT, is_stale_allowed: false })
+        let (transport, failover) = (Arc::new(Transport::new(config)?), Arc::default());
+        Ok(Self { transport, failover, timeout: Self::DEFAULT_TIMEOUT, is_stale_allowed: false })
     }
 
     /// Sets how long each call keeps trying to reach the cluster.
@@ -243,7 +244,7 @@ impl Client {
             idempotency_key: None,
             hold_time,
         };
-        self.failover.send(&call, self.timeout).await
+        self.send(&call).await
     }
 
     async fn post_bytes(
@@ -268,7 +269,12 @@ impl Client {
             idempotency_key,
             hold_time: Duration::ZERO,
         };
-        self.failover.send(&call, self.timeout).await
+        self.send(&call).await
+    }
+
+    async fn send(&self, call: &Call) -> Result<Bytes, ClientError> {
+        let send = |index, is_final| self.transport.send(index, call, is_final);
+        self.failover.run(&self.transport.addresses, call, self.timeout, send).await
     }
 }
 

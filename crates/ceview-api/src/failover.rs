@@ -3,15 +3,16 @@
 //! A controller that is slow to answer keeps its attempt while the next one is asked too, so a
 //! paused controller costs [`HEDGE_DELAY`] and a slow request is never restarted.
 
+use std::fmt::Display;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
-use crate::transport::{Call, Failure, Transport};
+use crate::transport::{Call, Failure};
 use crate::{Problem, ProblemCode};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -45,115 +46,147 @@ struct Candidate {
     last_failure: Option<String>,
 }
 
-#[derive(Debug)]
+/// What one call has learned from its attempts.
+struct Attempts {
+    candidates: Vec<Candidate>,
+    next_index: usize,
+    /// When to ask the next controller, even though an attempt is pending.
+    hedge_at: Instant,
+    is_write: bool,
+    /// An attempt ended without an answer.
+    has_lost_attempt: bool,
+}
+
+impl Attempts {
+    /// Returns whether an attempt so far may have taken effect, or may yet.
+    fn is_in_doubt(&self) -> bool {
+        self.is_write && (self.has_lost_attempt || self.candidates.iter().any(|it| it.is_pending))
+    }
+
+    /// Returns the next idle controller, and when to ask it.
+    fn select_next(&self) -> Option<(usize, Instant)> {
+        let count = self.candidates.len();
+        let mut indexes = (0..count).map(|offset| (self.next_index + offset) % count);
+        let index = indexes
+            .find(|&it| !self.candidates[it].is_pending && !self.candidates[it].is_untrusted)?;
+        Some((index, self.hedge_at.max(self.candidates[index].retry_at.unwrap_or(self.hedge_at))))
+    }
+
+    /// Returns whether this is a final attempt, whose refusal the controller has to commit.
+    fn record_start(&mut self, index: usize, hold_time: Duration) -> bool {
+        let is_final = self.is_in_doubt();
+        self.candidates[index].is_pending = true;
+        self.next_index = index + 1;
+        self.hedge_at = Instant::now() + hold_time + HEDGE_DELAY;
+        is_final
+    }
+
+    /// Returns the error that ends the call, if `failure` is definite.
+    fn record_failure(
+        &mut self,
+        index: usize,
+        is_final: bool,
+        failure: Failure,
+    ) -> Option<ClientError> {
+        self.candidates[index].is_pending = false;
+        let cause = match failure {
+            Failure::Refused(problem) if !self.is_in_doubt() => {
+                return Some(ClientError::Refused(problem));
+            }
+            Failure::Refused(problem) if !is_final => problem.message,
+            // The token ended after an earlier attempt, and cannot commit a refusal.
+            Failure::Refused(problem)
+                if problem.code == ProblemCode::Unauthenticated && self.has_lost_attempt =>
+            {
+                return Some(ClientError::OutcomeUnknown(format!("  {problem}")));
+            }
+            Failure::Refused(problem) => return Some(ClientError::Refused(problem)),
+            Failure::Unavailable(cause) => cause,
+            Failure::Untrusted(cause) => {
+                self.candidates[index].is_untrusted = true;
+                format!("{cause}; check `trust_anchors` in the configuration file")
+            }
+            Failure::InDoubt(cause) => {
+                self.has_lost_attempt = true;
+                cause
+            }
+        };
+        self.hedge_at = Instant::now();
+        self.candidates[index].retry_at = Some(self.hedge_at + RETRY_DELAY);
+        self.candidates[index].last_failure = Some(cause);
+        None
+    }
+
+    fn to_error(&self, addresses: &[impl Display]) -> ClientError {
+        let lines = addresses.iter().zip(&self.candidates).map(|(address, candidate)| {
+            let fallback = if candidate.is_pending { "no answer" } else { "not tried" };
+            format!("  {address}: {}", candidate.last_failure.as_deref().unwrap_or(fallback))
+        });
+        let report = lines.collect::<Vec<_>>().join("\n");
+        if self.is_in_doubt() {
+            ClientError::OutcomeUnknown(report)
+        } else {
+            ClientError::Unreachable(report)
+        }
+    }
+}
+
+#[derive(Debug, Default)]
 pub(crate) struct Failover {
-    transport: Transport,
     /// The controller that answered last.
     preferred_index: AtomicUsize,
 }
 
 impl Failover {
-    pub fn new(transport: Transport) -> Self {
-        Self { transport, preferred_index: AtomicUsize::new(0) }
-    }
-
-    pub async fn send(&self, call: &Call, timeout: Duration) -> Result<Bytes, ClientError> {
+    /// Calls `send(index, is_final)` for indexes of `addresses` until `call` has a definite result.
+    pub async fn run<Response: Future<Output = Result<Bytes, Failure>>>(
+        &self,
+        addresses: &[impl Display],
+        call: &Call,
+        timeout: Duration,
+        send: impl Fn(usize, bool) -> Response,
+    ) -> Result<Bytes, ClientError> {
         let deadline = Instant::now() + timeout.min(MAX_TIMEOUT) + call.hold_time;
-        let is_write = call.idempotency_key.is_some();
-        let mut candidates = vec![Candidate::default(); self.transport.addresses.len()];
-        let mut next_index = self.preferred_index.load(Ordering::Relaxed);
-        let mut hedge_at = Instant::now();
-        let mut attempts = FuturesUnordered::new();
-        let mut has_lost_attempt = false;
+        let mut attempts = Attempts {
+            candidates: vec![Candidate::default(); addresses.len()],
+            next_index: self.preferred_index.load(Ordering::Relaxed),
+            hedge_at: Instant::now(),
+            is_write: call.idempotency_key.is_some(),
+            has_lost_attempt: false,
+        };
+        let mut pending = FuturesUnordered::new();
         loop {
-            let next = select_candidate(&candidates, next_index, hedge_at);
-            if next.is_none() && attempts.is_empty() {
-                break;
+            let next = attempts.select_next();
+            if next.is_none() && pending.is_empty() {
+                return Err(attempts.to_error(addresses));
             }
-            let (next_candidate, start_at) = next.unwrap_or((0, deadline));
-            let is_in_doubt = is_write && (has_lost_attempt || !attempts.is_empty());
             tokio::select! {
                 biased;
-                Some(attempt) = attempts.next() => {
-                    let (index, is_final, result): (usize, bool, _) = attempt;
-                    let candidate = &mut candidates[index];
-                    candidate.is_pending = false;
-                    candidate.retry_at = Some(Instant::now() + RETRY_DELAY);
-                    hedge_at = Instant::now();
-                    let others_in_doubt = is_write && (has_lost_attempt || !attempts.is_empty());
-                    candidate.last_failure = Some(match result {
-                        Ok(body) => {
-                            self.preferred_index.store(index, Ordering::Relaxed);
-                            return Ok(body);
-                        }
-                        Err(Failure::Refused(problem)) if !others_in_doubt || is_final && is_committed(&problem) => {
-                            self.preferred_index.store(index, Ordering::Relaxed);
-                            return Err(ClientError::Refused(problem));
-                        }
-                        // The credential expired, or was revoked, after an earlier attempt.
-                        Err(Failure::Refused(problem)) if is_final && has_lost_attempt => {
-                            return Err(ClientError::OutcomeUnknown(format!("  {problem}")));
-                        }
-                        Err(Failure::Refused(problem)) if is_final => return Err(ClientError::Refused(problem)),
-                        Err(Failure::Refused(problem)) => problem.message,
-                        Err(Failure::Unavailable(cause)) => cause,
-                        Err(Failure::Untrusted(cause)) => {
-                            candidate.is_untrusted = true;
-                            format!("{cause}; check `trust_anchors` in the configuration file")
-                        }
-                        Err(Failure::InDoubt(cause)) => {
-                            has_lost_attempt = true;
-                            cause
-                        }
-                    });
-                }
-                () = sleep_until(deadline) => break,
-                () = wait_until(start_at), if next.is_some() => {
-                    let index = next_candidate;
-                    candidates[index].is_pending = true;
-                    next_index = index + 1;
-                    hedge_at = Instant::now() + call.hold_time + HEDGE_DELAY;
-                    attempts.push(async move {
-                        (index, is_in_doubt, self.transport.send(index, call, is_in_doubt).await)
-                    });
+                Some((index, is_final, result)) = pending.next() => match result {
+                    Ok(body) => {
+                        self.preferred_index.store(index, Ordering::Relaxed);
+                        return Ok(body);
+                    }
+                    Err(failure) => attempts.record_failure(index, is_final, failure).map_or(Ok(()), Err)?,
+                },
+                () = sleep_until(deadline) => return Err(attempts.to_error(addresses)),
+                Some(index) = wait_for_turn(next) => {
+                    let is_final = attempts.record_start(index, call.hold_time);
+                    pending.push(send(index, is_final).map(move |result| (index, is_final, result)));
                 }
             }
         }
-        let report = self.describe_failures(&candidates);
-        Err(match is_write && (has_lost_attempt || !attempts.is_empty()) {
-            true => ClientError::OutcomeUnknown(report),
-            false => ClientError::Unreachable(report),
-        })
-    }
-
-    fn describe_failures(&self, candidates: &[Candidate]) -> String {
-        let lines = self.transport.addresses.iter().zip(candidates).map(|(address, candidate)| {
-            let fallback = if candidate.is_pending { "no answer" } else { "not tried" };
-            format!("  {address}: {}", candidate.last_failure.as_deref().unwrap_or(fallback))
-        });
-        lines.collect::<Vec<_>>().join("\n")
     }
 }
 
-/// Returns whether a controller commits `problem` when it refuses a final attempt.
-fn is_committed(problem: &Problem) -> bool {
-    problem.code != ProblemCode::Unauthenticated
-}
-
-/// Returns at once for a past `time`, which the timer would round up to its next millisecond.
-async fn wait_until(time: Instant) {
-    if time > Instant::now() {
-        sleep_until(time).await;
+/// Returns at once if the time is past, which the timer would round up to its next millisecond.
+async fn wait_for_turn(next: Option<(usize, Instant)>) -> Option<usize> {
+    let (index, start_at) = next?;
+    if start_at > Instant::now() {
+        sleep_until(start_at).await;
     }
+    Some(index)
 }
 
-/// Returns the first idle controller from `first_index` on, and when to ask it.
-fn select_candidate(
-    candidates: &[Candidate],
-    first_index: usize,
-    hedge_at: Instant,
-) -> Option<(usize, Instant)> {
-    let mut indexes = (0..candidates.len()).map(|offset| (first_index + offset) % candidates.len());
-    let index = indexes.find(|&it| !candidates[it].is_pending && !candidates[it].is_untrusted)?;
-    Some((index, candidates[index].retry_at.map_or(hedge_at, |retry_at| retry_at.max(hedge_at))))
-}
+#[cfg(test)]
+mod tests;

@@ -133,19 +133,19 @@ async fn wait_for_change(
 #[utoipa::path(post, path = "/v1/changes/{id}/abort", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::Abort(id)).await
+    submission.submit_bodiless(Action::Abort(id)).await
 }
 
 /// Let a renumber with `manual_retire` retire its old addresses
 #[utoipa::path(post, path = "/v1/changes/{id}/approve-retire", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn approve_retire(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::ApproveRetire(id)).await
+    submission.submit_bodiless(Action::ApproveRetire(id)).await
 }
 
 /// Let a change's deadline cut off more than 100 nodes and more than half the fleet
 #[utoipa::path(post, path = "/v1/changes/{id}/approve-cut-off", tag = "changes", params(("id" = u64, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn approve_cut_off(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::ApproveCutOff(id)).await
+    submission.submit_bodiless(Action::ApproveCutOff(id)).await
 }

@@ -158,21 +158,21 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
 #[utoipa::path(post, path = "/v1/nodes/{name}/confirm-down", tag = "nodes", params(("name" = String, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn confirm_down(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::ConfirmDown(name)).await
+    submission.submit_bodiless(Action::ConfirmDown(name)).await
 }
 
 /// Expel a node for good. It keeps its name and address
 #[utoipa::path(post, path = "/v1/nodes/{name}/revoke", tag = "nodes", params(("name" = String, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn revoke_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::Revoke(name)).await
+    submission.submit_bodiless(Action::Revoke(name)).await
 }
 
 /// Revoke a node, free its name and quarantine its address
 #[utoipa::path(post, path = "/v1/nodes/{name}/remove", tag = "nodes", params(("name" = String, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::Remove(name)).await
+    submission.submit_bodiless(Action::Remove(name)).await
 }
 
 /// Reserve names, addresses and tags for nodes that enroll later

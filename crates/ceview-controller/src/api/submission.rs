@@ -135,6 +135,15 @@ impl Submission {
         Ok(body)
     }
 
+    /// Submits the action of a route without a body. An option in a body must not go unnoticed.
+    pub async fn submit_bodiless(self, action: Action) -> JsonResult<Outcome> {
+        if !matches!(self.body.trim_ascii(), b"" | b"{}" | b"null") {
+            return Err(ApiError::invalid("this route takes no body")
+                .with_help("dry_run is a query parameter"));
+        }
+        self.submit_action(action).await
+    }
+
     /// Submits an action that does not depend on the state.
     pub async fn submit_action(self, action: Action) -> JsonResult<Outcome> {
         self.submit(move |_| Ok(action.clone().into())).await

@@ -80,7 +80,7 @@ async fn create_token(State(api): State<Api>, submission: Submission) -> JsonRes
 #[utoipa::path(post, path = "/v1/tokens/{id}/revoke", tag = "tokens", params(("id" = String, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn revoke_token(Path(id): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_action(Action::RevokeToken(id)).await
+    submission.submit_bodiless(Action::RevokeToken(id)).await
 }
 
 fn parse_secret(text: &str) -> Result<[u8; 32], ApiError> {

@@ -1,0 +1,112 @@
+//! Drives the failover with scripted controllers, in virtual time.
+
+use std::cell::RefCell;
+
+use hyper::Method;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+enum Behavior {
+    Accept,
+    AcceptSlowly,
+    Refuse,
+    RefuseSlowly,
+    RefuseToken,
+    Down,
+    Untrusted,
+    DropConnection,
+    Paused,
+}
+
+use Behavior::*;
+
+async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
+    let refuse = |code| Failure::Refused(Problem { code, message: "no".into(), help: None });
+    if matches!(behavior, AcceptSlowly | RefuseSlowly) {
+        tokio::time::sleep(Duration::from_millis(700)).await;
+    }
+    match behavior {
+        Accept | AcceptSlowly => Ok(Bytes::new()),
+        Refuse | RefuseSlowly => Err(refuse(ProblemCode::Conflict)),
+        RefuseToken => Err(refuse(ProblemCode::Unauthenticated)),
+        Down => Err(Failure::Unavailable("connection refused".into())),
+        Untrusted => Err(Failure::Untrusted("unknown issuer".into())),
+        DropConnection => Err(Failure::InDoubt("connection reset".into())),
+        Paused => std::future::pending().await,
+    }
+}
+
+/// Returns the outcome, the elapsed milliseconds, and the index and finality of each attempt.
+async fn run_call(
+    failover: &Failover,
+    behaviors: &[Behavior],
+    is_write: bool,
+) -> (&'static str, u128, Vec<(usize, bool)>) {
+    let call = Call {
+        method: Method::POST,
+        path_and_query: String::new(),
+        body: Bytes::new(),
+        idempotency_key: is_write.then_some(1),
+        hold_time: Duration::ZERO,
+    };
+    let (started_at, attempts) = (Instant::now(), RefCell::new(Vec::new()));
+    let send = |index, is_final| {
+        attempts.borrow_mut().push((index, is_final));
+        respond(behaviors[index])
+    };
+    let outcome = match failover.run(&vec!["address"; behaviors.len()], &call, TIMEOUT, send).await
+    {
+        Ok(_) => "accepted",
+        Err(ClientError::Refused(_)) => "refused",
+        Err(ClientError::Unreachable(_)) => "unreachable",
+        Err(ClientError::OutcomeUnknown(_) | ClientError::Response(_)) => "unknown",
+    };
+    (outcome, started_at.elapsed().as_millis(), attempts.into_inner())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_refused_only_when_no_attempt_can_still_take_effect() {
+    let test_cases: [(&[Behavior], _, _, &[_]); 10] = [
+        (&[Accept, Accept], "accepted", 0, &[(0, false)]),
+        (&[Down, Refuse], "refused", 0, &[(0, false), (1, false)]),
+        (&[Paused, Accept], "accepted", 500, &[(0, false), (1, true)]),
+        (&[Paused, Refuse], "refused", 500, &[(0, false), (1, true)]),
+        (&[DropConnection, Refuse], "refused", 0, &[(0, false), (1, true)]),
+        (&[DropConnection, RefuseToken], "unknown", 0, &[(0, false), (1, true)]),
+        (&[AcceptSlowly, Paused], "accepted", 700, &[(0, false), (1, true)]),
+        (&[RefuseSlowly, Paused], "refused", 1450, &[(0, false), (1, true), (0, true)]),
+        (&[Paused, Paused], "unknown", 3000, &[(0, false), (1, true)]),
+        (&[Untrusted, Untrusted], "unreachable", 0, &[(0, false), (1, false)]),
+    ];
+    for (behaviors, outcome, elapsed_ms, attempts) in test_cases {
+        let actual = run_call(&Failover::default(), behaviors, true).await;
+        assert_eq!(actual, (outcome, elapsed_ms, attempts.to_vec()), "behaviors={behaviors:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_write_that_may_have_arrived_has_an_unknown_outcome() {
+    for (behaviors, is_write, expected) in [
+        ([Down, Down], true, "unreachable"),
+        ([Down, DropConnection], true, "unknown"),
+        ([Paused, DropConnection], false, "unreachable"),
+    ] {
+        let (outcome, elapsed_ms, attempts) =
+            run_call(&Failover::default(), &behaviors, is_write).await;
+        assert_eq!((outcome, elapsed_ms), (expected, 3000), "behaviors={behaviors:?}");
+        assert!((10..=122).contains(&attempts.len()), "attempt_count={}", attempts.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_call_starts_with_the_controller_that_answered() {
+    let failover = Failover::default();
+    assert_eq!(run_call(&failover, &[Paused, Down, Accept], false).await.1, 500);
+    assert_eq!(
+        run_call(&failover, &[Paused, Down, Accept], false).await,
+        ("accepted", 0, vec![(2, false)])
+    );
+}

@@ -1,0 +1,197 @@
+//! A cluster in a temporary directory, in which commands run with that directory as their own.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+
+#[derive(Debug)]
+pub struct Output {
+    pub status: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+pub fn build_command(directory: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+    command.args(line.split_whitespace()).current_dir(directory).stdin(Stdio::null());
+    command.env_remove("CEVIEW_CONFIG").env("HOME", directory);
+    command
+}
+
+pub fn run_command(mut command: Command) -> Output {
+    let output = command.output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    let status = output.status.code().unwrap_or_else(|| panic!("{command:?} crashed: {stderr}"));
+    Output { status, stdout, stderr }
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected_parts: &[&str]) {
+    for expected in expected_parts {
+        assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+    }
+}
+
+pub fn render_policy(grants: &[(&str, &str, &str)]) -> String {
+    let render = |&(source, destination, service): &(&str, &str, &str)| {
+        format!(
+            "    {{\"src\": [\"{source}\"], \"dst\": [\"{destination}\"], \"ip\": [\"{service}\"]}},\n"
+        )
+    };
+    format!("{{\n  \"grants\": [\n{}  ],\n}}\n", grants.iter().map(render).collect::<String>())
+}
+
+pub struct Cluster {
+    directory: TempDir,
+    lab: Value,
+    agents: RefCell<Vec<(String, Child)>>,
+}
+
+impl Cluster {
+    pub fn start(controller_count: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let line = format!("lab up --dir lab --nodes 0 --controllers {controller_count} --json");
+        let output = run_command(build_command(directory.path(), &line));
+        assert_eq!(output.status, 0, "{output:?}");
+        Self {
+            directory,
+            lab: serde_json::from_str(&output.stdout).unwrap(),
+            agents: RefCell::default(),
+        }
+    }
+
+    /// Starts one controller, and reserves `server` and `scanner` with the tags of those names.
+    pub fn start_with_inventory() -> Self {
+        let cluster = Self::start(1);
+        let inventory = "name,address,tags,user\nscanner,10.10.2.7,tag:scanner,\nserver,10.10.1.5,tag:server,\n";
+        cluster.write_file("inventory.csv", inventory);
+        cluster.succeed("inventory import inventory.csv");
+        cluster
+    }
+
+    /// Also enrolls both nodes, and lets `scanner` reach tcp:443 on `server` by rule change 1.
+    pub fn start_with_nodes() -> Self {
+        let cluster = Self::start_with_inventory();
+        cluster.start_agent("server", "--tag server", "");
+        cluster.start_agent("scanner", "--tag scanner", "");
+        cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")], "--wait complete");
+        wait_until("the nodes are peered", || {
+            cluster.get_json("node show server")["peer_count"] == 1
+        });
+        cluster
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.get_path(self.lab["config"].as_str().unwrap())
+    }
+
+    pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(name), contents).unwrap();
+    }
+
+    pub fn build_command(&self, line: &str) -> Command {
+        let mut command = build_command(self.directory.path(), line);
+        command.env("CEVIEW_CONFIG", self.get_config_path());
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Output {
+        run_command(self.build_command(line))
+    }
+
+    /// Returns stdout.
+    #[track_caller]
+    pub fn succeed(&self, line: &str) -> String {
+        let output = self.run(line);
+        assert_eq!(output.status, 0, "line={line:?} {output:?}");
+        output.stdout
+    }
+
+    #[track_caller]
+    pub fn get_json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.succeed(&format!("{line} --json"))).unwrap()
+    }
+
+    /// Asserts the exit status and message of a command, and that it changed nothing.
+    #[track_caller]
+    pub fn refuse(&self, line: &str, expected_status: i32, expected_message: &str) {
+        let audit = self.get_json("audit");
+        let output = self.run(line);
+        assert_eq!(
+            (output.status, &*output.stdout),
+            (expected_status, ""),
+            "line={line:?} {output:?}"
+        );
+        assert_contains(&output.stderr, &[expected_message]);
+        assert_eq!(self.get_json("audit"), audit, "line={line:?}");
+    }
+
+    #[track_caller]
+    pub fn apply_grants(&self, grants: &[(&str, &str, &str)], options: &str) -> Value {
+        self.write_file("policy.hujson", render_policy(grants));
+        self.get_json(&format!("policy apply policy.hujson {options}"))
+    }
+
+    /// Enrolls `name` with a new token, and waits until it is live.
+    pub fn start_agent(&self, name: &str, token_options: &str, agent_options: &str) {
+        let token = self.succeed(&format!("token create {token_options}"));
+        let index = self.agents.borrow().len();
+        let line = format!(
+            "agent --data-dir agent-{index} --listen 127.0.0.1:0 --name {name} --token {token} {agent_options}"
+        );
+        let log = std::fs::File::create(self.get_path(&format!("{name}.log"))).unwrap();
+        let agent = self.build_command(&line).stderr(log).spawn().unwrap();
+        self.agents.borrow_mut().push((name.into(), agent));
+        self.wait_for_node_state(name, "live");
+    }
+
+    /// Kills the agent, which leaves its lease in place, and waits until the node is offline.
+    pub fn kill_agent(&self, name: &str) {
+        for (_, agent) in self.agents.borrow_mut().iter_mut().filter(|agent| agent.0 == name) {
+            agent.kill().unwrap();
+        }
+        self.wait_for_node_state(name, "offline");
+    }
+
+    #[track_caller]
+    pub fn wait_for_node_state(&self, name: &str, state: &str) {
+        wait_until(&format!("{name} is {state}"), || {
+            let nodes = self.get_json(&format!("node list --state {state}"));
+            nodes.as_array().unwrap().iter().any(|node| node["name"] == name)
+        });
+    }
+
+    pub fn signal_controller(&self, index: usize, signal: rustix::process::Signal) {
+        let pid = self.lab["controllers"][index]["pid"].as_i64().unwrap();
+        rustix::process::kill_process(rustix::process::Pid::from_raw(pid as i32).unwrap(), signal)
+            .unwrap();
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for (_, agent) in self.agents.get_mut() {
+            let _ = agent.kill().and_then(|()| agent.wait());
+        }
+        let _ = self.build_command("lab down --dir lab").output();
+    }
+}

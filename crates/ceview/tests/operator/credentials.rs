@@ -1,0 +1,86 @@
+use ceview_api::{Config, format_operator_token};
+use serde_json::Value;
+
+use crate::cluster::{Cluster, assert_contains, wait_until};
+
+const WRITES: [&str; 15] = [
+    "policy apply policy.hujson",
+    "policy rollback 1",
+    "renumber 100.64.0.0/10",
+    "key rotate --all",
+    "change abort 1",
+    "change approve-retire 1",
+    "change approve-cut-off 1",
+    "node tag server a",
+    "node confirm-down server",
+    "node revoke server",
+    "node remove server",
+    "inventory import inventory.csv",
+    "token create --operator other",
+    "token revoke 0123",
+    "settings set drain=9s",
+];
+
+fn get_token_state(cluster: &Cluster, token: &Value) -> Value {
+    let tokens = cluster.get_json("token list --all");
+    tokens.as_array().unwrap().iter().find(|it| it["id"] == token["id"]).unwrap()["state"].clone()
+}
+
+#[test]
+fn a_wrong_expired_revoked_or_read_only_token_changes_nothing() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.apply_grants(&[], "");
+    cluster.succeed("token create --operator viewer --read-only --write-config read-only.toml");
+    let expired =
+        cluster.get_json("token create --operator old --expires 1ms --write-config expired.toml");
+    let revoked = cluster.get_json("token create --operator gone --write-config revoked.toml");
+    cluster.succeed("settings set drain=1s --config revoked.toml");
+    assert_eq!(cluster.get_json("audit --limit 1")[0]["actor"], "gone");
+    cluster.succeed(&format!("token revoke {}", revoked["id"].as_str().unwrap()));
+    wait_until("the token has expired", || get_token_state(&cluster, &expired) == "expired");
+    let mut config = Config::load(&cluster.get_config_path()).unwrap();
+    for (name, token) in [
+        ("wrong.toml", format_operator_token(&[1; 32])),
+        ("enroll.toml", cluster.succeed("token create")),
+    ] {
+        config.token = token;
+        config.save(&cluster.get_path(name)).unwrap();
+    }
+
+    let invalid = [
+        ("wrong", "is unknown"),
+        ("enroll", "is unknown"),
+        ("expired", "has expired"),
+        ("revoked", "was revoked"),
+    ];
+    for (name, message) in invalid {
+        cluster.refuse(&format!("node list --config {name}.toml"), 1, message);
+        cluster.refuse(&format!("policy get --stale --config {name}.toml"), 1, message);
+    }
+    for (name, message) in invalid.into_iter().chain([("read-only", "is read-only")]) {
+        for line in WRITES {
+            cluster.refuse(&format!("{line} --config {name}.toml"), 1, message);
+        }
+    }
+    let audit = cluster.get_json("audit");
+    cluster.succeed("node list --config read-only.toml");
+    cluster.succeed("renumber 100.64.0.0/10 --dry-run --config read-only.toml");
+    assert_eq!(cluster.get_json("audit"), audit);
+}
+
+#[test]
+fn an_enrollment_token_stops_at_its_use_limit_and_is_never_listed() {
+    let cluster = Cluster::start(1);
+    let single = cluster.get_json("token create --tag a b");
+    assert_eq!(single["scope"]["remaining_uses"], 1);
+    assert!(single["expires_unix_ms"].is_u64());
+    let reusable = cluster.get_json("token create --tag a --reusable --expires never");
+    assert!(reusable["scope"]["remaining_uses"].is_null() && reusable["expires_unix_ms"].is_null());
+    cluster.start_agent("first", "--tag a --uses 1", "");
+    assert_contains(
+        &cluster.succeed("token list --all"),
+        &["used_up", "enrolls 1 node as tag:a tag:b"],
+    );
+    let listings = cluster.succeed("token list --all --json") + &cluster.succeed("audit --json");
+    assert!(!listings.contains("ceview1-") && !listings.contains("ceview-operator-"));
+}

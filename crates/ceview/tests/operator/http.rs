@@ -1,0 +1,179 @@
+//! Uses the API as a client without this project's library would.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_api::{Config, MAX_BODY_BYTES};
+use ceview_proto::tls;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, assert_contains};
+
+struct HttpClient {
+    config: Config,
+}
+
+impl HttpClient {
+    fn new(cluster: &Cluster) -> Self {
+        Self { config: Config::load(&cluster.get_config_path()).unwrap() }
+    }
+
+    /// `target` is the method and the path. Each of `headers` ends with CRLF.
+    fn open(&self, target: &str, headers: &str, body: &str) -> impl BufRead + use<> {
+        let config =
+            tls::build_client_config(&self.config.parse_trust_anchors().unwrap(), "http/1.1");
+        let connection =
+            rustls::ClientConnection::new(Arc::new(config.unwrap()), tls::get_controller_name());
+        let socket = TcpStream::connect(&self.config.controllers[0]).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+        let mut stream = rustls::StreamOwned::new(connection.unwrap(), socket);
+        let (token, length) = (&self.config.token, body.len());
+        let request = format!(
+            "{target} HTTP/1.1\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {length}\r\n{headers}\r\n{body}"
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        BufReader::new(stream)
+    }
+
+    fn send(&self, target: &str, headers: &str, body: &str) -> (u16, String) {
+        let mut response = String::new();
+        self.open(target, headers, body).read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+    }
+
+    fn send_for_json(&self, target: &str, headers: &str, body: &str) -> (u16, Value) {
+        let (status, body) = self.send(target, headers, body);
+        (status, serde_json::from_str(&body).unwrap_or_else(|_| panic!("{target}: {body}")))
+    }
+}
+
+#[test]
+fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin() {
+    let cluster = Cluster::start(1);
+    let (mut stranger, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
+    stranger.config.token = "wrong".into();
+    viewer.config.token =
+        cluster.succeed("token create --operator viewer --read-only").trim().into();
+    let (_, document) = stranger.send_for_json("GET /v1/openapi.json", "", "");
+    let paths = document["paths"].as_object().unwrap();
+    assert!(
+        paths.len() > 30
+            && paths["/v1/policy"].get("get").is_some()
+            && paths["/v1/policy"].get("post").is_some()
+    );
+    for (template, operations) in paths {
+        for method in operations.as_object().unwrap().keys() {
+            let target = format!(
+                "{} {}",
+                method.to_uppercase(),
+                template.replace("{id}", "1").replace("{name}", "a")
+            );
+            let expected = if template.ends_with('z') { 200 } else { 401 };
+            assert_eq!(stranger.send(&target, "", "").0, expected, "{target}");
+            if method == "post" || template == "/v1/backup" {
+                assert_eq!(viewer.send(&target, "", "").0, 403, "{target}");
+            }
+        }
+    }
+    for reference in document.to_string().split("#/components/schemas/").skip(1) {
+        let name = reference.split('"').next().unwrap();
+        assert!(document["components"]["schemas"].get(name).is_some(), "schema={name}");
+    }
+    let (_, metrics) = viewer.send("GET /metrics", "", "");
+    assert_contains(
+        &metrics,
+        &["ceview_has_leader 1", "ceview_nodes{state=\"live\"} 0", "status=\"403\""],
+    );
+}
+
+#[test]
+fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
+    let cluster = Cluster::start_with_inventory();
+    let client = HttpClient::new(&cluster);
+    let apply = |headers, if_match: u64| {
+        let body = json!({ "text": "{}", "options": { "if_match": if_match } }).to_string();
+        let (status, outcome) = client.send_for_json("POST /v1/policy", headers, &body);
+        (status, outcome["change"]["id"].as_u64())
+    };
+    assert_eq!(apply("Idempotency-Key: late\r\nCeview-Final-Attempt: true\r\n", 1), (409, None));
+    assert_eq!(apply("Idempotency-Key: plain\r\n", 1), (409, None));
+    assert_eq!(apply("Idempotency-Key: first\r\n", 0), (200, Some(1)));
+    assert_eq!(
+        apply("Idempotency-Key: first\r\nCeview-Final-Attempt: true\r\n", 0),
+        (200, Some(1))
+    );
+    assert_eq!(apply("Idempotency-Key: late\r\n", 1), (409, None));
+    assert_eq!(apply("Idempotency-Key: plain\r\n", 1), (200, Some(2)));
+
+    let body = r#"{"scope": {"type": "enroll", "tags": ["a"]}}"#;
+    let statuses =
+        [(); 2].map(|()| client.send("POST /v1/tokens", "Idempotency-Key: k\r\n", body).0);
+    assert_eq!(statuses, [200, 409]);
+    assert_eq!(cluster.get_json("token list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn malformed_requests_get_a_problem_and_change_nothing() {
+    let cluster = Cluster::start_with_inventory();
+    let (client, audit) = (HttpClient::new(&cluster), cluster.get_json("audit"));
+    let (oversized, nested) = (" ".repeat(MAX_BODY_BYTES + 1), "[".repeat(100_000));
+    for (target, body, expected_status, expected_message) in [
+        ("POST /v1/policy", "{", 400, "EOF"),
+        ("POST /v1/policy", r#"{"text": "{}"} trailing"#, 400, "trailing"),
+        ("POST /v1/policy", r#"{"text": "{}", "options": {"ifmatch": 5}}"#, 400, "ifmatch"),
+        ("POST /v1/policy?dryrun=true", r#"{"text": "{}"}"#, 400, "dryrun"),
+        ("POST /v1/policy", &oversized, 413, "limit"),
+        ("POST /v1/settings", &format!("{{\"a\": {nested}"), 400, "recursion limit"),
+        ("POST /v1/nodes/server/revoke", r#"{"dry_run": true}"#, 400, "takes no body"),
+        ("POST /v1/tokens?dry_run=true", r#"{"scope": {"type": "enroll"}}"#, 400, "dry_run"),
+        ("GET /v1/changes/first", "", 400, "first"),
+        ("GET /v1/changes?after=x", "", 400, "cursor"),
+        ("GET /v1/nodes?state=lost", "", 400, "lost"),
+        ("DELETE /v1/nodes/server", "", 404, "no route"),
+    ] {
+        let (status, problem) = client.send_for_json(target, "", body);
+        assert_eq!(status, expected_status, "{target}: {problem}");
+        assert_contains(problem["message"].as_str().unwrap(), &[expected_message]);
+    }
+    TcpStream::connect(&client.config.controllers[0]).unwrap().write_all(&[0xff; 512]).unwrap();
+    assert_eq!(cluster.get_json("audit"), audit);
+
+    let (_, page) = client.send_for_json("GET /v1/nodes?limit=1", "", "");
+    assert_eq!([&page["next"], &page["total_count"]], [&json!("scanner"), &json!(2)]);
+    let (_, page) = client.send_for_json("GET /v1/nodes?limit=1&after=scanner", "", "");
+    assert_eq!([&page["items"][0]["name"], &page["next"]], [&json!("server"), &Value::Null]);
+}
+
+#[test]
+fn the_event_stream_resumes_follows_and_ends_with_its_token() {
+    let cluster = Cluster::start(1);
+    let mut client = HttpClient::new(&cluster);
+    let token = cluster.get_json("token create --operator viewer --read-only");
+    client.config.token = token["token"].as_str().unwrap().into();
+    let sequence = cluster.get_json("overview")["last_event_sequence"].as_u64().unwrap();
+    let stream =
+        client.open("GET /v1/events/stream", &format!("Last-Event-ID: {}\r\n", sequence - 1), "");
+    let mut events = stream.lines().filter_map(|line| {
+        serde_json::from_str::<Value>(line.unwrap().strip_prefix("data: ")?).ok()
+    });
+    assert_eq!(events.next().unwrap()["sequence"], sequence);
+    cluster.apply_grants(&[], "");
+    let states: Vec<_> = events.by_ref().take(4).map(|event| event["state"].clone()).collect();
+    assert_eq!(json!(states), json!([null, "running", "enforced", "complete"]));
+    cluster.succeed(&format!("token revoke {}", token["id"].as_str().unwrap()));
+    assert_eq!(events.next(), None);
+
+    let mut follower = cluster
+        .build_command("events --follow --limit 1")
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert_contains(&lines.next().unwrap().unwrap(), &["revoke token"]);
+    cluster.succeed("settings set drain=7s");
+    assert_contains(&lines.next().unwrap().unwrap(), &["set drain=7s"]);
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+}

@@ -1,0 +1,9 @@
+//! Runs the operator's commands and the HTTP API against real controllers and agents.
+
+mod cluster;
+mod credentials;
+mod failover;
+mod http;
+mod nodes;
+mod policy;
+mod transitions;

@@ -1,0 +1,92 @@
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, assert_contains, run_command};
+
+fn list_names(cluster: &Cluster, filter: &str) -> Value {
+    let nodes = cluster.get_json(&format!("node list {filter}"));
+    nodes.as_array().unwrap().iter().map(|node| node["name"].clone()).collect()
+}
+
+#[test]
+fn imported_nodes_enroll_with_their_addresses_and_tags() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.start_agent("scanner", "", "");
+    cluster.start_agent("laptop", "--user ada@example.com", "");
+    let node = cluster.get_json("node show 10.10.2.7");
+    assert_eq!([&node["name"], &node["tags"]], [&json!("scanner"), &json!(["tag:scanner"])]);
+    assert_eq!(node["public_keys"].as_array().unwrap().len(), 1);
+    assert_eq!(list_names(&cluster, ""), json!(["laptop", "scanner", "server"]));
+    assert_eq!(list_names(&cluster, "--state reserved"), json!(["server"]));
+    assert_eq!(list_names(&cluster, "--tag scanner"), json!(["scanner"]));
+    assert_eq!(list_names(&cluster, "--search ADA@"), json!(["laptop"]));
+    assert_contains(&cluster.succeed("overview"), &["2 live, 1 reserved"]);
+
+    let export = cluster.succeed("inventory export");
+    assert_contains(&export, &[",,ada@example.com\n", "server,10.10.1.5,tag:server,\n"]);
+    cluster.write_file("export.csv", &export);
+    cluster.succeed("inventory import export.csv");
+    assert_eq!(cluster.succeed("inventory export"), export);
+}
+
+#[test]
+fn a_node_is_listed_as_lagging_then_replaced_revoked_and_removed() {
+    let cluster = Cluster::start_with_nodes();
+    let old_node = cluster.get_json("node show scanner");
+    cluster.kill_agent("scanner");
+    cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:80")], "");
+    assert_eq!(list_names(&cluster, "--lag --state offline"), json!(["scanner"]));
+    assert_eq!(list_names(&cluster, "--lag 100"), json!([]));
+
+    cluster.start_agent("scanner", "--replace scanner", "");
+    let node = cluster.get_json("node show scanner");
+    assert_eq!(node["addresses"], old_node["addresses"]);
+    assert_ne!(node["public_keys"], old_node["public_keys"]);
+
+    assert_eq!(cluster.get_json("node revoke scanner --dry-run")["kind"], "revocation");
+    assert_eq!(cluster.get_json("node show scanner")["state"], "live");
+    assert_eq!(cluster.get_json("node revoke scanner --wait complete")["state"], "complete");
+    assert_eq!(list_names(&cluster, "--state revoked"), json!(["scanner"]));
+    assert!(!cluster.succeed("inventory export").contains("scanner"));
+    cluster.succeed("node remove scanner");
+    assert_eq!(list_names(&cluster, ""), json!(["server"]));
+}
+
+#[test]
+fn concurrent_edits_of_tags_and_settings_are_all_kept() {
+    let cluster = Cluster::start_with_inventory();
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            for line in [
+                format!("node tag server --add t{index}"),
+                format!("settings set offline_deadline_by_tag.t{index}=2h"),
+            ] {
+                let command = cluster.build_command(&line);
+                scope.spawn(|| assert_eq!(run_command(command).status, 0));
+            }
+        }
+    });
+    assert_eq!(cluster.get_json("node show server")["tags"].as_array().unwrap().len(), 9);
+    assert_eq!(
+        cluster.get_json("settings get offline_deadline_by_tag").as_object().unwrap().len(),
+        8
+    );
+}
+
+#[test]
+fn every_setting_can_be_set_read_and_audited() {
+    let cluster = Cluster::start(1);
+    let assignments = "drain=3s grace=11s key_lifetime=5h offline_deadline=2h offline_start_tags=tag:a,tag:b \
+        overlap=true peering_idle_timeout=7h prepeer_large_group_size=9 prepeer_small_group_size=8 \
+        replica_timeout=12s step_timeout=4s";
+    cluster.succeed(&format!("settings set {assignments} offline_deadline_by_tag.tag:a=3h"));
+    for (name, value) in assignments.split_whitespace().filter_map(|it| it.split_once('=')) {
+        assert_eq!(cluster.succeed(&format!("settings get {name}")).trim(), value, "name={name}");
+    }
+    assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 12);
+    cluster.succeed("settings set key-lifetime=none offline_deadline_by_tag.a=none");
+    assert_eq!(
+        cluster.get_json("audit --limit 1")[0]["message"],
+        "set offline_deadline_by_tag=[] key_lifetime=none"
+    );
+    assert_contains(&cluster.succeed("events --limit 1"), &["audit", "admin: set"]);
+}

@@ -1,0 +1,190 @@
+use serde_json::json;
+
+use crate::cluster::{Cluster, assert_contains, build_command, render_policy, run_command};
+
+const TESTED_POLICY: &str = r#"{
+  "grants": [{"src": ["tag:scanner"], "dst": ["tag:server"], "ip": ["tcp:443"]}],
+  "tests": [{"src": "scanner", "accept": ["server:443"], "deny": ["server:22"]}],
+}"#;
+
+#[test]
+fn apply_get_history_diff_and_rollback_agree() {
+    let cluster = Cluster::start_with_nodes();
+    let first_text = cluster.succeed("policy get");
+    assert_eq!(first_text, render_policy(&[("tag:scanner", "tag:server", "tcp:443")]));
+    let change =
+        cluster.apply_grants(&[("tag:scanner", "tag:server", "udp:53")], "--wait complete");
+    assert_eq!(
+        [&change["id"], &change["kind"], &change["state"]],
+        [&json!(2), &json!("policy"), &json!("complete")]
+    );
+    for node in cluster.get_json("node list").as_array().unwrap() {
+        assert!(node["generation"].as_u64() >= change["generation"].as_u64(), "{node} {change}");
+    }
+    let flows = &cluster.get_json("policy diff")["flows"];
+    assert_eq!(
+        [&flows["opened"][0]["services"], &flows["closed"][0]["services"]],
+        [&json!(["udp:53"]), &json!(["tcp:443"])]
+    );
+    assert_contains(
+        &cluster.succeed("policy explain scanner 10.10.1.5 udp:53"),
+        &["allowed", "line 3"],
+    );
+    assert_contains(&cluster.succeed("policy explain scanner server 443"), &["denied", "udp:53"]);
+
+    assert_eq!(cluster.get_json("policy rollback 1")["id"], 3);
+    assert_eq!(cluster.succeed("policy get"), first_text);
+    assert_contains(&cluster.succeed("policy get 2"), &["udp:53"]);
+    assert_contains(
+        &cluster.succeed("policy diff policy.hujson"),
+        &["+++ policy.hujson", "Opens", "Closes"],
+    );
+    assert_eq!(cluster.get_json("policy history").as_array().unwrap().len(), 3);
+    assert_eq!(cluster.get_json("change list")[2]["id"], 3);
+}
+
+#[test]
+fn if_match_refuses_once_another_policy_is_saved() {
+    let cluster = Cluster::start(1);
+    cluster.apply_grants(&[("*", "*", "tcp:1")], "--if-match 0");
+    cluster.refuse(
+        "policy apply policy.hujson --if-match 0",
+        1,
+        "newest saved rule change is 1, not 0",
+    );
+    let statuses = std::thread::scope(|scope| {
+        let commands =
+            [(); 8].map(|()| cluster.build_command("policy apply policy.hujson --if-match 1"));
+        commands
+            .map(|command| scope.spawn(|| run_command(command)))
+            .map(|it| it.join().unwrap().status)
+    });
+    assert_eq!(statuses.iter().filter(|&&status| status == 0).count(), 1, "{statuses:?}");
+    assert_eq!(cluster.get_json("policy get")["id"], 2);
+}
+
+#[test]
+fn bad_input_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.write_file("syntax.hujson", "{\n  \"grants\": [,\n}");
+    cluster.write_file("typo.hujson", "{\"grnts\": []}");
+    cluster.write_file("failing.hujson", TESTED_POLICY.replace("tcp:443", "tcp:22"));
+    cluster.write_file("utf16.hujson", b"\xff\xfe{\0}\0");
+    cluster.write_file("empty.hujson", "");
+    cluster.write_file("valid.hujson", TESTED_POLICY);
+    cluster.write_file("unknown.csv", "name,tags\nnobody,tag:a\n");
+    cluster.write_file("taken.csv", "name,address,tags\nfresh,10.10.9.9,\nother,10.10.1.5,\n");
+    for (line, status, message) in [
+        ("policy apply syntax.hujson", 1, "line 2"),
+        ("policy apply typo.hujson", 1, "grants"),
+        ("policy apply failing.hujson", 1, "line 3"),
+        ("policy apply utf16.hujson", 1, "not UTF-8"),
+        ("policy apply empty.hujson", 1, "line 1"),
+        ("policy apply missing.hujson", 1, "cannot read \"missing.hujson\""),
+        ("policy apply /dev/zero", 1, "size limit"),
+        ("policy apply valid.hujson --inventory unknown.csv", 1, "no node is named \"nobody\""),
+        ("policy apply valid.hujson --wait soon", 2, "invalid value"),
+        ("policy check failing.hujson", 1, "line 3"),
+        ("policy rollback 9", 1, "no change 9"),
+        ("policy explain scanner server 70000", 1, "70000"),
+        ("inventory import taken.csv", 1, "belongs to server"),
+        ("renumber 10.10.128.0/17", 1, "overlaps"),
+        ("renumber 100.64.0.0/32", 1, "100.64.0.0/32"),
+        ("renumber 100.64.0.0", 2, "invalid value"),
+        ("renumber --node scanner=10.10.1.5", 1, "both scanner and server"),
+        ("key rotate", 2, "--all"),
+        ("key rotate --all --tag a", 2, "cannot be used with"),
+        ("key rotate --tag nothing", 1, "tag:nothing"),
+        ("change show 9", 1, "no change 9"),
+        ("change wait 9", 1, "no change 9"),
+        ("change abort 9", 1, "no change 9"),
+        ("node show ../tokens", 1, "no node is named \"../tokens\""),
+        ("node revoke \u{1b}[2J", 1, "\\u{1b}[2J"),
+        ("node tag server", 2, "required"),
+        ("node tag server --add =SUM(A1)", 1, "=SUM(A1)"),
+        ("node tag server --remove sever", 1, "has no tag \"tag:sever\""),
+        ("node list --state lost", 2, "cut_off"),
+        ("token create --replace nobody", 1, "nobody"),
+        ("token create --tag a --read-only", 2, "--read-only"),
+        ("token create --operator a\u{7}b", 1, "operator name"),
+        ("token revoke 0123", 1, "no token"),
+        ("settings set drian=1s", 1, "no setting \"drian\""),
+        ("settings set drain=soon", 1, "drain"),
+        ("settings set drain=5s offline_deadline=1ms", 1, "offline_deadline=1ms"),
+    ] {
+        cluster.refuse(line, status, message);
+    }
+    assert_eq!(cluster.get_json("node list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn tags_and_rules_change_together_and_tests_guard_a_retag() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.write_file("policy.hujson", TESTED_POLICY);
+    cluster.succeed("policy apply policy.hujson");
+    cluster.succeed("node tag scanner --user ada@example.com");
+    cluster.refuse("node tag scanner reader", 1, "tests would fail");
+    cluster.write_file("policy.hujson", TESTED_POLICY.replace("tag:scanner", "tag:reader"));
+    cluster.refuse("policy apply policy.hujson", 1, "line 3");
+    cluster.write_file("retag.csv", "name,tags\nscanner,tag:reader\nserver,tag:server\n");
+    let preview = cluster.get_json("policy apply policy.hujson --inventory retag.csv --dry-run");
+    assert_eq!([&preview["flows"]["opened_count"], &preview["flows"]["closed_count"]], [0, 0]);
+    cluster.succeed("policy apply policy.hujson --inventory retag.csv");
+    let node = cluster.get_json("node show scanner");
+    assert_eq!([&node["tags"], &node["user"]], [&json!(["tag:reader"]), &json!("ada@example.com")]);
+}
+
+#[test]
+fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.kill_agent("scanner");
+    assert_eq!(cluster.apply_grants(&[], "--dry-run")["stragglers"]["total_count"], 0);
+    cluster.kill_agent("server");
+    let preview = cluster.succeed("policy apply policy.hujson --dry-run");
+    assert_contains(&preview, &["Closes", "wait for 2 offline nodes", "Could still flow"]);
+    assert_eq!(cluster.get_json("policy get")["id"], 1);
+
+    let output =
+        cluster.run("policy apply policy.hujson --wait complete --wait-timeout 300ms --json");
+    assert_eq!(output.status, 3, "{output:?}");
+    assert_contains(&output.stdout, &["\"id\": 2"]);
+    assert_eq!(cluster.run("change wait 2 --until complete --timeout 2s").status, 3);
+    let expected =
+        ["Waits for 2 offline nodes", "Can still flow", "tcp:443", "ceview node confirm-down"];
+    assert_contains(&cluster.succeed("change show 2"), &expected);
+
+    assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--dry-run")["queued_behind"], 2);
+    assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--wait saved")["state"], "queued");
+    assert_eq!(cluster.get_json("change show 3")["hold"]["change"], 2);
+    assert_eq!(cluster.get_json("change abort 3")["state"], "aborted");
+    assert_eq!(cluster.run("change wait 3").status, 1);
+    assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "--overlap")["state"], "enforced");
+
+    cluster.succeed("node confirm-down scanner");
+    assert_eq!(cluster.get_json("change wait 4 --until complete")["state"], "complete");
+    assert_contains(&cluster.succeed("node show scanner"), &["cut_off, because an operator"]);
+}
+
+#[test]
+fn check_and_completions_need_no_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = |line| run_command(build_command(directory.path(), line));
+    for (name, text) in [
+        ("policy.hujson", TESTED_POLICY),
+        (
+            "good.csv",
+            "name,address,tags,user\nscanner,10.0.0.1,tag:scanner,\nserver,10.0.0.2,tag:server,\n",
+        ),
+        (
+            "bad.csv",
+            "name,address,tags,user\nscanner,10.0.0.1,tag:other,\nserver,10.0.0.2,tag:server,\n",
+        ),
+    ] {
+        std::fs::write(directory.path().join(name), text).unwrap();
+    }
+    assert_eq!(run("policy check policy.hujson --inventory good.csv").status, 0);
+    assert_eq!(run("policy check policy.hujson --inventory bad.csv").status, 1);
+    assert_eq!(run("policy check policy.hujson").status, 2);
+    assert_contains(&run("node list").stderr, &["CEVIEW_CONFIG"]);
+    assert_contains(&run("completions bash").stdout, &["confirm-down", "--manual-retire"]);
+}

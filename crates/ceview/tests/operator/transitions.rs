@@ -1,0 +1,108 @@
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use serde_json::json;
+
+use crate::cluster::{Cluster, assert_contains, wait_until};
+
+const LITERAL_POLICY: &str = r#"// The docks' scanners.
+{
+  "hosts": {"depot": "10.10.1.5"}, // moves with the server
+  "grants": [{"src": ["10.10.2.0/24"], "dst": ["depot"], "ip": ["tcp:443"]}],
+}
+"#;
+
+#[test]
+fn literals_follow_a_renumber_with_comments_kept() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.write_file("old.hujson", LITERAL_POLICY);
+    cluster.succeed("policy apply old.hujson");
+    let preview = cluster.succeed("renumber 100.64.0.0/10 --dry-run --write-map planned.csv");
+    assert_contains(
+        &preview,
+        &["Moves 2 nodes", "100.64.2.7", "\"depot\": \"100.64.1.5\"", "No offline node"],
+    );
+    assert_eq!(cluster.succeed("policy get"), LITERAL_POLICY);
+
+    let change = cluster.get_json("renumber 100.64.0.0/10 --map planned.csv --wait complete");
+    assert_eq!([&change["kind"], &change["state"]], ["renumber", "complete"]);
+    let translated = LITERAL_POLICY.replace("10.10.", "100.64.");
+    assert_eq!(cluster.succeed("policy get"), translated);
+    assert_eq!(cluster.get_json("node show server")["addresses"], json!(["100.64.1.5"]));
+    let planned = std::fs::read_to_string(cluster.get_path("planned.csv")).unwrap();
+    assert_eq!(cluster.succeed("change address-map 3"), planned);
+
+    cluster.refuse("policy apply old.hujson", 1, &translated);
+    cluster.apply_grants(&[], "");
+    cluster.succeed("policy rollback 2");
+    assert_eq!(cluster.succeed("policy get"), translated);
+    cluster.succeed("renumber --node server=100.64.9.9 --wait complete");
+    assert_contains(&cluster.succeed("policy get"), &["\"depot\": \"100.64.9.9\"}, // moves"]);
+}
+
+#[test]
+fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
+    let cluster = Cluster::start_with_inventory();
+    let service = TcpListener::bind("127.0.0.1:0").unwrap();
+    let forward = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    cluster.start_agent(
+        "server",
+        "",
+        &format!("--expose tcp:443={}", service.local_addr().unwrap()),
+    );
+    cluster.start_agent("scanner", "", &format!("--forward tcp:{forward}=10.10.1.5:443"));
+    cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")], "");
+    cluster.succeed("renumber 100.64.0.0/10 --manual-retire");
+    wait_until("approval is awaited", || {
+        cluster.get_json("change show 2")["hold"]["kind"] == "retire_approval"
+    });
+    assert_contains(&cluster.succeed("change show 2"), &["ceview change approve-retire 2"]);
+    cluster.refuse("renumber 172.16.0.0/16", 1, "change 2 is still renumbering");
+    assert_eq!(cluster.get_json("change old-addresses 2"), json!([]));
+
+    let mut connection = TcpStream::connect(forward).unwrap();
+    std::thread::spawn(move || service.accept().unwrap().0.write_all(b"x"));
+    connection.read_exact(&mut [0]).unwrap();
+    wait_until("the use is reported", || cluster.get_json("change old-addresses 2") != json!([]));
+    assert_contains(
+        &cluster.succeed("change old-addresses 2"),
+        &["scanner  server       10.10.1.5    tcp:443"],
+    );
+    assert_eq!(
+        cluster.get_json("node show server")["addresses"],
+        json!(["100.64.1.5", "10.10.1.5"])
+    );
+    assert_eq!(cluster.get_json("change approve-retire 2 --wait complete")["state"], "complete");
+    assert_eq!(cluster.get_json("node show server")["addresses"], json!(["100.64.1.5"]));
+}
+
+#[test]
+fn an_abort_returns_to_the_old_range() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("renumber 100.64.0.0/10 --manual-retire");
+    assert_eq!(cluster.get_json("change abort 2")["state"], "aborted");
+    assert_eq!(cluster.get_json("node show server")["addresses"], json!(["10.10.1.5"]));
+    assert_eq!(cluster.get_json("change list --open"), json!([]));
+}
+
+#[test]
+fn a_rotation_names_the_offline_peer_that_it_waits_for() {
+    let cluster = Cluster::start_with_nodes();
+    let get_keys = |name| cluster.get_json(&format!("node show {name}"))["public_keys"].clone();
+    let (server_keys, scanner_keys) = (get_keys("server"), get_keys("scanner"));
+    assert_eq!(
+        cluster.get_json("key rotate --tag scanner --wait complete")["kind"],
+        "key_rotation"
+    );
+    assert_eq!(get_keys("server"), server_keys);
+    assert_ne!(get_keys("scanner")[0], scanner_keys[0]);
+
+    cluster.kill_agent("scanner");
+    let preview = cluster.get_json("key rotate --node server --dry-run");
+    assert_eq!(preview["stragglers"]["nodes"][0]["name"], "scanner");
+    assert_eq!(cluster.get_json("key rotate --node server")["state"], "enforced");
+    assert_eq!(get_keys("server")[1], server_keys[0]);
+    assert_eq!(cluster.get_json("node show scanner")["awaited_by"], json!([3]));
+    assert_eq!(cluster.get_json("change show 3")["stragglers"]["count_by_tag"]["tag:scanner"], 1);
+    cluster.refuse("key rotate --all", 1, "change 3 is still rotating");
+}
