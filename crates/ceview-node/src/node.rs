@@ -195,6 +195,9 @@ impl Node {
                     peers.into_iter().for_each(|peer| self.client.report_idle(peer))
                 }
                 Event::EndpointsChanged(endpoints) => self.client.set_endpoints(endpoints),
+                Event::OldAddressUsed(old_use) => {
+                    self.client.report_old_address_use(old_use, now.boot_ms)
+                }
                 Event::FlowRefused(_) | Event::CutOffNotice(_) => {}
             }
         }

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use ceview_model::control::PeeringRefusal;
+use ceview_model::control::{OldAddressUse, PeeringRefusal};
 use ceview_model::{Endpoints, NodeId, WireguardKey};
 use derive_more::Display;
 
@@ -24,6 +24,8 @@ pub enum Event {
     CutOffNotice(NodeId),
     /// The value for `NodeMessage::SetEndpoints` changed. Its `version` is 0.
     EndpointsChanged(Endpoints),
+    /// A local application opened a flow to the old address of a peer that has switched.
+    OldAddressUsed(OldAddressUse),
 }
 
 /// A flow, with the addresses that the local application uses.

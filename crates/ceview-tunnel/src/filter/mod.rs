@@ -5,6 +5,7 @@ mod fragments;
 
 use std::time::{Duration, Instant};
 
+use ceview_model::control::OldAddressUse;
 use ceview_model::{NodeRecord, NodeView, TCP};
 use foldhash::fast::FixedState;
 
@@ -134,7 +135,7 @@ impl Filter {
         };
         let result = self
             .continue_flow(context, output, direction, key, segment, addresses)
-            .unwrap_or_else(|| self.open_flow(context, direction, key, segment, addresses));
+            .unwrap_or_else(|| self.open_flow(context, output, direction, key, segment, addresses));
         if let Some(id) = packet.fragment_id {
             let flow = result.is_ok().then_some(key);
             self.fragments.set_flow((direction, packet.protocol, id), flow, context.now);
@@ -255,6 +256,7 @@ impl Filter {
     fn open_flow(
         &mut self,
         context: &FilterContext<'_>,
+        output: &mut Output,
         direction: Direction,
         key: FlowKey,
         segment: &Segment,
@@ -275,6 +277,15 @@ impl Filter {
         let origin = origins.iter().find(|&&origin| context.allows(origin, key));
         let mut flow = Flow::new(context, *origin.ok_or(Denial::NotAllowed)?, addresses);
         flow.observe(context.now, direction, &segment.kind);
+        let peer = context.peer;
+        if origin == Some(&Direction::Outbound)
+            && addresses.remote == peer.addresses.original()
+            && addresses.remote != peer.addresses.active()
+        {
+            let (protocol, port) = (key.protocol, key.get_service_port(Direction::Outbound));
+            let old_use = OldAddressUse { peer: peer.id, protocol, port };
+            output.events.push(crate::Event::OldAddressUsed(old_use));
+        }
         let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
         let share = NODE_FLOW_BUDGET / context.view.peers.len().max(1);
         if self.flows.len() >= share.clamp(min_limit, max_limit) {
