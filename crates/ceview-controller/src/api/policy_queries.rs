@@ -144,7 +144,7 @@ fn parse_saved_policy(text: &str) -> Result<Policy, Refusal> {
 
 pub fn diff_texts(old: &str, new: &str) -> String {
     let diff = TextDiff::configure().timeout(TEXT_DIFF_TIMEOUT).diff_lines(old, new);
-    diff.unified_diff().context_radius(2).to_string()
+    diff.unified_diff().context_radius(3).to_string()
 }
 
 /// Compares `old` on the nodes as the queued changes leave them with `new` after `retags` as well.

@@ -1,14 +1,18 @@
-//! A cluster in a temporary directory, in which commands run with that directory as their own.
+//! Runs command lines against a cluster, with the cluster's directory as their working directory.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::TempDir;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(90);
+use crate::support::{self, Agent, send_signal};
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug)]
 pub struct Output {
@@ -25,7 +29,13 @@ pub fn build_command(directory: &Path, line: &str) -> Command {
 }
 
 pub fn run_command(mut command: Command) -> Output {
-    let output = command.output().unwrap();
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (pid, (sender, receiver)) = (child.id(), mpsc::channel());
+    std::thread::spawn(move || sender.send(child.wait_with_output().unwrap()));
+    let output = receiver.recv_timeout(COMMAND_TIMEOUT).unwrap_or_else(|_| {
+        send_signal(pid, Signal::KILL);
+        panic!("{command:?} timed out: {:?}", receiver.recv())
+    });
     let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     let status = output.status.code().unwrap_or_else(|| panic!("{command:?} crashed: {stderr}"));
     Output { status, stdout, stderr }
@@ -33,11 +43,7 @@ pub fn run_command(mut command: Command) -> Output {
 
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    support::wait_until(|| (description, condition()), |&(_, is_met)| is_met);
 }
 
 #[track_caller]
@@ -57,22 +63,13 @@ pub fn render_policy(grants: &[(&str, &str, &str)]) -> String {
 }
 
 pub struct Cluster {
-    directory: TempDir,
-    lab: Value,
-    agents: RefCell<Vec<(String, Child)>>,
+    agents: RefCell<BTreeMap<String, Agent>>,
+    controllers: support::Cluster,
 }
 
 impl Cluster {
     pub fn start(controller_count: usize) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let line = format!("lab up --dir lab --nodes 0 --controllers {controller_count} --json");
-        let output = run_command(build_command(directory.path(), &line));
-        assert_eq!(output.status, 0, "{output:?}");
-        Self {
-            directory,
-            lab: serde_json::from_str(&output.stdout).unwrap(),
-            agents: RefCell::default(),
-        }
+        Self { agents: RefCell::default(), controllers: support::Cluster::start(controller_count) }
     }
 
     /// Starts one controller, and reserves `server` and `scanner` with the tags of those names.
@@ -97,11 +94,11 @@ impl Cluster {
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
-        self.directory.path().join(name)
+        self.controllers.get_path(name)
     }
 
     pub fn get_config_path(&self) -> PathBuf {
-        self.get_path(self.lab["config"].as_str().unwrap())
+        self.controllers.get_config_path()
     }
 
     pub fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
@@ -109,7 +106,7 @@ impl Cluster {
     }
 
     pub fn build_command(&self, line: &str) -> Command {
-        let mut command = build_command(self.directory.path(), line);
+        let mut command = build_command(&self.get_path(""), line);
         command.env("CEVIEW_CONFIG", self.get_config_path());
         command
     }
@@ -154,21 +151,18 @@ impl Cluster {
     /// Enrolls `name` with a new token, and waits until it is live.
     pub fn start_agent(&self, name: &str, token_options: &str, agent_options: &str) {
         let token = self.succeed(&format!("token create {token_options}"));
-        let index = self.agents.borrow().len();
-        let line = format!(
-            "agent --data-dir agent-{index} --listen 127.0.0.1:0 --name {name} --token {token} {agent_options}"
-        );
-        let log = std::fs::File::create(self.get_path(&format!("{name}.log"))).unwrap();
-        let agent = self.build_command(&line).stderr(log).spawn().unwrap();
-        self.agents.borrow_mut().push((name.into(), agent));
+        let arguments: Vec<_> =
+            ["--token", token.trim()].into_iter().chain(agent_options.split_whitespace()).collect();
+        let agent = self.controllers.spawn_agent(name, &arguments);
+        self.agents.borrow_mut().insert(name.into(), agent);
         self.wait_for_node_state(name, "live");
     }
 
-    /// Kills the agent, which leaves its lease in place, and waits until the node is offline.
+    /// Kills the agent and deletes its disk, which leaves its lease in place.
     pub fn kill_agent(&self, name: &str) {
-        for (_, agent) in self.agents.borrow_mut().iter_mut().filter(|agent| agent.0 == name) {
-            agent.kill().unwrap();
-        }
+        let mut agent = self.agents.borrow_mut().remove(name).unwrap();
+        agent.kill();
+        std::fs::remove_dir_all(&agent.data_directory).unwrap();
         self.wait_for_node_state(name, "offline");
     }
 
@@ -180,18 +174,7 @@ impl Cluster {
         });
     }
 
-    pub fn signal_controller(&self, index: usize, signal: rustix::process::Signal) {
-        let pid = self.lab["controllers"][index]["pid"].as_i64().unwrap();
-        rustix::process::kill_process(rustix::process::Pid::from_raw(pid as i32).unwrap(), signal)
-            .unwrap();
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        for (_, agent) in self.agents.get_mut() {
-            let _ = agent.kill().and_then(|()| agent.wait());
-        }
-        let _ = self.build_command("lab down --dir lab").output();
+    pub fn signal_controller(&self, index: usize, signal: Signal) {
+        send_signal(self.controllers.get_controller_pid(index), signal);
     }
 }

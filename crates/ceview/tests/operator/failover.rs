@@ -1,6 +1,6 @@
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, assert_contains};
+use crate::cluster::{Cluster, assert_contains, wait_until};
 
 #[test]
 fn commands_get_past_a_paused_controller_and_are_saved_once() {
@@ -32,7 +32,7 @@ fn without_a_majority_only_stale_reads_succeed() {
     assert_contains(&write.stderr, &["outcome of the request is unknown", "no answer"]);
 
     cluster.signal_controller(0, Signal::KILL);
-    crate::cluster::wait_until("a write is known not to be saved", || {
+    wait_until("a write is known not to be saved", || {
         let write = cluster.run("policy apply policy.hujson --timeout 1s");
         write.status == 1 && write.stderr.contains("nothing was changed")
     });

@@ -6,4 +6,6 @@ mod failover;
 mod http;
 mod nodes;
 mod policy;
+#[path = "../support/mod.rs"]
+mod support;
 mod transitions;

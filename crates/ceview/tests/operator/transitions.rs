@@ -1,9 +1,9 @@
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 
 use serde_json::json;
 
 use crate::cluster::{Cluster, assert_contains, wait_until};
+use crate::support::{allocate_address, exchange_echo, start_echo_server};
 
 const LITERAL_POLICY: &str = r#"// The docks' scanners.
 {
@@ -43,13 +43,8 @@ fn literals_follow_a_renumber_with_comments_kept() {
 #[test]
 fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     let cluster = Cluster::start_with_inventory();
-    let service = TcpListener::bind("127.0.0.1:0").unwrap();
-    let forward = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    cluster.start_agent(
-        "server",
-        "",
-        &format!("--expose tcp:443={}", service.local_addr().unwrap()),
-    );
+    let (service, forward) = (start_echo_server(), allocate_address());
+    cluster.start_agent("server", "", &format!("--expose tcp:443={service}"));
     cluster.start_agent("scanner", "", &format!("--forward tcp:{forward}=10.10.1.5:443"));
     cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")], "");
     cluster.succeed("renumber 100.64.0.0/10 --manual-retire");
@@ -60,9 +55,7 @@ fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     cluster.refuse("renumber 172.16.0.0/16", 1, "change 2 is still renumbering");
     assert_eq!(cluster.get_json("change old-addresses 2"), json!([]));
 
-    let mut connection = TcpStream::connect(forward).unwrap();
-    std::thread::spawn(move || service.accept().unwrap().0.write_all(b"x"));
-    connection.read_exact(&mut [0]).unwrap();
+    exchange_echo(&TcpStream::connect(forward).unwrap()).unwrap();
     wait_until("the use is reported", || cluster.get_json("change old-addresses 2") != json!([]));
     assert_contains(
         &cluster.succeed("change old-addresses 2"),
