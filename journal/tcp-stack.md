@@ -61,8 +61,10 @@ outage's length.
 per acknowledgement, and our receiver sends one for a whole batch. Feeding smoltcp one per covered
 segment closed the gap.
 
-The link with jitter gained nothing in rate, only in gaps. It reorders packets constantly. We did
-not find the cause; a likely one is that smoltcp's own duplicate counting still cuts its window.
+**Reordered acknowledgements.** The link with jitter had gained nothing in rate. The fault was ours:
+we replaced an old acknowledgement number with the newest, which turned each reordered pure
+acknowledgement into a duplicate, and three of those cut the window. Dropping them instead raised
+that row to 1.1-1.3 Mbit/s with gaps of at most 244 ms, and left the other rows within 7%.
 
 Options that were not built:
 

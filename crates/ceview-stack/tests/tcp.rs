@@ -106,6 +106,20 @@ async fn unread_data_outlives_time_wait() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn acknowledged_data_survives_the_loss_of_the_sender() {
+    let network = start_network();
+    let (mut client, mut server) = network.connect().await;
+    let (bytes, mut received) = (generate_bytes(500_000, 0), vec![0; 500_000]);
+    client.write_all(&bytes).await.unwrap();
+    client.wait_until_acknowledged().await.unwrap();
+    network.link.lock().conditions.loss_probability = 1.0;
+    server.read_exact(&mut received).await.unwrap();
+    assert!(received == bytes);
+    client.write_u8(0).await.unwrap();
+    assert_eq!(client.wait_until_acknowledged().await.unwrap_err().kind(), ErrorKind::TimedOut);
+}
+
+#[tokio::test(start_paused = true)]
 async fn stalled_reader_blocks_the_writer_without_failing_it() {
     let (mut client, mut server) = start_network().connect().await;
     let bytes = generate_bytes(5 << 20, 0);

@@ -265,6 +265,16 @@ fn half_close_backpressure_and_reset_reach_the_other_application() {
 }
 
 #[test]
+fn stopping_an_agent_resets_its_idle_connections() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (client, server) = mesh.connect_to_service();
+    send_signal(mesh.server.get_pid(), Signal::TERM);
+    for end in [client, server] {
+        assert_eq!(read_array::<1>(&end).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
 fn dns_and_ping_follow_the_switch_step() {
     let mesh = Mesh::start(&["icmp:*"]);
     let old_address = get_address(&mesh.cluster, "server");

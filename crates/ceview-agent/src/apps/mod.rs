@@ -20,6 +20,7 @@ mod udp_forward;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 pub use arguments::AppArgs;
@@ -33,6 +34,9 @@ use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;
 use self::server::{bind_tcp, bind_udp, serve_connections};
 use crate::NodeHandle;
+
+/// Bounds the delay that resetting connections adds to a shutdown.
+const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The running services of one node. Dropping it stops them.
 pub struct Apps {
@@ -70,6 +74,13 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
 }
 
 impl Apps {
+    /// Tells the peers that the open connections end. Call it before the node shuts down.
+    pub async fn reset_connections(&self) {
+        if let Some(sockets) = &self.sockets {
+            let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.stack().reset_connections()).await;
+        }
+    }
+
     /// Sends one echo request for `ceview ping`.
     pub async fn ping(&self, request: &PingRequest) -> Result<PingReply, String> {
         let sockets =

@@ -32,7 +32,8 @@ const MAX_BATCH_LENGTH: usize = 128;
 ///
 /// let sockets = ceview_agent::apps::Sockets::open(&node);
 /// let mut stream = sockets.connect("dock-server", 7000).await?;
-/// stream.write_all(b"pallet 4711\n").await
+/// stream.write_all(b"pallet 4711\n").await?;
+/// stream.wait_until_acknowledged().await
 /// # }
 /// ```
 #[derive(Clone)]

@@ -175,8 +175,8 @@ impl Connection {
     pub fn abort(&mut self, error: SocketError) {
         if !matches!(self.get_state(), State::Closed | State::TimeWait) {
             self.error = Some(error);
+            self.transport.get_socket_mut().abort();
         }
-        self.transport.get_socket_mut().abort();
     }
 
     /// Sends a FIN after the buffered data.
@@ -195,6 +195,20 @@ impl Connection {
         self.check_error()?;
         self.transport.get_socket_mut().register_send_waker(context.waker());
         Poll::Pending
+    }
+
+    pub fn poll_acknowledged(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.check_error()?;
+        let has_finished = self.is_finished();
+        let socket = self.transport.get_socket_mut();
+        match socket.send_queue() {
+            0 => Poll::Ready(Ok(())),
+            _ if has_finished => Poll::Ready(Err(ErrorKind::BrokenPipe.into())),
+            _ => {
+                socket.register_send_waker(context.waker());
+                Poll::Pending
+            }
+        }
     }
 
     pub fn poll_read(

@@ -33,6 +33,23 @@ impl Stack {
         Ok(stream)
     }
 
+    /// Resets every connection, and returns once the driver has taken the resets. Peers of a node
+    /// that stops without this notice only when their next segment or keepalive goes unanswered.
+    pub async fn reset_connections(&self) {
+        {
+            let mut state = self.lock();
+            state.tcp.fail_all(&SocketError::new_stopped());
+            state.outbox.wake_driver();
+        }
+        let is_pending = || {
+            let state = self.lock();
+            !state.is_stopped && state.tcp.has_scheduled_connections()
+        };
+        while is_pending() {
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Listens on `port` on every address of the node. Port 0 selects a free one.
     pub fn listen(&self, port: u16) -> io::Result<TcpListener> {
         let mut state = self.lock();
@@ -90,6 +107,12 @@ impl TcpStream {
 
     pub fn peer_addr(&self) -> SocketAddrV4 {
         self.tuple.remote
+    }
+
+    /// Waits until the peer has acknowledged every written byte. No kernel sends buffered data
+    /// for this stack, so a program calls this before it exits.
+    pub async fn wait_until_acknowledged(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.poll_connection(context, Connection::poll_acknowledged)).await
     }
 
     /// Discards unsent data and resets the connection.

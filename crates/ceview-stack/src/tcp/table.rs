@@ -105,8 +105,11 @@ impl TcpTable {
     }
 
     pub fn fail_all(&mut self, error: &SocketError) {
-        for (_, entry) in &mut self.entries {
+        for (id, entry) in &mut self.entries {
             entry.connection.abort(error.clone());
+            if !std::mem::replace(&mut entry.is_scheduled, true) {
+                self.scheduled.push_back(id);
+            }
         }
         for listener in self.listeners.values_mut() {
             listener.wakers.drain(..).for_each(Waker::wake);
@@ -140,6 +143,10 @@ impl TcpTable {
                 self.timers.insert((deadline, id));
             }
         }
+    }
+
+    pub(super) fn has_scheduled_connections(&self) -> bool {
+        !self.scheduled.is_empty()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

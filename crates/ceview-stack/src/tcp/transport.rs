@@ -140,7 +140,7 @@ impl Transport {
             (sent_ack.number - 2 * capacity..=sent_ack.number + capacity + 1).contains(&end);
         let follows_fin = self.has_received_fin()
             && !segment.payload.is_empty()
-            && end >= self.get_receive_position();
+            && end > self.get_receive_position();
         is_near_window && !follows_fin
     }
 
@@ -164,10 +164,11 @@ impl Transport {
     /// loss that it knows. It sees them only during fast recovery, where each releases a new
     /// segment, and only if no retransmission needs that turn.
     fn is_hidden_duplicate(&self, segment: &TcpRepr, ack: Acknowledgement) -> bool {
-        segment.segment_len() == 0
-            && segment.sack_ranges[0].is_some()
-            && self.last_received_ack == Some(ack)
-            && (self.fast_recovery_ack != Some(ack.number) || self.recovery.has_lost_segments())
+        let is_reordered = self.last_received_ack.is_some_and(|last| ack.number < last.number);
+        let is_duplicate = self.last_received_ack == Some(ack) && segment.sack_ranges[0].is_some();
+        let is_useful =
+            self.fast_recovery_ack == Some(ack.number) && !self.recovery.has_lost_segments();
+        segment.segment_len() == 0 && (is_reordered || (is_duplicate && !is_useful))
     }
 
     /// Returns `segment` in a form that smoltcp handles properly. The caller feeds a removed FIN.

@@ -144,6 +144,9 @@ async fn run_nodes(arguments: Arguments) -> anyhow::Result<()> {
         () = server.serve(services.clone()) => None,
         () = log_progress(&services.nodes) => None,
     };
+    if let Some(apps) = &services.apps {
+        apps.reset_connections().await;
+    }
     join_all(services.nodes.iter().map(NodeHandle::shut_down)).await;
     exit.unwrap_or(Ok(())).context("the agent cannot continue")
 }
