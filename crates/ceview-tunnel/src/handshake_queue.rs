@@ -197,12 +197,6 @@ impl HandshakeQueue {
         now: Instant,
         list_known_sources: impl FnOnce() -> I,
     ) -> bool {
-        if crate::is_variant("long-fifo") {
-            return true;
-        }
-        if crate::is_variant("short-fifo") {
-            return false;
-        }
         // A relay has authenticated the sender, and forwards only between peers.
         if path.is_relayed() || self.lanes[Lane::KnownSource as usize].len() < UNCLASSIFIED_BACKLOG
         {

@@ -36,10 +36,3 @@ pub const MAX_PACKET_SIZE: usize = 65_000;
 /// keys come from the network needs a secret seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
-
-/// Returns whether `CEVIEW_VARIANT` selects the rejected design `name`.
-fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("CEVIEW_VARIANT").unwrap_or_default());
-    *VARIANT == name
-}

@@ -98,9 +98,6 @@ impl Transport {
         path: Path,
         receiver_index: u32,
     ) {
-        if crate::is_variant("no-unknown-session") {
-            return;
-        }
         let datagram = [UNKNOWN_SESSION_TYPE, receiver_index.to_le_bytes()];
         self.send_datagram(context, path, datagram.as_flattened());
     }

@@ -155,13 +155,7 @@ impl Tunnel {
         self.sessions.iter().position(|session| {
             matches!(session.state, State::Initiated { .. })
                 && session.keys == keys
-                && now
-                    < session.created_at
-                        + if crate::is_variant("fresh-retries") {
-                            std::time::Duration::from_millis(50)
-                        } else {
-                            INITIATION_REUSE_TIME
-                        }
+                && now < session.created_at + INITIATION_REUSE_TIME
         })
     }
 

@@ -35,7 +35,7 @@ impl KeyChoice {
 fn select_newest(keys: &Keys, in_use: Option<WireguardKey>) -> WireguardKey {
     match keys {
         Keys::Switched { new, .. } => *new,
-        _ => in_use.filter(|_| !crate::is_variant("view-keys-only")).unwrap_or(keys.active()),
+        _ => in_use.unwrap_or(keys.active()),
     }
 }
 

@@ -108,9 +108,6 @@ impl Reachability {
 
     /// Returns the peer's relay while the direct path may have lost its NAT mapping.
     pub fn get_backup_path(&self, peer: &Peer, now: Instant) -> Option<Path> {
-        if crate::is_variant("no-backup-path") {
-            return None;
-        }
         get_relay_path(peer).filter(|&relay_path| {
             self.path != Some(relay_path)
                 && self.path_heard_at.is_some_and(|at| now >= at + MAPPING_LIFETIME)

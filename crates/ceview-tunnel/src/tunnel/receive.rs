@@ -63,7 +63,7 @@ impl Tunnel {
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
         self.record_activity(now);
         self.refused_until = None;
-        if context.transport.relays.is_behind_nat() && !crate::is_variant("no-stall-check") {
+        if context.transport.relays.is_behind_nat() {
             self.needs_poll |= self.reachability.watch_stream(now);
         }
         Ok(Plaintext::Packet(length))
@@ -127,16 +127,9 @@ impl Tunnel {
         let started_order = session.started_order;
         for session in &mut self.sessions {
             if let State::Confirmed { confirmed_order } = session.state
-                && (confirmed_order < started_order
-                    || (crate::is_variant("last-wins") && session.started_order != started_order))
+                && confirmed_order < started_order
             {
-                session.state = State::Draining {
-                    until: if crate::is_variant("no-drain") {
-                        now
-                    } else {
-                        now + CONFIRMATION_TIMEOUT
-                    },
-                };
+                session.state = State::Draining { until: now + CONFIRMATION_TIMEOUT };
             }
         }
         context.transport.counters.session_count += 1;

@@ -217,12 +217,6 @@ impl Tunnel {
 
     /// Returns true also if the peer has announced nothing, as plain WireGuard does.
     fn is_busier_end(&self, context: &TunnelContext<'_, '_>) -> bool {
-        if crate::is_variant("both-initiate") {
-            return true;
-        }
-        if crate::is_variant("leaf-initiates") {
-            return context.node.view.local.id.0 != 0;
-        }
         let local = (self.local_peer_count, Reverse(context.node.view.local.id));
         self.remote_peer_count.is_none_or(|count| local > (count, Reverse(context.peer.record.id)))
     }
@@ -286,9 +280,6 @@ impl Tunnel {
 }
 
 fn get_upgrade_delay(keys: &Keys, has_key_request: bool) -> Duration {
-    if crate::is_variant("no-deferral") {
-        return Duration::ZERO;
-    }
     match keys {
         Keys::Switched { .. } => Duration::ZERO,
         Keys::Single(_) if !has_key_request => STABLE_END_DELAY,

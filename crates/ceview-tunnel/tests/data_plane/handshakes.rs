@@ -1,20 +1,5 @@
 //! Session set-up, renewal, recovery and overload.
 
-// A failed assertion is printed, so that a variant runs every seed.
-macro_rules! assert {
-    ($c:expr $(, $($t:tt)*)?) => {
-        if !$c {
-            eprintln!("FAIL {}", line!())
-        }
-    };
-}
-macro_rules! assert_eq {
-    ($a:expr, $b:expr $(, $($t:tt)*)?) => {
-        if $a != $b {
-            eprintln!("FAIL {}", line!())
-        }
-    };
-}
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 

@@ -1,20 +1,5 @@
 //! NAT traversal, roaming and the relay.
 
-// A failed assertion is printed, so that a variant runs every seed.
-macro_rules! assert {
-    ($c:expr $(, $($t:tt)*)?) => {
-        if !$c {
-            eprintln!("FAIL {}", line!())
-        }
-    };
-}
-macro_rules! assert_eq {
-    ($a:expr, $b:expr $(, $($t:tt)*)?) => {
-        if $a != $b {
-            eprintln!("FAIL {}", line!())
-        }
-    };
-}
 use std::net::SocketAddr;
 
 use ceview_model::{NodeId, Operation};

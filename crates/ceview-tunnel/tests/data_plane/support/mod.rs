@@ -323,7 +323,6 @@ impl Network {
             let gaps = times.iter().zip(next_times).map(|(&earlier, &later)| later - earlier);
             report.max_gap = report.max_gap.max(gaps.max().unwrap());
         }
-        eprintln!("R {report:?} initiations={}", self.count_initiations());
         report
     }
 
