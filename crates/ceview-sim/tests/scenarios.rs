@@ -264,3 +264,43 @@ fn repeated_policy_is_not_enforced_before_the_first() -> Result<()> {
     assert_eq!(get_state(&simulation, repeated), ChangeState::Running);
     simulation.converge(MINUTE)
 }
+
+#[test]
+fn connection_keeps_an_address_that_its_own_node_takes_over() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    let server_address = simulation.machines[SERVER].get_view().unwrap().local.addresses.active();
+    for (slot, address) in [(SERVER, "10.10.9.9".parse()?), (SCANNER, server_address)] {
+        submit(&mut simulation, Operation::Move(slot, address), None)?;
+        simulation.converge(MINUTE)?;
+    }
+    SCANNER_FLOWS.into_iter().for_each(|index| assert_has_no_gap(&simulation, index));
+    Ok(())
+}
+
+#[test]
+fn node_with_an_old_disk_and_an_earlier_clock_reconnects() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    let backup = simulation.machines[SCANNER].disk.clone();
+    // The scanner initiates a handshake an hour ahead, and then forgets both.
+    simulation.crash_machine(SCANNER, 0);
+    simulation.machines[SCANNER].unix_offset_ms += 3_600_000;
+    simulation.run_for(10 * SECOND)?;
+    simulation.crash_machine(SCANNER, 0);
+    simulation.machines[SCANNER].unix_offset_ms -= 3_600_000;
+    simulation.machines[SCANNER].disk = backup;
+    simulation.run_for(SECOND)?;
+    simulation.converge(5 * SECOND)
+}
+
+#[test]
+fn status_from_a_replica_that_the_node_has_left_is_corrected() -> Result<()> {
+    // The restarted node reports to either replica that it does not forward yet.
+    for replica_index in 0..2 {
+        let mut simulation = start_mesh()?;
+        simulation.isolate_replica(replica_index, 15_000);
+        (0..3).for_each(|slot| simulation.crash_machine(slot, 0));
+        simulation.run_for(30 * SECOND)?;
+        simulation.converge(SECOND)?;
+    }
+    Ok(())
+}

@@ -53,10 +53,13 @@ pub struct Machine {
     /// The generations of each update that the node has applied: its first, and its last.
     pub applied_ranges: Vec<(Generation, Generation)>,
     pub snapshot_count: u32,
-    pub(super) disk: StoredNode,
+    pub disk: StoredNode,
+    /// The wall clock at virtual time 0.
+    pub unix_offset_ms: u64,
+
     pub(super) token_secret: [u8; 32],
     pub(super) clock: ClockReading,
-    pub(super) unix_offset_ms: u64,
+
     pub(super) booted_at_ms: u64,
     /// The rate of the machine's clocks in thousandths.
     pub(super) clock_rate: u64,
