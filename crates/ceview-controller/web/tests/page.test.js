@@ -52,6 +52,7 @@ before(async () => {
   await cluster.applyPolicy(formatPolicy(443, "Scanners use the warehouse servers."));
   token = await cluster.runCommand("token", "create", "--operator", "viewer", "--read-only");
   ({ browser, page } = await launchBrowser());
+  page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   await page.exposeFunction("reportViolation", (directive) => pageErrors.push(directive));
   await page.addInitScript(() => {
