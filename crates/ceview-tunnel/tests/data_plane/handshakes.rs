@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use ceview_tunnel::DropReason;
+use zeroize::Zeroizing;
 
 use crate::support::packets::build_udp;
 use crate::support::{ECHO_PORT, Network, get_old_address, millis, seconds};
@@ -120,6 +121,28 @@ fn handshake_completes_on_a_slow_link() {
     network.send(0, &build_request(0, 1));
     network.run_for(seconds(4));
     assert_eq!((network[0].inbox.len(), network.count_initiations()), (1, 1));
+}
+
+#[test]
+fn initiation_is_repeated_with_the_cookie_that_a_loaded_peer_demands() {
+    let mut network = Network::new_pair(10);
+    let private_key = Zeroizing::new(*network[1].private_keys[0].as_bytes());
+    let mut responder = sanstun::Interface::new(Zeroizing::new([1; 32]), network.now, seconds(0))
+        .with_static_private(private_key.into())
+        .with_handshake_limit(0);
+    network[1].is_reachable = false;
+    network.send(0, &build_request(0, 1));
+    let mut receive_initiation = |network: &mut Network| {
+        network.capture = Some(Vec::new());
+        network.run_for(millis(150));
+        let sent = network.capture.take().unwrap().pop().unwrap();
+        responder.receive(sent.source, &sent.bytes, network.now).unwrap()
+    };
+    let sanstun::Received::SendCookieReply(cookie) = receive_initiation(&mut network) else {
+        panic!("expected a cookie reply");
+    };
+    network.inject(network[1].socket_address, network[0].socket_address, &cookie);
+    assert!(matches!(receive_initiation(&mut network), sanstun::Received::Message(_)));
 }
 
 #[test]
