@@ -92,6 +92,20 @@ expectations = [{ name = "refused", at = "pause.start", unavailable = true }]"#;
 }
 
 #[test]
+fn report_has_the_time_for_which_a_change_was_queued() {
+    let timeline = r#"
+controllers = 1
+faults = [{ name = "island", kind = "isolate", nodes = "all", until = "queued.done+2s" }]
+changes = [
+  { name = "close", at = "island.start", wait = "saved", action.policy.remove = "legacy" },
+  { name = "open", wait = "complete", action.policy.add = "legacy" },
+]
+expectations = [{ name = "queued", at = "open.saved", change = "open", state = "queued", within = "0s" }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
+    assert!(report["changes"][1]["queued_ms"].as_f64().unwrap() > 1000.0, "{report}");
+}
+
+#[test]
 fn unmet_expectation_and_refused_change_fail_the_run() {
     let timeline = r#"
 controllers = 1

@@ -24,7 +24,7 @@ pub struct SubmittedChange {
     pub name: String,
     /// The controller fault that started between the request and `enforced`.
     pub interrupted_by: Option<String>,
-    pub is_enforced: bool,
+    pub state: ChangeState,
 }
 
 /// One submitted repetition of a change in the scenario.
@@ -92,7 +92,7 @@ impl Coordinator {
             id,
             name,
             interrupted_by: None,
-            is_enforced: false,
+            state: ChangeState::Queued,
         });
         self.events.emit(format!("{}.saved", item.name));
         if self.needs_step_polling(item) {
@@ -123,12 +123,8 @@ impl Coordinator {
                     requested_at.elapsed()
                 ));
             }
-            if state == ChangeState::Enforced {
-                self.changes
-                    .lock()
-                    .iter_mut()
-                    .filter(|it| it.id == change.id)
-                    .for_each(|it| it.is_enforced = true);
+            if let Some(submitted) = self.changes.lock().iter_mut().rfind(|it| it.id == change.id) {
+                submitted.state = state;
             }
             if state != ChangeState::Complete || is_last {
                 self.events.emit(format!("{}.{state}", item.name));

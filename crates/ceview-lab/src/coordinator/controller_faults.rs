@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use ceview_api::ChangeState;
 use ceview_api::controllers::ClusterStatus;
 use ceview_checker::{Event, FaultKind as RecordedKind, HistoryWriter};
 use futures::future::try_join_all;
@@ -56,7 +57,9 @@ impl Coordinator {
             return Ok(false);
         }
         let window = FaultWindow::open(&self.history, RecordedKind::ControllerMinority, Vec::new());
-        for change in self.changes.lock().iter_mut().filter(|change| !change.is_enforced) {
+        for change in
+            self.changes.lock().iter_mut().filter(|change| change.state < ChangeState::Enforced)
+        {
             change.interrupted_by = Some(fault.name.clone());
         }
         self.set_fault_active(index, &targets, true).await?;

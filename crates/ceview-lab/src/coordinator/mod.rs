@@ -106,6 +106,7 @@ impl Coordinator {
             self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
         self.spawn_background(self.clone().resume_restarted_machines());
         self.spawn_background(self.clone().sample_nodes());
+        self.spawn_background(self.clone().sample_queue());
         self.count_control_bytes().await?;
         self.history.record(Event::Steady);
         let steady_at = Instant::now();

@@ -58,6 +58,20 @@ impl Coordinator {
         }
     }
 
+    /// Each read that finds a change still queued shows that its rules are not in force yet, and
+    /// extends its `queued_ms`.
+    pub(super) async fn sample_queue(self: Arc<Self>) -> Result<()> {
+        let filter = ChangeFilter { open: true, kind: Some(ChangeKind::Policy) };
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            if self.changes.lock().iter().any(|change| change.state == ChangeState::Queued) {
+                let started_at = Timestamp::now();
+                let changes = self.get_client().list_changes(&filter, usize::MAX).await?;
+                self.record_changes(started_at, &changes, false);
+            }
+        }
+    }
+
     pub(super) async fn observe_final_state(&self) -> Result<()> {
         let client = self.get_client().clone().with_timeout(self.plan.scenario.recovery_timeout);
         let started_at = Timestamp::now();

@@ -124,7 +124,11 @@ impl Coordinator {
     }
 
     /// Takes each metered node's bytes during the warm-up, and during the timeline.
-    pub(super) fn record_control_bytes(&self, (idle_counts, idle_duration): (Vec<u64>, Duration), mut counts: Vec<u64>) {
+    pub(super) fn record_control_bytes(
+        &self,
+        (idle_counts, idle_duration): (Vec<u64>, Duration),
+        mut counts: Vec<u64>,
+    ) {
         counts.sort_unstable();
         let Some(&max) = counts.last() else { return };
         let median = counts[counts.len() / 2] as f64;
@@ -132,7 +136,10 @@ impl Coordinator {
         self.record_measurement("metered_control_bytes_max", max as f64);
         if idle_duration >= MIN_IDLE_DURATION && !idle_counts.is_empty() {
             let idle_mean = idle_counts.iter().sum::<u64>() as f64 / idle_counts.len() as f64;
-            self.record_measurement("metered_control_bytes_per_day", median + idle_mean * DAY.div_duration_f64(idle_duration));
+            self.record_measurement(
+                "metered_control_bytes_per_day",
+                median + idle_mean * DAY.div_duration_f64(idle_duration),
+            );
         }
     }
 

@@ -53,8 +53,13 @@ impl DatagramFlow {
     pub fn new(outgoing: OutgoingFlow, recorder: &Recorder, source_port: u16) -> Self {
         let (source, address_version) = (recorder.get_address(), recorder.get_address_version());
         let destination = outgoing.destination_address;
-        let route =
-            Route { source, destination, address_version, next_lookup_at: Timestamp::MIN, source_port };
+        let route = Route {
+            source,
+            destination,
+            address_version,
+            next_lookup_at: Timestamp::MIN,
+            source_port,
+        };
         Self { outgoing, last_reply_at: NEVER.into(), route: route.into() }
     }
 
@@ -254,7 +259,8 @@ pub fn spawn_sender<'a>(
             if delay > max_delay {
                 max_delay = delay;
                 let value = delay.as_secs_f64() * 1e3;
-                history.record(Event::Measurement { name: "probe_sender_max_delay_ms".into(), value });
+                history
+                    .record(Event::Measurement { name: "probe_sender_max_delay_ms".into(), value });
             }
         }
     };

@@ -102,7 +102,9 @@ impl HostProcess {
                     self.nodes.values().flat_map(|node| node.recorder.list_open_measurements());
                 tally.open_measurements = names.map(|name| name.to_string()).collect();
             }
-            HostRequest::CountControlBytes => tally.control_byte_counts = self.count_control_bytes().await,
+            HostRequest::CountControlBytes => {
+                tally.control_byte_counts = self.count_control_bytes().await
+            }
             HostRequest::CopyDisks { fault, nodes } => {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?
             }
@@ -136,7 +138,7 @@ impl HostProcess {
             self.nodes.values(),
             self.seed,
             self.is_traffic_stopped.clone(),
- self.history.clone(),
+            self.history.clone(),
         )?)
     }
 

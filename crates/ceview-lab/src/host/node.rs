@@ -118,11 +118,7 @@ impl LabNode {
             if is_stream {
                 stream_flows.push(Arc::new(StreamFlow::new(outgoing)));
             } else {
-                datagram_flows.push(DatagramFlow::new(
-                    outgoing,
-                    &self.recorder,
-                    source_port,
-                ));
+                datagram_flows.push(DatagramFlow::new(outgoing, &self.recorder, source_port));
             }
         }
         self.datagram_flows.get_or_init(|| datagram_flows);

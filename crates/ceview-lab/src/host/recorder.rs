@@ -138,7 +138,9 @@ impl Observer for Recorder {
                 let (from, to) = (convert_head(update.from), convert_head(update.to));
                 self.record(now, NodeEvent::Applied { from, to });
                 let mut edited = change.previous_records.values().flatten();
-                if edited.any(|old| view.get_record(old.id).is_none_or(|new| new.addresses != old.addresses)) {
+                if edited.any(|old| {
+                    view.get_record(old.id).is_none_or(|new| new.addresses != old.addresses)
+                }) {
                     self.address_version.fetch_add(1, Relaxed);
                 }
                 if change.previous_records.contains_key(&view.local.id) {
