@@ -17,6 +17,9 @@ pub struct ControllerAddresses {
 pub enum ControllerRole {
     #[display("leader")]
     Leader,
+    /// Was the leader, and has lost contact with a majority.
+    #[display("isolated")]
+    Isolated,
     #[display("follower")]
     Follower,
     #[display("candidate")]

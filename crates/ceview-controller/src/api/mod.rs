@@ -25,7 +25,7 @@ mod tokens;
 mod transitions;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Uri};
@@ -147,5 +147,5 @@ async fn refuse_unknown_route(method: Method, uri: Uri) -> ApiError {
 }
 
 fn get_unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    crate::raft::to_unix_ms(SystemTime::now())
 }

@@ -14,7 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use super::leader::to_unix_ms;
 use super::messages::{Request, Response};
 use super::planning::is_in_last_fraction;
-use super::replica::Replica;
+use super::replica::{Replica, get_leader_silence};
 use super::startup::RecoveryPhase;
 use super::types::{ControllerId, LogId, StoredMembership};
 
@@ -31,9 +31,13 @@ impl Replica {
         let membership = self.get_membership();
         let is_voter = membership.voter_ids().any(|voter| voter == self.id);
         let is_voting = membership.get_node(&self.id).is_some_and(|member| member.is_voting);
+        let is_isolated = (self.raft.get())
+            .is_some_and(|raft| get_leader_silence(raft) > self.options.election_timeout)
+            && membership.voter_ids().count() > 1;
         let role =
             match metrics.as_ref().map(|metrics| metrics.state).filter(|_| recovery.is_none()) {
                 None | Some(ServerState::Shutdown) => ControllerRole::Recovering,
+                Some(ServerState::Leader) if is_isolated => ControllerRole::Isolated,
                 Some(ServerState::Leader) => ControllerRole::Leader,
                 Some(ServerState::Follower) => ControllerRole::Follower,
                 Some(ServerState::Candidate) => ControllerRole::Candidate,

@@ -104,6 +104,23 @@ fn concurrent_reads_on_a_repeatedly_paused_follower_see_every_earlier_save() {
 }
 
 #[test]
+fn a_leader_without_a_majority_says_so_and_refuses_reads_and_saves() {
+    let cluster = Cluster::start(3);
+    let leader = find_leader(&cluster);
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers.into_iter().for_each(|machine| cluster.send_signal(machine, Signal::STOP));
+    cluster.wait_for_status(leader, leader as u64 + 1, |status| {
+        status.role == ControllerRole::Isolated
+    });
+    let client = cluster.connect(&[leader]).with_timeout(SHORT_TIMEOUT);
+    cluster.runtime.block_on(client.get_policy()).unwrap_err();
+    cluster.try_save_policy(&client, build_policy(1)).unwrap_err();
+    cluster.runtime.block_on(client.with_stale_reads(true).get_policy()).unwrap();
+    followers.into_iter().for_each(|machine| cluster.send_signal(machine, Signal::CONT));
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn a_change_survives_killing_every_controller_just_after_it_is_saved() {
     let mut cluster = Cluster::start(3);
     for port in 1..=4 {
