@@ -61,6 +61,8 @@ pub struct ControlLink {
     /// `None` once the node has given up connecting.
     dials_at: Option<Instant>,
     redirect: Option<String>,
+    /// The token's controllers, for a node that was away while every known one moved.
+    fallback_controllers: Vec<String>,
     /// The controllers that this round has not tried, in random order.
     untried: Vec<String>,
     failure_count: u32,
@@ -82,6 +84,7 @@ impl ControlLink {
             dial: None,
             dials_at: Some(now),
             redirect: None,
+            fallback_controllers: Vec::new(),
             untried: Vec::new(),
             failure_count: 0,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
@@ -92,6 +95,10 @@ impl ControlLink {
 
     pub fn get_heartbeat_settings(is_metered: bool) -> HeartbeatSettings {
         if is_metered { HeartbeatSettings::METERED } else { HeartbeatSettings::DEFAULT }
+    }
+
+    pub fn set_fallback_controllers(&mut self, addresses: Vec<String>) {
+        self.fallback_controllers = addresses;
     }
 
     pub fn connection(&self) -> Option<&Connection> {
@@ -133,6 +140,11 @@ impl ControlLink {
         self.dial = None;
         Poll::Ready(match result.unwrap_or_else(|error| Err(DialError::Connect(error.into()))) {
             Ok(dialed) => self.open_connection(*dialed, address, client, now),
+            // Waiting for the host's other nodes is no failure, but another controller may be free.
+            Err(DialError::Busy) => {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             Err(error) => self.handle_dial_error(&error, &address, now),
         })
     }
@@ -242,6 +254,9 @@ impl ControlLink {
         let controllers = &client.cluster().controllers;
         if self.untried.is_empty() {
             self.untried = controllers.clone();
+            if self.failure_count > 0 {
+                self.untried.extend_from_slice(&self.fallback_controllers);
+            }
         }
         if let Some(open) = &self.open {
             self.untried.retain(|address| *address != open.address);

@@ -107,7 +107,10 @@ impl Host {
                 AgentError::Bind { address: config.listen, cause: error.to_string() }
             })?;
         let listen = socket.local_address();
+        let mut fallback_controllers =
+            token.as_ref().map_or(Vec::new(), |token| token.controllers.clone());
         let mut client = self.restore_client(&config, stored, token)?;
+        fallback_controllers.retain(|address| !client.cluster().controllers.contains(address));
         client.set_listen_port(listen.port());
         self.0.stored_names.lock().insert(name.clone());
 
@@ -120,7 +123,7 @@ impl Host {
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let node = Node::new(client, rand::random(), read_now(), read_clocks().unix_ms);
-        let task = Box::new(NodeTask::new(
+        let mut task = Box::new(NodeTask::new(
             node,
             self.0.clone(),
             config,
@@ -128,6 +131,7 @@ impl Host {
             command_receiver,
             state_sender.clone(),
         ));
+        task.set_fallback_controllers(fallback_controllers);
         tokio::spawn(async move {
             let result = task.run().await;
             drop(claim);

@@ -123,6 +123,10 @@ impl NodeTask {
         }
     }
 
+    pub fn set_fallback_controllers(&mut self, addresses: Vec<String>) {
+        self.link.set_fallback_controllers(addresses);
+    }
+
     /// Runs the node until it is stopped or cannot continue, and closes its sockets.
     pub async fn run(mut self: Box<Self>) -> Result<(), AgentError> {
         if let Some(view) = self.node.client().view() {

@@ -7,6 +7,7 @@ use ceview_tunnel::{Event, Transmit};
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::{NodeTask, TurnContext};
+use crate::clock::read_now;
 use crate::hooks::{Channel, Direction, Link};
 use crate::udp::ReceiveBuffer;
 use crate::wakers::Source;
@@ -56,6 +57,9 @@ impl NodeTask {
     /// Sends, delivers and reports everything in the turn's output, and empties it.
     pub(super) fn flush_output(&mut self, turn: &mut TurnContext<'_>) {
         for round_index in 0.. {
+            if !turn.output.is_empty() {
+                self.discard_late_output(turn);
+            }
             self.node.reconcile(turn.now, turn.output);
             self.publish_state(turn.now);
             if turn.output.is_empty() {
@@ -82,6 +86,18 @@ impl NodeTask {
             if round_index < MAX_REPLY_ROUND_COUNT {
                 self.send_packets(&replies, turn);
             }
+        }
+    }
+
+    /// Checks the lease again, in case the process was paused since the turn read the clock.
+    fn discard_late_output(&mut self, turn: &mut TurnContext<'_>) {
+        let client = self.node.client();
+        let was_leased = client.get_lease_expiry(turn.now.boot_ms).is_some();
+        turn.now = read_now();
+        if was_leased && client.get_lease_expiry(turn.now.boot_ms).is_none() {
+            let events = std::mem::take(&mut turn.output.events);
+            turn.output.clear();
+            turn.output.events = events;
         }
     }
 
