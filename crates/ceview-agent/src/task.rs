@@ -2,6 +2,7 @@
 
 mod commands;
 mod control_events;
+mod crypto;
 mod packets;
 mod report;
 
@@ -12,16 +13,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use ceview_model::Generation;
-use ceview_node::{KeyPair, Node, Now, SecretKeys};
-use ceview_proto::IdentityKeyPair;
-use ceview_tunnel::{Output, PrivateKey};
+use ceview_node::{Node, Now};
+use ceview_tunnel::Output;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
 use self::commands::Lookup;
+use self::crypto::Budget;
 use self::packets::{DelayedDatagram, DriverDrops};
-use crate::budget::{Turn, TurnFuture};
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlLink;
 use crate::handle::Command;
@@ -44,12 +43,8 @@ struct TurnContext<'a> {
     output: &'a mut Output,
     /// Outbound packets that the packet handler produced.
     replies: PacketBatch,
-}
-
-enum Budget {
-    Idle,
-    Waiting(TurnFuture),
-    Running(Turn),
+    /// More packets wait than one turn handles.
+    has_backlog: bool,
 }
 
 enum TurnOutcome {
@@ -74,6 +69,8 @@ pub struct NodeTask {
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
     budget: Budget,
+    /// The consecutive turns in which packets went before a budgeted step.
+    postponed_step_count: usize,
     write: Option<oneshot::Receiver<WriteResult>>,
     lookups: Vec<Lookup>,
     delayed_datagrams: DelayQueue<DelayedDatagram>,
@@ -111,6 +108,7 @@ impl NodeTask {
             timer: Box::pin(tokio::time::sleep_until(now.into())),
             timer_deadline: Some(now),
             budget: Budget::Idle,
+            postponed_step_count: 0,
             write: None,
             lookups: Vec::new(),
             delayed_datagrams: DelayQueue::default(),
@@ -144,8 +142,12 @@ impl NodeTask {
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<TurnOutcome> {
         let ready = self.wakers.take_ready(context.waker());
         BUFFERS.with_borrow_mut(|(output, receive_buffer)| {
-            let turn =
-                &mut TurnContext { now: read_now(), output, replies: PacketBatch::default() };
+            let turn = &mut TurnContext {
+                now: read_now(),
+                output,
+                replies: PacketBatch::default(),
+                has_backlog: false,
+            };
             let is_timer_due = ready.contains(Source::Timer) && self.poll_timer();
             if ready.contains(Source::Store) {
                 self.poll_write_result(turn.now);
@@ -162,7 +164,7 @@ impl NodeTask {
             if is_timer_due {
                 self.handle_timeout(turn);
             }
-            self.run_budgeted_step(turn, ready.contains(Source::Budget));
+            self.run_budgeted_steps(turn, ready.contains(Source::Budget));
             self.finish_turn(turn);
         });
         match (self.exit.take(), &self.budget) {
@@ -271,49 +273,6 @@ impl NodeTask {
         }
     }
 
-    fn has_budgeted_work(&self) -> bool {
-        self.node.has_handshake_work() || self.node.client().get_key_request().is_some()
-    }
-
-    /// Joins the budget's queue if there is work, and gives up a turn if there is none.
-    fn request_budget(&mut self) {
-        match (&self.budget, self.has_budgeted_work()) {
-            (Budget::Idle, false) | (Budget::Waiting(_), true) => {}
-            (Budget::Running(turn), true) if turn.remaining_step_count > 0 => {}
-            (_, false) => self.budget = Budget::Idle,
-            (_, true) => {
-                let peer_count = self.node.client().view().map_or(0, |view| view.peers.len());
-                self.budget =
-                    Budget::Waiting(Box::pin(self.host.budget.clone().acquire_turn(peer_count)));
-                self.poll_budget();
-            }
-        }
-    }
-
-    fn poll_budget(&mut self) {
-        if let Budget::Waiting(future) = &mut self.budget
-            && let Poll::Ready(turn) =
-                future.as_mut().poll(&mut self.wakers.get_context(Source::Budget))
-        {
-            self.budget = Budget::Running(turn);
-        }
-    }
-
-    fn run_budgeted_step(&mut self, turn: &mut TurnContext<'_>, is_budget_ready: bool) {
-        if is_budget_ready {
-            self.poll_budget();
-        }
-        let Budget::Running(budget_turn) = &mut self.budget else { return };
-        budget_turn.remaining_step_count -= 1;
-        // The packets of this turn do not wait for the arithmetic.
-        self.flush_output(turn);
-        if let Some(request) = self.node.client().get_key_request() {
-            self.node.client_mut().add_keys(generate_keys(request));
-        } else if self.node.has_handshake_work() {
-            self.node.step_handshake(turn.now, turn.output);
-        }
-    }
-
     /// Publishes the node's addresses and forwarding state if they changed.
     fn publish_state(&mut self, now: Now) {
         let client = self.node.client();
@@ -344,16 +303,5 @@ impl NodeTask {
         } else {
             tracing::debug!(name = %self.config.name, "{problem}");
         }
-    }
-}
-
-fn generate_keys(request: Generation) -> KeyPair {
-    let (wireguard, identity) =
-        (PrivateKey::from_bytes(rand::random()), IdentityKeyPair::generate());
-    KeyPair {
-        request,
-        wireguard_key: wireguard.public_key(),
-        identity_key: identity.get_public_key(),
-        secrets: SecretKeys { wireguard: *wireguard.as_bytes(), identity: *identity.get_seed() },
     }
 }

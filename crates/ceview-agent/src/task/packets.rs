@@ -44,6 +44,7 @@ impl NodeTask {
             }
         }
         if buffer.is_full() {
+            turn.has_backlog = true;
             self.wakers.mark_ready(Source::Socket);
         }
     }
