@@ -14,7 +14,7 @@ model check do without a data plane.
 
 **Budgets instead of a depth bound.** Lag needs no step: a node that takes none is a straggler. Only time and
 faults are counted, so every search ends by itself. Time is the expensive budget, because timestamps are part of
-the state: `addresses-move` had 10,441 states with one tick and has 53,549 with two. The second bug below needs
+the state: `addresses-move` had 10,441 states with one tick and has 53,549 with two. Bug 3 below needs
 two.
 
 **Fixed steps instead of an event queue.** The simulation polls everything every 25 ms of virtual time. A
@@ -34,7 +34,7 @@ for 2 and 3 are the counterexamples' own budgets.
 | 1 | model check, 6 steps | A change counted as `enforced` when its own audience had acked. Applying the same file twice gave the second change no audience, so a retry in CI succeeded at once with nothing enforced. | A change without an audience follows its predecessor (e2401b5). |
 | 2 | model check, 17 steps | A has not applied the drop of its peering with B, so it misses B's switch. The retire gate waited for that drop, but B asked for the peering again, which erased the drop. The old range was retired while A used it. | The generation that restores a peering joins the waves (c36ee17). |
 | 3 | model check, 17 steps | The same gate waited only if the *peer* moves. In a partial renumber, A moves and still sends from its old address, because it has not seen B accept. | It waits if either end moves (bf9eab2). |
-| 4 | simulation, 5 of the first 80 seeds | "A report is safe to apply late" was false for status and endpoints, which overwrite. A retried batch, or one from a healed replica, left a forwarding node listed as offline for good. | Batches are numbered, and a session that loses the node's presence ends, so that the node repeats its reports (bf9eab2). |
+| 4 | simulation, 7 seeds below 80 | "A report is safe to apply late" was false for status and endpoints, which overwrite. A retried batch, or one from a healed replica, left a forwarding node listed as offline for good. | Batches are numbered, and a session that loses the node's presence ends, so that the node repeats its reports (bf9eab2). |
 | 5 | simulation, 1 in 10,000 | A connection to a peer's retired address was looped back once the local node was given that address. | Existing flows are looked up before the loopback test (b64b02f). |
 | 6 | simulation, 1 in 10,000 | A node with an old disk and an earlier clock, such as a restored VM, had every handshake refused as a replay for as long as the step. | A stale initiation makes the responder initiate (b64b02f). |
 | 7 | simulation, 3 in 30,000 | A retag did not wait for a live peer that had not applied the drop of their peering, and still filtered by the old tags. | The drop is repeated to put that peer in the audience (8d25360). |

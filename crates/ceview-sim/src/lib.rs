@@ -3,6 +3,8 @@
 //! runs long random ones with real packets. `docs/testing.md` says
 //! what each layer covers.
 
+#[cfg(test)]
+mod arbitrary_reports;
 pub mod model_check;
 mod operation;
 mod oracle;

@@ -65,6 +65,8 @@ pub struct Machine {
     pub(super) clock_rate: u64,
     pub(super) inbox: Vec<Datagram>,
     pub(super) output: Output,
+    /// The last time at which the node was locked out, which counts as a fault.
+    locked_out_at_ms: u64,
     slot: Slot,
     epoch: Instant,
     process: Option<Process>,
@@ -92,6 +94,7 @@ impl Machine {
             clock_rate: 1000,
             inbox: Vec::new(),
             output: Output::default(),
+            locked_out_at_ms: 0,
             slot,
             // Only differences between instants matter, so this reading cannot affect a run.
             epoch: Instant::now(),
@@ -135,6 +138,7 @@ impl Machine {
             .max(self.down_until_ms)
             .max(self.paused_until_ms)
             .max(self.disk_full_until_ms)
+            .max(self.locked_out_at_ms)
     }
 
     pub(super) fn get_tunnel_fault_end_ms(&self) -> u64 {
@@ -216,6 +220,9 @@ impl Machine {
             None if environment.now_ms < self.down_until_ms => return Ok(()),
             None => self.start_process(environment)?,
         };
+        if self.is_locked_out() {
+            self.locked_out_at_ms = environment.now_ms;
+        }
         if environment.now_ms >= self.downlink_blocked_until_ms {
             self.read_messages(environment, cluster, &mut process)?;
         }
