@@ -94,6 +94,7 @@ WRITE_COMMANDS = [
     "token create --tag gateway",
     "settings set drain=2s",
     "node tag n0-1 --add audited",
+    "node tag n0-1 --remove audited",
     "policy apply edited.hujson",
     "policy rollback 1",
 ]

@@ -56,6 +56,9 @@ impl Transport {
         if config.controllers.is_empty() {
             return Err(ConfigError::Invalid("`controllers` lists no address".into()));
         }
+        if config.token.trim().is_empty() {
+            return Err(ConfigError::Invalid("`token` is empty".into()));
+        }
         let addresses = config.controllers.iter().map(|text| parse_address(text));
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| ConfigError::Invalid("`token` contains a control character".into()))?;

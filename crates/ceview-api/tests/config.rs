@@ -45,6 +45,7 @@ fn an_invalid_file_names_the_cause_and_never_the_token() {
         ("example:7102", "example", "\"one.example\" is not HOST:PORT"),
         ("\"one.example:7102\"", "", "lists no address"),
         ("Bwc\"", "Bwc", "line 3"),
+        (&format_operator_token(&[7; 32]), "", "`token` is empty"),
         ("-----BEGIN", "", "no PEM certificate"),
     ] {
         let error = load_text(&SAMPLE.replace(old, new)).unwrap_err();

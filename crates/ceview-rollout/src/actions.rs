@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::Notice;
-use crate::events::push_bounded;
+use crate::events::{format_quantity, push_bounded};
 use crate::{
     Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, Settings, TokenScope,
 };
@@ -117,7 +117,7 @@ impl Mesh {
             }
             Action::ImportInventory(reservations) => {
                 let count = self.import_inventory(reservations)?;
-                (None, format!("reserve {count} nodes from an inventory"))
+                (None, format!("reserve {} from an inventory", format_quantity(count, "node")))
             }
             Action::CreateToken { hash, token } => {
                 self.create_token(*hash, token)?;
@@ -206,10 +206,10 @@ impl Settings {
 fn describe_scope(scope: &TokenScope) -> String {
     match scope {
         TokenScope::Enroll { tags, user, remaining_uses } => {
-            let count =
-                remaining_uses.map_or("any number of".into(), |count| format!("up to {count}"));
+            let format_limit = |count| format!("up to {}", format_quantity(count as usize, "node"));
+            let nodes = remaining_uses.map_or("any number of nodes".into(), format_limit);
             let user = user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
-            format!("to enroll {count} nodes with tags [{}]{user}", tags.join(" "))
+            format!("to enroll {nodes} with tags [{}]{user}", tags.join(" "))
         }
         TokenScope::Replace { name } => format!("to replace {name}"),
         TokenScope::Operator { name, is_read_only: true } => format!("for {name}, read-only"),

@@ -351,9 +351,11 @@ impl Refusal {
         Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
     }
 
-    /// Returns this refusal without its help, which can be as long as a policy.
+    /// Returns a bounded copy for the log. The help can be as long as a policy.
     pub fn to_summary(&self) -> Self {
-        Self { kind: self.kind, message: self.message.clone(), help: None }
+        const MAX_CHARACTER_COUNT: usize = 500;
+        let message = self.message.chars().take(MAX_CHARACTER_COUNT).collect();
+        Self { kind: self.kind, message, help: None }
     }
 
     pub fn with_help(self, help: impl Into<String>) -> Self {

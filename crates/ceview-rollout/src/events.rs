@@ -85,6 +85,11 @@ impl Mesh {
     }
 }
 
+/// Returns `1 node` or `2 nodes`.
+pub(crate) fn format_quantity(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// Appends `item`, and returns the oldest item if that had to make room.
 pub(crate) fn push_bounded<T: Clone>(
     items: &mut imbl::Vector<T>,

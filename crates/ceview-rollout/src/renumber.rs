@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::clock::WaveTimer;
+use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node::{Standing, iter_ids};
 use crate::old_addresses::OldAddressUses;
@@ -103,7 +104,11 @@ impl Mesh {
         let plan = self.plan_renumber(request)?;
         let policies = self.translate_policies(&plan)?;
         let description = match plan.is_within_range() {
-            true => format!("move {} nodes within {}", plan.iter_moves().len(), plan.new_range),
+            true => format!(
+                "move {} within {}",
+                format_quantity(plan.iter_moves().len(), "node"),
+                plan.new_range
+            ),
             false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
         };
         let id = self.save_change(ChangeKind::Renumber, actor, description, request.deadline);

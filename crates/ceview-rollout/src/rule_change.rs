@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::classes::{Classifier, RuleIndex};
+use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node::Standing;
 use crate::policy_store::QueuedRuleChange;
@@ -334,7 +335,8 @@ fn changes_relations(delta: &RuleDelta, previous: &RuleSet, current: &RuleSet) -
 
 fn describe_request(request: &PolicyRequest) -> String {
     let policy = request.policy.as_ref();
-    let rules = policy.map(|it| format!("apply a policy of {} rules", it.rules.as_slice().len()));
+    let rule_count = policy.map(|it| format_quantity(it.rules.as_slice().len(), "rule"));
+    let rules = rule_count.map(|count| format!("apply a policy of {count}"));
     let retags = match request.retags.as_slice() {
         [] => None,
         [identity] => {

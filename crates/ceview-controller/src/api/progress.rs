@@ -94,7 +94,7 @@ fn describe_debts(mesh: &Mesh, id: ChangeId, debts: &[Debt], limit: usize) -> St
         }
     }
     let mut oldest_first: Vec<_> = debts.iter().collect();
-    oldest_first.sort_by_key(|debt| debt.since);
+    oldest_first.sort_by_cached_key(|debt| (debt.since, get_known_node(mesh, debt.node_id).name()));
     let to_straggler = |debt: &Debt| {
         let node = get_known_node(mesh, debt.node_id);
         Straggler {
