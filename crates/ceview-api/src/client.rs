@@ -18,6 +18,9 @@ use crate::*;
 /// The length of one long poll, which bounds how long a paused controller goes unnoticed.
 const POLL_DURATION: Duration = Duration::from_millis(500);
 
+/// A body gets time to upload at this rate before a second controller is sent a copy.
+const UPLOAD_BYTES_PER_MS: u64 = 4000;
+
 /// A client of one cluster. Clones share connections, and the choice of controller.
 #[derive(Clone, Debug)]
 pub struct Client {
@@ -262,13 +265,9 @@ impl Client {
                 help: None,
             }));
         }
-        let call = Call {
-            method: Method::POST,
-            path_and_query,
-            body: body.into(),
-            idempotency_key,
-            hold_time: Duration::ZERO,
-        };
+        let hold_time = Duration::from_millis(body.len() as u64 / UPLOAD_BYTES_PER_MS);
+        let (method, body) = (Method::POST, body.into());
+        let call = Call { method, path_and_query, body, idempotency_key, hold_time };
         self.send(&call).await
     }
 

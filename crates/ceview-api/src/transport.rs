@@ -29,7 +29,7 @@ pub(crate) struct Call {
     pub body: Bytes,
     /// Set for the calls that can change something.
     pub idempotency_key: Option<u128>,
-    /// How long the controller may deliberately hold the response.
+    /// How much longer than usual the response may take, because of a long poll or an upload.
     pub hold_time: Duration,
 }
 
