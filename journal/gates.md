@@ -10,6 +10,13 @@ returns on `complete`, so a script that applied a rule and then connected would 
 fan-out. The state now needs both: no removed flow can pass, and every live node has applied it. The
 *next* change still waits only for the first condition, so one slow node delays nobody's start.
 
+That was too strict. On the cellular scenario some gateway has always just dropped off, and a metered node
+counts as live for 60 s, so every `policy apply` took 50-59 s while the live nodes had the rules after
+66 ms. Two changes followed. A sealed rule change now waits for live nodes only for `step_timeout`, and
+then completes without an `enforced` time; it keeps waiting while a replica is silent, because that
+replica's nodes are up and a fifth of the fleet. And a node that leaves an update unanswered for 10 s is
+offline whatever its heartbeat timeout, which costs no extra bytes and bounds the wait of a wave.
+
 ## An abort is not a renumber with the labels swapped
 
 The first idea was to reverse `old` and `new` and run accept, switch and retire again. Counterexample:

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_checker::*;
 
-const NODE_COUNT: u32 = 40_000;
+const FLEET_SIZE: u32 = 40_000;
 const SITE_COUNT: u32 = 200;
 const FLOW_COUNT: u32 = 100_000;
 const CHANGE_COUNT: u64 = 24;
@@ -24,13 +24,13 @@ fn write_fleet(writer: &HistoryWriter) {
         offline_deadline: Duration::from_secs(86_400),
         recovery_timeout: Duration::from_secs(10),
         has_automatic_rotation: false,
-        min_node_count: NODE_COUNT.into(),
+        min_node_count: FLEET_SIZE.into(),
         min_tunnel_count: 99_000,
         min_sent_count: 13_000_000,
         min_change_count: CHANGE_COUNT - 1,
         min_fault_count: 0,
     })));
-    for node in 0..NODE_COUNT {
+    for node in 0..FLEET_SIZE {
         let (name, tags) = (format!("node-{node}"), vec![format!("site-{}", node % SITE_COUNT)]);
         let (address, max_delay) = (Ipv4Addr::from_bits(0x0a0a_0001 + node), Duration::ZERO);
         record(Event::DeclareNode(
@@ -67,7 +67,7 @@ fn write_rule_change(writer: &HistoryWriter, id: ChangeId) -> ObservedChange {
     record(1, Event::Requested { request: id as RequestId, action });
     record(2, Event::Replied { request: id as RequestId, outcome: Outcome::Saved(Some(id)) });
     let [from, to] = [id - 1, id].map(|generation| Head { generation, ..Head::default() });
-    for node in 0..NODE_COUNT {
+    for node in 0..FLEET_SIZE {
         record(3 + node, Event::Node { node, event: NodeEvent::Applied { from, to } });
         record(3 + node, Event::Node { node, event: NodeEvent::Acked { generation: id } });
     }
@@ -85,8 +85,8 @@ fn write_traffic(writer: &HistoryWriter) {
     for flow in 0..FLOW_COUNT {
         let declaration = FlowDeclaration {
             flow,
-            source: flow % NODE_COUNT,
-            destination: (flow + SITE_COUNT * (1 + flow / NODE_COUNT)) % NODE_COUNT,
+            source: flow % FLEET_SIZE,
+            destination: (flow + SITE_COUNT * (1 + flow / FLEET_SIZE)) % FLEET_SIZE,
             protocol: Protocol::Udp,
             port: if is_allowed(flow) { 1 } else { 99 },
             source_port: 40_000,

@@ -9,15 +9,15 @@ use ceview_policy::{Inventory, Policy, diff_flows, read_inventory, rewrite_netwo
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const NODE_COUNT: usize = 40_000;
+const FLEET_SIZE: usize = 40_000;
 const SITE_COUNT: usize = 200;
 const RUN_COUNT: usize = 5;
 
 /// Formats an inventory whose first `moved_count` nodes are at the next site.
 fn format_inventory(moved_count: usize) -> String {
-    let rows = (0..NODE_COUNT).map(|index| {
+    let rows = (0..FLEET_SIZE).map(|index| {
         // Squaring makes the sites uneven.
-        let site = (index * 7919 % NODE_COUNT).pow(2) / (NODE_COUNT.pow(2) / SITE_COUNT);
+        let site = (index * 7919 % FLEET_SIZE).pow(2) / (FLEET_SIZE.pow(2) / SITE_COUNT);
         let site = (site + usize::from(index < moved_count)) % SITE_COUNT;
         let role = if index % 16 == 0 { "server" } else { "scanner" };
         format!("n{index},10.10.{}.{},{role} site{site}-{role}\n", index / 256, index % 256)
@@ -49,7 +49,7 @@ fn list_site_grants(count: usize, first_port: usize) -> impl Iterator<Item = [St
 
 fn list_node_grants(count: usize) -> impl Iterator<Item = [String; 3]> {
     (0..count)
-        .map(|index| [format!("n{index}"), format!("n{}", NODE_COUNT - 1 - index), "tcp:22".into()])
+        .map(|index| [format!("n{index}"), format!("n{}", FLEET_SIZE - 1 - index), "tcp:22".into()])
 }
 
 fn report_duration<T>(name: &str, operation: impl Fn() -> T) {

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::{select, subsequence};
 use proptest::test_runner::RngSeed;
 
-const NODE_COUNT: u8 = 8;
+const FLEET_SIZE: u8 = 8;
 const TESTABLE_ALIASES: [&str; 7] = ["tag:a", "tag:b", "a@x", "b@x", "n0", "n1", "10.0.0.2"];
 const OTHER_ALIASES: [&str; 4] = ["*", "autogroup:member", "autogroup:tagged", "10.0.0.4/30"];
 
@@ -32,7 +32,7 @@ fn generate_grant() -> impl Strategy<Value = String> {
 fn generate_inventory() -> impl Strategy<Value = Inventory> {
     let node =
         (subsequence(vec!["tag:a", "tag:b"], 0..=2), select(vec![None, Some("a@x"), Some("b@x")]));
-    prop::collection::vec(node, usize::from(NODE_COUNT)).prop_map(|nodes| {
+    prop::collection::vec(node, usize::from(FLEET_SIZE)).prop_map(|nodes| {
         let rows = (0..).zip(nodes).map(|(index, (tags, user))| InventoryRow {
             identity: Identity {
                 name: format!("n{index}").into(),
@@ -98,7 +98,7 @@ proptest! {
     fn diff_equals_pairwise_reference(
         [kept, removed, added] in prop::array::uniform(prop::collection::vec(generate_grant(), 0..6)),
         (old_inventory, retags) in (generate_inventory(), generate_inventory()),
-        retag_count in select(vec![0, 0, 1, 2, usize::from(NODE_COUNT)]),
+        retag_count in select(vec![0, 0, 1, 2, usize::from(FLEET_SIZE)]),
     ) {
         let mut new_inventory = old_inventory.clone();
         new_inventory.rows[..retag_count].clone_from_slice(&retags.rows[..retag_count]);

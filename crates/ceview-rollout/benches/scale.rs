@@ -1,4 +1,4 @@
-//! Times the state machine alone on a large mesh: `cargo bench -p ceview-rollout -- [NODE_COUNT]`.
+//! Times the state machine alone on a large mesh: `cargo bench -p ceview-rollout -- [NODES]`.
 //!
 //! Sites have 145 scanners and 10 servers, and every 200th node is a central server.
 

@@ -61,6 +61,7 @@ pub struct Change {
     pub is_cut_off_approved: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
+    /// `None` on a rule change that went straight to `Complete` past a silent node (R8).
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
 }
@@ -167,7 +168,6 @@ impl Mesh {
     }
 
     pub(crate) fn mark_ended(&mut self, id: ChangeId) {
-        self.mark_enforced(id);
         self.changes.open.remove(&id);
         let change = self.changes.get_mut(id);
         change.ended_unix_ms = Some(self.clock.unix_ms());

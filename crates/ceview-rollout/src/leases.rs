@@ -58,6 +58,12 @@ impl Mesh {
         observer.notify(node_id, Notice::Presence(replica));
     }
 
+    /// Returns whether every replica that serves nodes has reported within the last second.
+    pub(crate) fn are_replicas_reporting(&self) -> bool {
+        let mut serving = self.replicas.values().filter(|presence| presence.node_count > 0);
+        serving.all(|presence| self.now() < presence.last_report_at + Duration::from_secs(1))
+    }
+
     /// Marks the nodes of silent replicas offline.
     pub(crate) fn expire_replicas(&mut self, observer: &mut dyn Observer) {
         let (now, timeout) = (self.now(), self.settings.replica_timeout);

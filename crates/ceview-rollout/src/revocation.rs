@@ -60,11 +60,12 @@ impl Mesh {
 
     pub(crate) fn advance_revocations(&mut self) {
         for (id, (node_id, generation)) in self.revocations.clone() {
+            if self.is_enforced(generation) {
+                self.mark_enforced(id);
+            }
             if self.nodes[node_id].peerings.is_empty() {
                 self.revocations.remove(&id);
                 self.mark_ended(id);
-            } else if self.is_enforced(generation) {
-                self.mark_enforced(id);
             }
         }
     }

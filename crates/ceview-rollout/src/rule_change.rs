@@ -137,7 +137,11 @@ impl Mesh {
                 self.mark_enforced(change.id);
             }
             is_enforced = self.changes.get(change.id).enforced_unix_ms.is_some();
-            is_oldest &= is_enforced && change.is_sealed();
+            // R8 needs no ack from a node that has just gone silent, and so still counts as live.
+            // A silent replica is different: its nodes are up, and about to move to another.
+            let is_overdue = self.now() >= change.started_at + self.settings.step_timeout;
+            is_oldest &=
+                change.is_sealed() && (is_enforced || is_overdue && self.are_replicas_reporting());
             if is_oldest {
                 self.mark_ended(change.id);
             }

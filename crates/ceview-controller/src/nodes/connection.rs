@@ -18,6 +18,9 @@ use crate::mailbox::{Mailbox, MailboxClosed};
 const MAX_REPORTS_PER_SECOND: usize = 4096;
 /// The most that may wait for a node that does not read. An admission's snapshot is exempt.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// A node acknowledges an update at once, so one with a longer heartbeat timeout is still offline
+/// after this much silence. Otherwise each truck that enters a tunnel would hold a wave for a minute.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     stream: ControllerSideStream,
@@ -27,7 +30,8 @@ pub struct Connection {
     mailbox: Arc<Mailbox>,
     notices: Vec<Notice>,
     heartbeat_timeout: Duration,
-    last_heard_at: Instant,
+    /// When the node counts as offline unless it sends something.
+    offline_at: Instant,
     /// The start of the current second, and the reports in it.
     report_window: (Instant, usize),
 }
@@ -49,7 +53,7 @@ impl Connection {
             mailbox,
             notices: Vec::new(),
             heartbeat_timeout,
-            last_heard_at: now,
+            offline_at: now + heartbeat_timeout,
             report_window: (now, 0),
         }
     }
@@ -59,14 +63,14 @@ impl Connection {
         let node_id = self.session.node_id();
         let Err(reason) = self.exchange_messages(server).await;
         tracing::debug!(%node_id, %reason, "closed a node connection");
-        let Self { stream, mailbox, heartbeat_timeout, last_heard_at, .. } = self;
+        let Self { stream, mailbox, heartbeat_timeout, offline_at, .. } = self;
         drop((stream, permit));
         mailbox.close(MailboxClosed::Disconnected);
 
         // A closed connection does not show that the node is offline: it may be moving to another
         // replica. Nor does silence while this replica turns nodes away.
         let mut is_healthy = server.is_healthy.clone();
-        let mut remaining = heartbeat_timeout.saturating_sub(last_heard_at.elapsed());
+        let mut remaining = offline_at - Instant::now();
         while timeout(remaining, is_healthy.wait_for(|&is_healthy| !is_healthy)).await.is_ok() {
             if is_healthy.wait_for(|&is_healthy| is_healthy).await.is_err() {
                 return;
@@ -89,16 +93,20 @@ impl Connection {
             let can_queue = self.stream.get_queued_bytes() < MAX_QUEUED_BYTES;
             tokio::select! {
                 biased;
-                () = self.mailbox.wait_until_ready(), if can_queue => self.handle_notices()?,
+                () = self.mailbox.wait_until_ready(), if can_queue => {
+                    self.handle_notices()?;
+                    if self.offline_at < silence.deadline() {
+                        silence.as_mut().reset(self.offline_at);
+                    }
+                }
                 event = self.stream.next_event() => match event? {
                     StreamEvent::Message(message) => self.handle_message(server, message, can_queue)?,
                     StreamEvent::Flushed => {}
                     StreamEvent::Closed => bail!("the node closed the connection"),
                 },
                 () = &mut silence => {
-                    let deadline = self.last_heard_at + self.heartbeat_timeout;
-                    ensure!(Instant::now() < deadline, "no heartbeat for {:?}", self.heartbeat_timeout);
-                    silence.as_mut().reset(deadline);
+                    ensure!(Instant::now() < self.offline_at, "the node has gone silent");
+                    silence.as_mut().reset(self.offline_at);
                 }
             }
         }
@@ -107,6 +115,9 @@ impl Connection {
     fn handle_notices(&mut self) -> anyhow::Result<()> {
         self.mailbox.take(&mut self.notices)?;
         for notice in self.notices.drain(..) {
+            if self.heartbeat_timeout > ANSWER_TIMEOUT && matches!(notice, Notice::Delta { .. }) {
+                self.offline_at = self.offline_at.min(Instant::now() + ANSWER_TIMEOUT);
+            }
             self.session.handle_notice(notice, &mut self.output)?;
         }
         self.notices.shrink_to(4);
@@ -123,7 +134,7 @@ impl Connection {
             ensure!(self.binding.verify_proof(&offer.identity), "invalid identity proof");
         }
         let is_heartbeat = message == NodeMessage::Heartbeat;
-        self.last_heard_at = Instant::now();
+        self.offline_at = Instant::now() + self.heartbeat_timeout;
         if is_heartbeat {
             ensure!(*server.is_healthy.borrow(), "this controller cannot reach a leader");
             if !can_queue {

@@ -155,3 +155,26 @@ fn a_committed_refusal_stops_a_late_attempt_and_yields_to_an_earlier_one() {
     assert!(matches!(outcome, Ok(Some(_))));
     assert_eq!(fleet.operate_with_key(2 << 100, Action::Refuse(refusal)), outcome);
 }
+
+#[test]
+fn a_node_that_has_just_gone_silent_delays_completion_only_by_the_step_timeout() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(Duration::from_millis(1900));
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
+    fleet.run_for(Duration::from_millis(100));
+    let change = fleet.mesh.get_change(id).unwrap();
+    assert_eq!((change.state, change.enforced_unix_ms), (ChangeState::Complete, None));
+}
+
+#[test]
+fn a_change_waits_for_the_nodes_of_a_silent_replica() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let reports = vec![(fleet.get_id("scanner-1"), Report::Online)];
+    fleet.apply(Command::Reports { replica: ReplicaId(2), sequence: 1, reports });
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(Duration::from_secs(9));
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
+}

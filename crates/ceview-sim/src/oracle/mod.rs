@@ -134,7 +134,7 @@ impl Oracle {
             }
             let index = self.versions.iter().rposition(|version| version.id == id);
             ensure!(index.is_some(), "P1: change={id} started before an earlier one");
-            if previous < ChangeState::Enforced && change.state >= ChangeState::Enforced {
+            if previous < ChangeState::Enforced && change.enforced_unix_ms.is_some() {
                 self.newly_enforced = index;
             }
             if change.state == ChangeState::Complete {
