@@ -83,6 +83,7 @@ class Sample:
     gigabits_per_second: float
     median_latency_us: float
     idle_resident_mb: float
+    idle_anonymous_mb: float
 
 
 def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: bool) -> Tunnel:
@@ -187,9 +188,11 @@ def measure_latency_us(address: str) -> float:
     return statistics.median(samples_us)
 
 
-def read_resident_mb(pid: int) -> float:
-    page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
+def read_memory_mb(pid: int) -> tuple[float, float]:
+    """Returns the resident memory, and the part of it that is not mapped from files."""
+    _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_text().split())
+    page_mb = os.sysconf("SC_PAGE_SIZE") / 1e6
+    return resident * page_mb, (resident - shared) * page_mb
 
 
 def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], arguments: argparse.Namespace) -> Sample:
@@ -213,18 +216,19 @@ def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], argum
             opening_seconds = float(holder.stdout.readline() if holder.stdout else "")
             print(f"opened {arguments.connections} connections in {opening_seconds} s", file=sys.stderr)
         time.sleep(IDLE_SECONDS)
-        resident_mb = read_resident_mb(tunnel.client_pid)
+        memory_mb = read_memory_mb(tunnel.client_pid)
         iperf = ("iperf3", "--client", tunnel.address, "--port", IPERF_PORT, "--time", arguments.seconds)
         report = json.loads(client.run_command(*iperf, "--json"))
-        return Sample(report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, resident_mb)
+        return Sample(report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, *memory_mb)
 
 
 def print_table(samples: dict[str, list[Sample]]) -> None:
-    print("| tunnel | one TCP stream, Gbit/s | median round trip, us | idle RSS, MB |\n|---|---|---|---|")
+    print("| tunnel | one TCP stream, Gbit/s | median round trip, us | idle RSS (anonymous), MB |")
+    print("|---|---|---|---|")
     for name, rounds in samples.items():
         rates = ", ".join(f"{sample.gigabits_per_second:.2f}" for sample in rounds)
         latencies = ", ".join(f"{sample.median_latency_us:.0f}" for sample in rounds)
-        memory = ", ".join(f"{sample.idle_resident_mb:.1f}" for sample in rounds)
+        memory = ", ".join(f"{sample.idle_resident_mb:.1f} ({sample.idle_anonymous_mb:.1f})" for sample in rounds)
         print(f"| {name} | {rates} | {latencies} | {memory} |")
 
 

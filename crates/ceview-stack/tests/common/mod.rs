@@ -69,7 +69,8 @@ impl Network {
     pub async fn connect(&self) -> (TcpStream, TcpStream) {
         let listener = self.server.listen(0).unwrap();
         let remote = SocketAddrV4::new(self.server.get_address().unwrap(), listener.local_port());
-        tokio::try_join!(self.client.connect(remote), listener.accept()).unwrap()
+        let open = async { tokio::try_join!(self.client.connect(remote), listener.accept()) };
+        tokio::time::timeout(Duration::from_secs(60), open).await.expect("no accept").unwrap()
     }
 }
 
