@@ -2,6 +2,10 @@
 //!
 //! A task holds a permit for a number of steps, and yields to the runtime every millisecond or so.
 //! There are fewer permits than workers, so one worker is always free for packets and updates.
+//!
+//! A task also yields between getting a permit and using it. tokio polls sockets and timers only
+//! when a worker is idle, after a yield, or after 61 tasks, so a permit that passed directly from
+//! task to task would block them for 61 time slices.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -65,6 +69,7 @@ impl CryptoBudget {
         let mut future = pin!(future);
         loop {
             let mut permit = Some(self.permits.acquire().await);
+            tokio::task::yield_now().await;
             // The second poll happens when `future` wakes the task, and starts the next round.
             let output = poll_fn(|context| match permit.take() {
                 Some(_permit) => future.as_mut().poll(context).map(Some),

@@ -54,10 +54,11 @@ impl NodeTask {
     }
 
     pub(super) fn run_budgeted_steps(&mut self, turn: &mut TurnContext<'_>, is_budget_ready: bool) {
-        if is_budget_ready {
-            self.poll_budget();
-        }
         if !matches!(self.budget, Budget::Running(_)) {
+            // A new grant starts with a yield, for the reason that `budget` gives.
+            if is_budget_ready {
+                self.poll_budget();
+            }
             return;
         }
         // A step takes as long as several batches of packets, so a hub cannot run one after each.
