@@ -51,6 +51,11 @@ entries ahead of their commit could save at most the 1 ms in the middle column, 
 
 Peak RSS after the 3.2 MB policies was 183 to 225 MB, and 149 to 178 MB with transparent huge pages off.
 
+With a 37 MB snapshot (load average 75), encoding and storing it took 155 and 215 ms, a backup 168 ms, a join
+until promotion 423 ms, and a restarted follower was current after 1.2 s, all in one term. The leader
+peaked at 374 MB in that run. It then read a whole snapshot into memory for each transfer, and now
+streams the file.
+
 ## Timers
 
 An openraft follower waits for the leader's lease, which is the maximum election timeout, and then for a

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use ceview_proto::StreamEvent;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -17,6 +16,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout};
 
 use super::messages::{AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
@@ -81,13 +81,16 @@ impl Client {
 
     async fn send_snapshot(&self, vote: Vote, data: SnapshotData) -> Result<Vote> {
         let mut connection = self.transport.connect(self.target, Purpose::Call).await?;
-        let mut bytes = Bytes::from(tokio::task::spawn_blocking(|| data.into_bytes()).await??);
-        let install_timeout = get_transfer_timeout(bytes.len());
+        let mut reader = data.into_reader();
+        let mut sent_bytes = 0;
         loop {
-            let chunk = bytes.split_to(bytes.len().min(SNAPSHOT_CHUNK_BYTES));
-            let (request, limit) = match chunk.len() {
-                0 => (Request::InstallSnapshot(vote), install_timeout),
-                length => (Request::SnapshotChunk(chunk), get_transfer_timeout(length)),
+            let mut chunk = Vec::with_capacity(SNAPSHOT_CHUNK_BYTES);
+            let length =
+                (&mut reader).take(SNAPSHOT_CHUNK_BYTES as u64).read_to_end(&mut chunk).await?;
+            sent_bytes += length;
+            let (request, limit) = match length {
+                0 => (Request::InstallSnapshot(vote), get_transfer_timeout(sent_bytes)),
+                _ => (Request::SnapshotChunk(chunk.into()), get_transfer_timeout(length)),
             };
             match timeout(limit, exchange(&mut connection, &request)).await?? {
                 Response::ChunkReceived => {}

@@ -53,7 +53,7 @@ pub fn decode_snapshot(bytes: &[u8]) -> Result<(ClusterState, Mesh)> {
     Ok((cluster, Mesh::decode(mesh).context("cannot decode the mesh")?))
 }
 
-/// The bytes of a snapshot. Only one that is in transfer occupies memory.
+/// The bytes of a snapshot. Only one that is being received occupies memory.
 pub enum SnapshotData {
     /// The handle stays valid when a newer snapshot replaces the file.
     Stored(File),
@@ -61,6 +61,13 @@ pub enum SnapshotData {
 }
 
 impl SnapshotData {
+    pub fn into_reader(self) -> Box<dyn tokio::io::AsyncRead + Send + Unpin> {
+        match self {
+            Self::Received(bytes) => Box::new(io::Cursor::new(bytes)),
+            Self::Stored(file) => Box::new(tokio::fs::File::from_std(file)),
+        }
+    }
+
     /// Blocks on the disk.
     pub fn into_bytes(self) -> io::Result<Vec<u8>> {
         match self {

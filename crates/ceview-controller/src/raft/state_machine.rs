@@ -221,7 +221,11 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
             Ok((decode_snapshot(&bytes).map_err(io::Error::other)?, bytes))
         };
         let ((cluster, mesh), bytes) = self.run_blocking(load).await?;
-        tracing::info!(last_applied = ?cluster.last_applied.map(|id| id.index), bytes = bytes.len(), "installing a snapshot");
+        tracing::info!(
+            index = cluster.last_applied.map(|id| id.index),
+            bytes = bytes.len(),
+            "installing a snapshot"
+        );
         self.store_snapshot(cluster.clone(), bytes).await?;
         self.run_blocking(|machine| {
             let mut backlog = machine.0.backlog.lock();
