@@ -26,10 +26,11 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
             _ => (change, (0..history.nodes.len() as NodeIndex).collect()),
         }));
     for (change, mut audience) in audiences {
+        audience.retain(|node| !context.changes.revoked_at.contains_key(node));
+        check_stragglers(history, change, &audience, findings);
         if change.requested_at < history.steady {
             continue;
         }
-        audience.retain(|node| !context.changes.revoked_at.contains_key(node));
         check_progress(history, change, findings);
         check_final_values(history, change, &audience, findings);
         let latencies = measure_audience(history, change, &audience, findings);
@@ -64,6 +65,34 @@ fn check_progress(history: &History, change: &Change, findings: &mut Findings) {
     };
     if is_stuck {
         findings.add(Promise::P6, || format!("change={} is still {state} at the end", change.id));
+    }
+}
+
+/// Checks that the nodes which are live at the end have caught up with a change that was enforced
+/// without them.
+fn check_stragglers(
+    history: &History,
+    change: &Change,
+    audience: &[NodeIndex],
+    findings: &mut Findings,
+) {
+    let (id, end) = (change.id, history.draining);
+    let enforced_at = change.find_time_of(ChangeState::Enforced).filter(|_| !change.is_aborted());
+    if enforced_at.is_none_or(|time| time + history.run.recovery_timeout > end) {
+        return;
+    }
+    for &index in audience {
+        let node = history.get_node(index);
+        if node.declared_at < change.requested_at.max(history.steady)
+            && get_credential(change)
+                .is_none_or(|it| node.get_values(it, change.requested_at).is_some())
+            && find_effect_time(node, change).is_none()
+            && history.is_live(index, end, end)
+        {
+            findings.add(Promise::P6, || {
+                format!("node={} is live at the end, but has missed change={id}", node.get_name())
+            });
+        }
     }
 }
 

@@ -108,6 +108,7 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
     let add_resync = |mut fixture: Fixture| {
         let snapshot = NodeEvent::Snapshot { head: create_head(9), incarnation: 1 };
         fixture.add_node_event(45_500, GATEWAY, snapshot);
+        fixture.add_node_event(45_500, GATEWAY, NodeEvent::Keys { active: 200, standby: None });
         fixture
     };
     add_resync(create_cut_off(40_500)).assert_passes();
@@ -115,4 +116,21 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
         add_resync(create_cut_off(35_000)).assert_fails(Promise::P4, "before any deadline");
     assert!(report.violation_counts.contains_key(&Promise::P3));
     create_cut_off(40_500).assert_fails(Promise::P4, "did not resync");
+}
+
+#[test]
+fn straggler_that_never_catches_up_fails() {
+    let create_fixture = |fault_end_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 39_000..fault_end_ms);
+        let mut policy = create_policy(80, "100.64.2.0/24");
+        policy.grants[2].services.push(Service::from_port(Protocol::Tcp, 444));
+        fixture.add_rule_change(5, 40_000, create_rule_change(policy, false), 10);
+        fixture.remove_events(40_000..END_MS, |event| {
+            matches!(event, Event::Node { node: GATEWAY, .. })
+        });
+        fixture
+    };
+    create_fixture(END_MS).assert_passes();
+    create_fixture(45_000).assert_fails(Promise::P6, "node=gateway is live at the end");
 }
