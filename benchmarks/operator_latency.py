@@ -193,6 +193,7 @@ def measure_ms(action: Callable[[], object]) -> float:
 
 def measure_reads(cluster: Cluster, change: int, commands: list[str], run_count: int) -> dict[str, list[float]]:
     """Dry runs come first, so that in a rotation they meet its handshakes and acknowledgements."""
+    actions: dict[str, Callable[[], object]]
     actions = {line: partial(cluster.run_command, line.format(change=change)) for line in reversed(commands)}
     actions |= {f"GET {path}": partial(cluster.fetch_path, path.format(change=change)) for path in READ_PATHS}
     samples: dict[str, list[float]] = {name: [] for name in actions}

@@ -148,12 +148,17 @@ impl Cluster {
         self.get_json(&format!("policy apply policy.hujson {options}"))
     }
 
+    /// Starts an agent with a new token. Dropping the result kills it.
+    pub fn spawn_agent(&self, name: &str, token_options: &str, agent_options: &str) -> Agent {
+        let token = self.succeed(&format!("token create {token_options}"));
+        let arguments =
+            ["--token", token.trim()].into_iter().chain(agent_options.split_whitespace());
+        self.controllers.spawn_agent(name, &arguments.collect::<Vec<_>>())
+    }
+
     /// Enrolls `name` with a new token, and waits until it is live.
     pub fn start_agent(&self, name: &str, token_options: &str, agent_options: &str) {
-        let token = self.succeed(&format!("token create {token_options}"));
-        let arguments: Vec<_> =
-            ["--token", token.trim()].into_iter().chain(agent_options.split_whitespace()).collect();
-        let agent = self.controllers.spawn_agent(name, &arguments);
+        let agent = self.spawn_agent(name, token_options, agent_options);
         self.agents.borrow_mut().insert(name.into(), agent);
         self.wait_for_node_state(name, "live");
     }

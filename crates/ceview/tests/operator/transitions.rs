@@ -99,3 +99,24 @@ fn a_rotation_names_the_offline_peer_that_it_waits_for() {
     assert_eq!(cluster.get_json("change show 3")["stragglers"]["count_by_tag"]["tag:scanner"], 1);
     cluster.refuse("key rotate --all", 1, "change 3 is still rotating");
 }
+
+#[test]
+fn a_deadline_that_would_cut_off_the_fleet_waits_for_approval() {
+    let cluster = Cluster::start(1);
+    let count_nodes = |state: &str| cluster.get_json("overview")["node_counts"][state].clone();
+    cluster.succeed("settings set grace=0s");
+    let agent = cluster.spawn_agent("truck", "--reusable", "--nodes 101");
+    wait_until("every node is live", || count_nodes("live") == 101);
+    drop(agent);
+    cluster.succeed("key rotate --all --deadline 1ms --wait saved");
+    wait_until("approval is awaited", || {
+        cluster.get_json("change show 1")["hold"]["kind"] == "cut_off_approval"
+    });
+    assert_contains(
+        &cluster.succeed("change show 1"),
+        &["... and 81 more", "ceview change approve-cut-off 1"],
+    );
+    assert_eq!(count_nodes("cut_off"), 0);
+    assert_eq!(cluster.get_json("change approve-cut-off 1 --wait complete")["state"], "complete");
+    assert_eq!(count_nodes("cut_off"), 101);
+}
