@@ -69,6 +69,8 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
                 ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
                 ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
+            // The default list starts with P-384, which costs several times as much as X25519.
+            kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
             ..ring::default_provider()
         })
     });
