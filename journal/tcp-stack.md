@@ -87,3 +87,4 @@ source found these. `tcp/transport.rs` and `tcp/connection.rs` correct them from
 | The SYN's unscaled window is scaled | A peer can send beyond the buffer and trigger an assertion | source, then confirmed by a test |
 | A data segment with an old acknowledgement is dropped | Reordering counts as loss in two-way traffic | source |
 | Data after the peer's FIN is appended to the stream | The application reads bytes past the end | hostile-peer test, seed 7 |
+| A repeated SYN-ACK is answered once a second at most | At 25% loss, one handshake in about 10,000 seeds timed out | test, seed 8730 |

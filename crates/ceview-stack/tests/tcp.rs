@@ -228,6 +228,21 @@ async fn lost_syn_is_repeated_well_within_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_repeated_syn_ack_is_answered() {
+    let network = start_network();
+    let started_at = Instant::now();
+    // The client's acknowledgements leave after 20, 220 and 420 ms. The first two are lost.
+    let drop_acknowledgements = async {
+        for (delay_ms, loss_probability) in [(15, 1.0), (10, 0.0), (190, 1.0), (10, 0.0)] {
+            sleep(Duration::from_millis(delay_ms)).await;
+            network.link.lock().conditions.loss_probability = loss_probability;
+        }
+    };
+    tokio::join!(network.connect(), drop_acknowledgements);
+    assert_eq!(started_at.elapsed(), Duration::from_millis(430));
+}
+
+#[tokio::test(start_paused = true)]
 async fn stream_resumes_soon_after_an_outage() {
     for outage_ms in [5, 300, 1200, 3100, 70_000] {
         let network = start_network();

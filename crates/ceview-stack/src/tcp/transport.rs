@@ -123,7 +123,7 @@ impl Transport {
         } else {
             self.feed_segment(&corrected, outbox, now);
         }
-        if corrected.control != segment.control {
+        if segment.control == TcpControl::Fin && !segment.payload.is_empty() {
             let fin =
                 TcpRepr { control: TcpControl::Fin, seq_number: end, payload: &[], ..corrected };
             self.feed_segment(&fin, outbox, now);
@@ -184,10 +184,15 @@ impl Transport {
         }
         // After a timeout smoltcp sends acknowledgements with an old sequence number, and it
         // ignores such acknowledgements. Two ends that time out together would never recover.
+        // A segment that is one byte behind is a keepalive, and must stay so to be answered.
         let position = self.get_receive_position();
-        let is_keepalive = segment.seq_number + 1 == position;
-        if segment.segment_len() == 0 && !is_keepalive {
+        let is_one_behind = segment.seq_number + 1 == position;
+        if segment.segment_len() == 0 && !is_one_behind {
             corrected.seq_number = position;
+        }
+        // smoltcp answers a repeated SYN-ACK or FIN once a second at most, but old data always.
+        if segment.control.len() == 1 && segment.payload.is_empty() && is_one_behind {
+            (corrected.control, corrected.payload) = (TcpControl::None, &[0]);
         }
         // smoltcp accepts a FIN even if it trims the data before it, which truncates the stream.
         if segment.control == TcpControl::Fin && !segment.payload.is_empty() {
