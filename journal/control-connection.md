@@ -1,0 +1,51 @@
+# Heartbeats, failover and the metered budget
+
+## Problem
+
+A silent controller must cost its nodes under 5 s, a busy one must not cause a reconnect storm, and a
+metered gateway has about 1.5 MB a day.
+
+## Failover
+
+One timeout cannot do both jobs: 3 s drops healthy connections when a controller is busy, and 10 s is
+too slow. There are two. When a heartbeat has had no reply for 1.5 s plus four round trips, the node dials
+another controller and keeps the old connection. A late reply cancels the dial. Only 10 s of silence
+closes a connection that has no replacement. Bytes that the kernel received count as a reply, so that a
+snapshot on a slow link is not abandoned and requested again forever.
+
+500 nodes on 5 controllers, at a load average near 140, until every node was connected again:
+
+| fault | three runs |
+|---|---|
+| a controller is killed | 0.55, 0.48, 0.59 s |
+| a controller is stopped with SIGSTOP | 3.45, 3.43, 3.54 s |
+
+A host has at most 96 TLS handshakes in progress with each controller. The limit is for each controller,
+because under one shared limit a silent controller would collect all the slots. The first version
+reported a wait for a slot as a failure, which filled the log with warnings and backed nodes off for no
+reason; such a node now just tries the next controller. 38,000 nodes in 8 processes enrolled in 19 s
+with that first version, at a load average near 60.
+
+## Metered links
+
+In a large mesh the generation is always advancing, so every heartbeat is answered by an empty range,
+which the node persists and acknowledges. Counting packets put that at about 330 bytes for each
+heartbeat, or 1.14 MB a day before any rule change. A metered node therefore sends the ack of an empty
+range with its next heartbeat. It acks at once if a generation had content, or if it waits for a lease.
+The price is that its reported generation lags by one heartbeat, which P5 allows.
+
+Measured from the kernel's TCP counters with 52 header bytes for each segment, as the mean of 20 nodes
+on loopback:
+
+| traffic | measured | in a day |
+|---|---|---|
+| heartbeats while generations advance | 2,680 bytes in 254 s | 0.91 MB |
+| a rule change that replaces one rule | 287 bytes | 0.06 MB for 200 |
+| TLS handshake and enrollment | 2,981 bytes | each reconnect costs most of this again |
+
+## Memory of a single node
+
+An idle agent had 19.4 MB resident, of which 8 MB were four huge pages that the allocator had asked for.
+Without them it had 12.5 MB, and 14.2 MB in a later, larger build. Only 1.9 MB of that is the process's
+own; the rest is file-backed pages of the one binary and libc. The allocator reads its setting before
+`main`, so a single-node agent executes itself again with huge pages off.
