@@ -108,6 +108,7 @@ fn invalid_scenarios_name_the_cause() {
         ("sed = 3", "unknown field `sed`"),
         ("version = 2", "version=2"),
         ("controllers = 0", "at least 1 controller"),
+        ("timeout = '500000000000y'", "over the limit of 30 days"),
         ("scale = 1e9", "over 1000000 nodes"),
         ("sets.x = { from = 'b' }", "\"b\" is not a node"),
         ("sets.x = { from = 'a', count = 9 }", "only 4 nodes match"),

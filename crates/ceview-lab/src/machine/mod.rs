@@ -23,7 +23,6 @@ use crate::controller_launcher::ControllerLauncher;
 use crate::host::messages::{HostRequest, Tally};
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::scenario::FaultKind;
 use controllers::Controllers;
 use hosts::Hosts;
 use messages::{ControllerOperation, Identity, MachineReply, MachineRequest, Partition};
@@ -179,12 +178,10 @@ impl Machine {
             is_valid && self.controllers.get().is_none(),
             "the network does not fit the plan, or is already set"
         );
-        let mut faults = self.plan.scenario.faults.iter();
         let launcher = ControllerLauncher {
             directory: self.options.data_directory.clone(),
             listen_address: self.options.listen_address,
-            has_peer_proxies: faults
-                .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some()),
+            has_peer_proxies: self.plan.scenario.has_controller_partitions(),
             network,
         };
         let controllers = Controllers::new(

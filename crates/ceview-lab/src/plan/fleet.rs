@@ -83,8 +83,6 @@ impl Fleet {
         ensure!(count <= MAX_NODE_COUNT - first, "the fleet has over {MAX_NODE_COUNT} nodes");
         ensure!(count >= minimum, "count={count} is below the number of sites ({minimum})");
         ensure!(group.shards > 0, "shards must be at least 1");
-        let loss = group.link.loss;
-        ensure!((0.0..1.0).contains(&loss), "loss={loss} is not a probability; write 1% as 0.01");
         let sites = group
             .per_site
             .then(|| distribute_over_sites(count, self.site_count, expander.scenario.sites.skew));

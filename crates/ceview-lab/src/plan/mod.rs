@@ -74,6 +74,11 @@ impl Plan {
         let fleet = Fleet::expand(&expander, site_count.max(1))?;
         let rules = RuleCatalog::expand(&scenario.rules, fleet.site_count)?;
         let flows = flows::expand_flows(&expander, &fleet)?;
+        let has_shared_addresses = (2..controller_count).contains(&machine_count);
+        ensure!(
+            !has_shared_addresses || !scenario.has_controller_partitions(),
+            "a partition of controllers needs one machine, or at least {controller_count}"
+        );
         timeline::validate(&scenario, &fleet, &rules)?;
         Ok(Self { scenario, seed, scale, placement, fleet, rules, flows })
     }

@@ -1,17 +1,19 @@
 //! Checks a scenario's timeline before anything runs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, RuleCatalog};
 use crate::scenario::{
-    Action, Change, ControllerTarget, Disk, Expectation, Fault, FaultKind, Scenario, Trigger,
+    Action, Change, ControllerTarget, Disk, Expectation, Fault, FaultKind, Link, Scenario, Trigger,
 };
 
 /// The name whose `done` event follows the `done` event of every change.
 pub const ALL_CHANGES: &str = "changes";
 const MAX_REPEAT_COUNT: usize = 100_000;
+const MAX_DURATION: Duration = Duration::from_secs(30 * 24 * 3600);
 const NODE_STATES: &[&str] = &["live", "offline", "cut_off", "revoked"];
 const CHANGE_STATES: &[&str] = &["queued", "running", "enforced", "complete", "aborted", "open"];
 
@@ -28,6 +30,7 @@ pub fn list_steps(action: &Action) -> &'static [&'static str] {
 }
 
 pub(super) fn validate(scenario: &Scenario, fleet: &Fleet, rules: &RuleCatalog) -> Result<()> {
+    validate_durations(scenario)?;
     let validator = Validator { scenario, fleet, rules, events: list_events(scenario)? };
     for change in &scenario.changes {
         validator
@@ -41,6 +44,28 @@ pub(super) fn validate(scenario: &Scenario, fleet: &Fleet, rules: &RuleCatalog) 
         let result = validator.validate_expectation(expectation);
         result.with_context(|| format!("in expectation {:?}", expectation.name))?;
     }
+    Ok(())
+}
+
+/// Keeps the arithmetic on instants from overflowing.
+fn validate_durations(scenario: &Scenario) -> Result<()> {
+    let Scenario { warmup, cooldown, timeout, recovery_timeout, .. } = *scenario;
+    let mut durations = vec![warmup, cooldown, timeout, recovery_timeout];
+    durations.extend(scenario.iter_triggers().map(|trigger| trigger.delay));
+    durations.extend(scenario.flows.iter().map(|flow| flow.interval));
+    durations.extend(scenario.changes.iter().map(|change| change.pause));
+    durations.extend(scenario.expectations.iter().filter_map(|expectation| expectation.within));
+    let mut links = Vec::from_iter(scenario.groups.iter().map(|group| group.link));
+    for fault in &scenario.faults {
+        durations.extend([fault.duration, fault.mean_online, fault.mean_offline].into_iter().flatten());
+        links.extend(fault.link);
+    }
+    for Link { delay, jitter, loss } in links {
+        ensure!((0.0..1.0).contains(&loss), "loss={loss} is not a probability; write 1% as 0.01");
+        durations.extend([delay, jitter]);
+    }
+    let longest = humantime::format_duration(durations.into_iter().max().unwrap_or_default());
+    ensure!(*longest.get_ref() <= MAX_DURATION, "the duration {longest} is over the limit of 30 days");
     Ok(())
 }
 

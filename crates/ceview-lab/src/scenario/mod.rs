@@ -91,6 +91,10 @@ impl Scenario {
         Ok(scenario)
     }
 
+    pub fn has_controller_partitions(&self) -> bool {
+        self.faults.iter().any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
+    }
+
     pub fn iter_triggers(&self) -> impl Iterator<Item = &Trigger> {
         let faults = self
             .faults
