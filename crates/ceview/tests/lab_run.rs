@@ -57,6 +57,7 @@ nodes_per_process = 1
 changes = [{ name = "close", at = "300ms", action.policy.remove = "legacy" }]
 faults = [
   { name = "crash", kind = "kill", nodes = "client-0", disk = "old", at = "close.done", for = "200ms" },
+  { name = "wipe", kind = "kill", nodes = "client-8", disk = "empty", for = "200ms" },
   { name = "stop", kind = "stop", nodes = "client-1", until = "close.done" },
   { name = "full", kind = "disk_full", nodes = "client-2", until = "held.done" },
   { name = "stuck", kind = "stuck", nodes = "client-3", until = "held.done" },
@@ -68,7 +69,7 @@ expectations = [
   { name = "held", at = "close.saved", change = "close", state = "running", waits_for = ["client-2", "client-3", "client-4"], for = "500ms" },
 ]"#;
     let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
-    assert_measured(&report, &["crash.recovery_ms", "stop.recovery_ms", "island.recovery_ms"]);
+    assert_measured(&report, &["crash.recovery_ms", "wipe.recovery_ms", "stop.recovery_ms", "island.recovery_ms"]);
 }
 
 #[test]

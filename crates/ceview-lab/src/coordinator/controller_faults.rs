@@ -158,7 +158,7 @@ impl Coordinator {
                 return self.add_controller(controller, replaced_id).await;
             }
         };
-        // A controller may have exited on a full disk, and a service manager would restart it.
+        // `Start` does nothing to a controller that is running.
         if is_active { Ok(()) } else { operate(ControllerOperation::Start).await.map(drop) }
     }
 
@@ -231,21 +231,13 @@ impl Coordinator {
                     Ok(Some(rss_bytes)) => {
                         self.history.record(Event::ControllerMemory { rss_bytes })
                     }
-                    Err(cause) if !self.is_disk_full_possible() => {
+                    Err(cause) => {
                         bail!("controller {controller} exited: {cause}")
                     }
-                    _ => {}
+                    Ok(None) => {}
                 }
             }
             tokio::time::sleep(MONITOR_INTERVAL).await;
         }
-    }
-
-    fn is_disk_full_possible(&self) -> bool {
-        self.plan
-            .scenario
-            .faults
-            .iter()
-            .any(|fault| fault.kind == FaultKind::DiskFull && fault.controllers.is_some())
     }
 }

@@ -1,9 +1,10 @@
 //! Plays the faults of a timeline.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use ceview_api::TokenScope;
 use ceview_checker::FaultKind as RecordedKind;
 use tokio::task::JoinSet;
 
@@ -90,6 +91,7 @@ impl Coordinator {
             return Ok(());
         }
         if is_injected {
+            let replacement_tokens = self.create_replacement_tokens(index).await?;
             // A stale read, because the fault must end even while the cluster has no majority.
             let client = self
                 .get_client()
@@ -99,7 +101,12 @@ impl Coordinator {
             let generation = client.get_overview().await.map_or(0, |overview| overview.generation);
             self.call_fault_machines(
                 index,
-                &MachineRequest::EndFault { fault: index, occurrence, generation },
+                &MachineRequest::EndFault {
+                    fault: index,
+                    occurrence,
+                    generation,
+                    replacement_tokens,
+                },
             )
             .await?;
         }
@@ -120,6 +127,20 @@ impl Coordinator {
         }
         self.print(&format!("{}: ending for {target}", fault.name));
         true
+    }
+
+    /// A node with an empty disk has lost its keys, so the operator lets it enroll in its own place.
+    async fn create_replacement_tokens(&self, fault: usize) -> Result<BTreeMap<u32, String>> {
+        let mut tokens = BTreeMap::new();
+        if self.plan.scenario.faults[fault].disk == Disk::Empty {
+            for node in self.plan.select_fault_nodes(fault)? {
+                let scope =
+                    TokenScope::Replace { name: self.plan.fleet.get_node(node).name.clone() };
+                tokens.insert(node, self.get_client().create_token(scope, None).await?.token);
+            }
+        }
+        self.revocations.lock().replacement_count += tokens.len();
+        Ok(tokens)
     }
 
     async fn copy_disks(&self, fault: usize) -> Result<()> {

@@ -54,6 +54,7 @@ pub struct Coordinator {
     /// Locked from the edit to the reply, so that the cluster saves edits in their order.
     mesh: tokio::sync::Mutex<operations::IntendedMesh>,
     changes: Mutex<Vec<changes::SubmittedChange>>,
+    revocations: Mutex<observations::Revocations>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
     /// Numbers the requests and the occurrences of faults. The first request of a change has that
     /// change's index instead, by which flows refer to it.
@@ -80,6 +81,7 @@ impl Coordinator {
             events: events::Events::default(),
             mesh: operations::IntendedMesh::new(&plan).into(),
             changes: Mutex::default(),
+            revocations: Mutex::default(),
             controller_faults: Mutex::default(),
             next_id: AtomicU32::new(plan.scenario.changes.len() as u32),
             background_tasks: Mutex::default(),

@@ -1,5 +1,6 @@
 //! Records what the operator API reports, for the checker to compare with what the nodes did.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,23 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Listing a larger fleet this often would disturb the measurements, so it is sampled.
 const MAX_LISTED_NODE_COUNT: usize = 300;
 const SAMPLED_NODE_COUNT: usize = 5;
+
+/// Enrolling with a replacement token revokes the old identity, which is a change without a request.
+#[derive(Default)]
+pub struct Revocations {
+    pub requested_ids: BTreeSet<u64>,
+    pub replacement_count: usize,
+}
+
+impl Revocations {
+    /// Removes one unrequested revocation for each replacement. The checker reports any further one.
+    fn remove_replacements(&self, changes: &mut Vec<Change>) {
+        let is_unrequested = |change: &mut Change| {
+            change.kind == ChangeKind::Revocation && !self.requested_ids.contains(&change.id)
+        };
+        changes.extract_if(.., is_unrequested).take(self.replacement_count).for_each(drop);
+    }
+}
 
 impl Coordinator {
     pub(super) fn record_changes(
@@ -75,7 +93,8 @@ impl Coordinator {
     pub(super) async fn observe_final_state(&self) -> Result<()> {
         let client = self.get_client().clone().with_timeout(self.plan.scenario.recovery_timeout);
         let started_at = Timestamp::now();
-        let changes = client.list_changes(&ChangeFilter::default(), usize::MAX).await?;
+        let mut changes = client.list_changes(&ChangeFilter::default(), usize::MAX).await?;
+        self.revocations.lock().remove_replacements(&mut changes);
         self.record_changes(started_at, &changes, true);
         self.list_nodes().await.map(drop)
     }

@@ -150,6 +150,9 @@ impl Coordinator {
                 mesh.renumbers.push((change.id, *range))
             }
             (Action::Abort(_), Some(change)) => mesh.renumbers.retain(|(id, _)| *id != change.id),
+            (Action::Revoke(_), _) => {
+                self.revocations.lock().requested_ids.extend(changes.iter().map(|change| change.id))
+            }
             (Action::Settings(settings), _) => {
                 mesh.is_overlapping =
                     settings.get("overlap").map_or(mesh.is_overlapping, |value| *value == true);

@@ -1,5 +1,6 @@
 //! What a machine asks of its host processes.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -33,6 +34,8 @@ pub enum HostRequest {
         occurrence: u32,
         name: String,
         generation: u64,
+        /// For each node that restarts on an empty disk.
+        replacement_tokens: BTreeMap<u32, String>,
     },
     /// Replaces the list of controllers that nodes cannot reach, or that cannot reach nodes.
     BlockControllers(Vec<(SocketAddr, Direction)>),

@@ -111,7 +111,12 @@ impl HostProcess {
             HostRequest::StartFault { occurrence, nodes, effect } => {
                 self.faults.start_fault(occurrence, self.select_nodes(&nodes), effect).await;
             }
-            HostRequest::EndFault { occurrence, name, generation } => {
+            HostRequest::EndFault { occurrence, name, generation, replacement_tokens } => {
+                for (index, token) in replacement_tokens {
+                    if let Some(node) = self.nodes.get(&index) {
+                        *node.token.lock() = token.into();
+                    }
+                }
                 self.faults.end_fault(occurrence, &name, generation).await?;
             }
             HostRequest::BlockControllers(blocked) => *self.blocked_controllers.write() = blocked,

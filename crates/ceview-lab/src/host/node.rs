@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use ceview_agent::hooks::Hooks;
 use ceview_agent::{Host, NodeConfig, NodeHandle};
 use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::datagrams::DatagramFlow;
 use super::messages::{NodeSetup, OutgoingFlow};
@@ -18,6 +18,8 @@ use super::streams::{self, StreamFlow, StreamTasks};
 
 pub struct LabNode {
     pub setup: NodeSetup,
+    /// Starts as the one in `setup`.
+    pub token: Mutex<Arc<str>>,
     pub history: HistoryWriter,
     pub shaper: Arc<Shaper>,
     pub recorder: Arc<Recorder>,
@@ -43,6 +45,7 @@ impl LabNode {
         Self {
             shaper: Arc::new(Shaper::new(setup.link, blocked)),
             recorder: Arc::new(Recorder::new(setup.index, history.clone())),
+            token: Mutex::new(setup.token.as_str().into()),
             datagram_flows: OnceLock::new(),
             stream_flows: OnceLock::new(),
             running: RwLock::default(),
@@ -55,7 +58,7 @@ impl LabNode {
     /// Starts the agent from whatever its disk holds.
     pub async fn start(self: &Arc<Self>, host: &Host) -> Result<NodeHandle> {
         let setup = &self.setup;
-        let mut config = NodeConfig::new(setup.name.as_str(), Some(setup.token.as_str().into()));
+        let mut config = NodeConfig::new(setup.name.as_str(), Some(self.token.lock().clone()));
         config.listen = setup.listen;
         config.is_metered = setup.is_metered;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());

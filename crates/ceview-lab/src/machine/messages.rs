@@ -37,6 +37,7 @@ pub enum MachineRequest {
         fault: usize,
         occurrence: u32,
         generation: u64,
+        replacement_tokens: BTreeMap<u32, String>,
     },
     MeasureReconnect {
         fault: usize,

@@ -144,8 +144,13 @@ impl Machine {
             MachineRequest::StartFault { fault, occurrence } => {
                 return hosts.start_fault(network, fault, occurrence).await;
             }
-            MachineRequest::EndFault { fault, occurrence, generation } => {
-                HostRequest::EndFault { occurrence, name: get_name(fault)?, generation }
+            MachineRequest::EndFault { fault, occurrence, generation, replacement_tokens } => {
+                HostRequest::EndFault {
+                    occurrence,
+                    name: get_name(fault)?,
+                    generation,
+                    replacement_tokens,
+                }
             }
             MachineRequest::MeasureReconnect { fault } => {
                 HostRequest::MeasureReconnect { name: get_name(fault)? }

@@ -57,7 +57,8 @@ fn validate_durations(scenario: &Scenario) -> Result<()> {
     durations.extend(scenario.expectations.iter().filter_map(|expectation| expectation.within));
     let mut links = Vec::from_iter(scenario.groups.iter().map(|group| group.link));
     for fault in &scenario.faults {
-        durations.extend([fault.duration, fault.mean_online, fault.mean_offline].into_iter().flatten());
+        durations
+            .extend([fault.duration, fault.mean_online, fault.mean_offline].into_iter().flatten());
         links.extend(fault.link);
     }
     for Link { delay, jitter, loss } in links {
@@ -65,7 +66,10 @@ fn validate_durations(scenario: &Scenario) -> Result<()> {
         durations.extend([delay, jitter]);
     }
     let longest = humantime::format_duration(durations.into_iter().max().unwrap_or_default());
-    ensure!(*longest.get_ref() <= MAX_DURATION, "the duration {longest} is over the limit of 30 days");
+    ensure!(
+        *longest.get_ref() <= MAX_DURATION,
+        "the duration {longest} is over the limit of 30 days"
+    );
     Ok(())
 }
 

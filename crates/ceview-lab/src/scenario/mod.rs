@@ -92,7 +92,9 @@ impl Scenario {
     }
 
     pub fn has_controller_partitions(&self) -> bool {
-        self.faults.iter().any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
+        self.faults
+            .iter()
+            .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
     }
 
     pub fn iter_triggers(&self) -> impl Iterator<Item = &Trigger> {
