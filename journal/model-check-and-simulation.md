@@ -51,6 +51,7 @@ flows that a change itself opens or closes; its first version required the whole
 |---|---|---|
 | 27 in 10,000: a node accepts a revoked peer; later 1: removed traffic passes | Both nodes were revoked. Nothing that either acks can count (R8). | The invariants bind members only. |
 | 2 in 10,000: a node is not live | It was revoked before it had a view. | It counts as told. |
+| 1 in 100,000: a node is not live | It had been locked out until the step before. | A lock-out counts as a fault. |
 | 2 in 5,000, and 1 in 100,000: a flow loses its peering or its address | An injected idle report came while the flow was still open. | The fault closes the flow first. |
 | 4 in 100,000: no convergence | The run did not wait for an injected pause of up to 240 s. | It waits. |
 | 2 in 100,000: a view is not the projection | An update of the old epoch was in flight during a restore. | Projections are keyed by epoch. |
@@ -65,3 +66,11 @@ These are not fixed, and the simulation avoids them.
   commit and one delivery, after 6 idle hours. This comes from reading the code.
 - `offline_start` is unsafe with a disk rollback (R19), with a wall clock that steps back across a reboot, and with
   `confirm-down` of a machine that later starts without a controller.
+
+## Runs
+
+The model check has 38 configurations with 7,081,409 states and 18,721,523 transitions in all; the largest has
+1,663,697 states. The simulation's first set of 100,000 seeds had 7 failures and the second 1, all errors of
+the tests that are listed above. On 8bb2982, seeds 0 to 99,999 passed in 397 s on 12 threads of a loaded machine:
+34 virtual days, 39.6 million deliveries, 942,948 faults, 745,492 rule changes, 187,265 renumbers, 245,275
+rotations, 53,468 cut-offs and 18,117 restores.

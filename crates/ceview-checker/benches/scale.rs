@@ -22,6 +22,7 @@ fn write_fleet(writer: &HistoryWriter) {
         seed: 0,
         range: "10.10.0.0/16".parse().unwrap(),
         offline_deadline: Duration::from_secs(86_400),
+        step_timeout: Duration::from_secs(2),
         recovery_timeout: Duration::from_secs(10),
         has_automatic_rotation: false,
         min_node_count: FLEET_SIZE.into(),
@@ -76,6 +77,7 @@ fn write_rule_change(writer: &HistoryWriter, id: ChangeId) -> ObservedChange {
         kind: ChangeKind::Policy,
         state: ChangeState::Complete,
         generation: Some(id),
+        is_enforced: true,
     }
 }
 

@@ -16,6 +16,8 @@ pub(crate) struct Change<'a> {
     pub requested_at: Timestamp,
     pub saved_at: Timestamp,
     pub generation: Option<u64>,
+    /// A rule change that is complete, although the API never called it enforced.
+    pub is_overdue: bool,
     /// The start, the end and the result of each read.
     reads: Vec<(Timestamp, Timestamp, ChangeState)>,
 }
@@ -134,7 +136,16 @@ impl<'a> Changes<'a> {
             }
             let Some(id) = id else { continue };
             let (generation, reads) = (None, Vec::new());
-            let change = Change { id, request, action, requested_at, saved_at, generation, reads };
+            let change = Change {
+                id,
+                request,
+                action,
+                requested_at,
+                saved_at,
+                generation,
+                is_overdue: false,
+                reads,
+            };
             if let Some(other) = self.saved.insert(id, change) {
                 findings.add(Promise::P1, || {
                     format!("change={id} answers request={} and request={request}", other.request)
@@ -150,7 +161,7 @@ impl<'a> Changes<'a> {
         observed: &ObservedChange,
         findings: &mut Findings,
     ) {
-        let &ObservedChange { id, kind, state, generation } = observed;
+        let &ObservedChange { id, kind, state, generation, is_enforced } = observed;
         let Some(change) = self.saved.get_mut(&id) else {
             if kind != ChangeKind::KeyRotation || !history.run.has_automatic_rotation {
                 findings.add(Promise::P1, || {
@@ -175,6 +186,8 @@ impl<'a> Changes<'a> {
                 format!("change={id} had generation={earlier}, and later generation={generation}")
             });
         }
+        change.is_overdue |=
+            kind == ChangeKind::Policy && state == ChangeState::Complete && !is_enforced;
         // Of several reads with one result, only the first end and the last start matter.
         match change.reads.iter_mut().find(|read| read.2 == state) {
             Some(read) => read.0 = read.0.max(start),

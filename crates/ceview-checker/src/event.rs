@@ -128,6 +128,8 @@ pub struct RunDeclaration {
     pub range: Ipv4Net,
     /// The shortest lease duration in the mesh's settings.
     pub offline_deadline: Duration,
+    /// The shortest `step_timeout` in the mesh's settings.
+    pub step_timeout: Duration,
     /// How long a node or flow may take to work again after a fault, or to make first contact.
     pub recovery_timeout: Duration,
     /// The mesh rotates keys without a request (`key_lifetime`).
@@ -219,6 +221,9 @@ pub struct ObservedChange {
     pub state: ChangeState,
     /// The generation that carries a rule change, once it has started.
     pub generation: Option<u64>,
+    /// The API says that every live node has applied it. A rule change can be complete without
+    /// that, once `step_timeout` has passed (R8).
+    pub is_enforced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]

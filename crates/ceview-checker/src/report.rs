@@ -64,6 +64,9 @@ pub struct ChangeReport {
     pub id: ChangeId,
     pub kind: ChangeKind,
     pub state: Option<ChangeState>,
+    /// A rule change that became complete after `step_timeout`, without the ack of a node that the
+    /// controllers took for live. `enforced_ms` is then the time of `complete`.
+    pub is_overdue: bool,
     /// The time from the end of warm-up to the request.
     pub requested_ms: f64,
     /// The live nodes that the change affects, according to the reference model and the fault log.
@@ -105,6 +108,7 @@ pub struct Report {
     pub controller_max_rss_mb: f64,
     /// The changes that were requested after warm-up.
     pub changes: Vec<ChangeReport>,
+    pub overdue_change_count: u64,
     pub measurements: BTreeMap<String, f64>,
     pub violation_count: u64,
     pub violation_counts: BTreeMap<Promise, u64>,
@@ -130,6 +134,13 @@ impl Report {
                 write!(formatter, "{:>11}", time.map_or("-".into(), |ms| format!("{ms:.1} ms")))?;
             }
             writeln!(formatter)?;
+        }
+        if self.overdue_change_count > 0 {
+            writeln!(
+                formatter,
+                "({} changes completed past a silent node)",
+                self.overdue_change_count
+            )?;
         }
         match self.changes.len().saturating_sub(MAX_PRINTED_CHANGE_COUNT) {
             0 => Ok(()),

@@ -37,6 +37,8 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
         report.changes.push(build_report(history, change, latencies));
     }
     report.changes.sort_by_key(|change| change.id);
+    report.overdue_change_count =
+        report.changes.iter().filter(|change| change.is_overdue).count() as u64;
 }
 
 fn get_credential(change: &Change) -> Option<Credential> {
@@ -50,6 +52,13 @@ fn get_credential(change: &Change) -> Option<Credential> {
 /// A change may stay open only for a fault, or for an operator who has to approve the retirement.
 fn check_progress(history: &History, change: &Change, findings: &mut Findings) {
     let Some(state) = change.get_last_state() else { return };
+    // The controllers' clock counts whole milliseconds, from the entry that saved the change.
+    let earliest_end = change.requested_at + history.run.step_timeout - Duration::from_millis(1);
+    if change.is_overdue && change.find_time_of(ChangeState::Complete) < Some(earliest_end) {
+        findings.add(Promise::P5, || {
+            format!("change={} was complete before it was enforced or overdue", change.id)
+        });
+    }
     let seen_at = change.get_last_time_before(ChangeState::Complete);
     let has_straggler = history
         .faults
@@ -160,6 +169,9 @@ fn measure_audience(
     findings: &mut Findings,
 ) -> Vec<Duration> {
     let enforced_at = change.find_time_of(ChangeState::Enforced);
+    // An overdue change claims nothing about live nodes, but they still have to apply it.
+    let allowance =
+        history.clock_error + history.run.recovery_timeout * u32::from(change.is_overdue);
     let mut latencies = Vec::new();
     for &index in audience {
         let node = history.get_node(index);
@@ -167,13 +179,15 @@ fn measure_audience(
         let is_live_until = |time| history.is_live(index, change.requested_at, time);
         let measured_at = effect_at.filter(|&time| is_live_until(time));
         latencies.extend(measured_at.map(|time| time.since(change.requested_at)));
-        let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time)) else { continue };
+        let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + allowance)) else {
+            continue;
+        };
         let (id, name) = (change.id, node.get_name());
         match effect_at {
             None => findings
                 .add(Promise::P6, || format!("change={id} never took effect on node={name}")),
             Some(time)
-                if time > enforced_at + history.clock_error
+                if time > enforced_at + allowance
                     && !is_excused_by_controller(history, enforced_at) =>
             {
                 let delay = time.since(enforced_at);
@@ -201,6 +215,7 @@ fn build_report(history: &History, change: &Change, latencies: Vec<Duration>) ->
         id: change.id,
         kind: change.get_kind(),
         state: change.get_last_state(),
+        is_overdue: change.is_overdue,
         requested_ms: to_millis(change.requested_at.since(history.steady)),
         audience_count: latencies.len() as u64,
         node_p50_ms: get_percentile_ms(50),

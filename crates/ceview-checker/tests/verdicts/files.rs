@@ -33,6 +33,10 @@ fn create_sample() -> Fixture {
 
 #[test]
 fn committed_sample_of_version_1_opens() {
+    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
+        std::fs::remove_file(get_sample_path()).unwrap();
+        create_sample().write(&get_sample_path());
+    }
     let mut events = read_all_events(&get_sample_path());
     assert_eq!(events.pop().unwrap().1, Event::Closed);
     let expected = create_sample().events.into_iter().map(|(ms, event)| (to_timestamp(ms), event));

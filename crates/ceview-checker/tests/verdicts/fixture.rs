@@ -122,6 +122,7 @@ impl Fixture {
             seed: 1,
             range: "10.10.0.0/16".parse().unwrap(),
             offline_deadline: Duration::from_secs(86_400),
+            step_timeout: Duration::from_secs(2),
             recovery_timeout: Duration::from_secs(5),
             has_automatic_rotation: false,
             min_node_count: 3,
@@ -160,7 +161,8 @@ impl Fixture {
             4 => ChangeKind::KeyRotation,
             _ => ChangeKind::Policy,
         };
-        let changes = vec![ObservedChange { id, kind, state, generation }];
+        let is_enforced = matches!(state, ChangeState::Enforced | ChangeState::Complete);
+        let changes = vec![ObservedChange { id, kind, state, generation, is_enforced }];
         let read_started_at = to_timestamp(ms - 1);
         self.add(ms, Event::Observed { read_started_at, changes, is_full_list: false });
     }

@@ -134,3 +134,26 @@ fn straggler_that_never_catches_up_fails() {
     create_fixture(END_MS).assert_passes();
     create_fixture(45_000).assert_fails(Promise::P6, "node=gateway is live at the end");
 }
+
+#[test]
+fn overdue_change_waits_for_step_timeout_and_still_reaches_live_nodes() {
+    let create_fixture = |complete_ms, applied_ms| {
+        let mut fixture = Fixture::new();
+        let mut policy = create_policy(80, "100.64.2.0/24");
+        policy.grants[2].services.push(Service::from_port(Protocol::Tcp, 444));
+        fixture.add_request(5, 40_000, create_rule_change(policy, false));
+        fixture.add_generation(40_010, SERVER, 10);
+        fixture.add_generation(applied_ms, GATEWAY, 10);
+        fixture.add_read(5, complete_ms, ChangeState::Complete, Some(10));
+        let Some((_, Event::Observed { changes, .. })) = fixture.events.last_mut() else {
+            unreachable!()
+        };
+        changes[0].is_enforced = false;
+        fixture
+    };
+    let report = create_fixture(42_000, 43_000).assert_passes();
+    assert_eq!((report.overdue_change_count, report.changes[3].node_max_ms), (1, 3000.0));
+    create_fixture(41_000, 43_000).assert_fails(Promise::P5, "before it was enforced or overdue");
+    create_fixture(42_000, 48_000)
+        .assert_fails(Promise::P5, "before it took effect on node=gateway");
+}

@@ -129,5 +129,6 @@ fn convert_change(change: &Change) -> ObservedChange {
         ChangeState::Complete => checker::ChangeState::Complete,
         ChangeState::Aborted => checker::ChangeState::Aborted,
     };
-    ObservedChange { id: change.id, kind, state, generation: change.generation }
+    let is_enforced = change.enforced_unix_ms.is_some();
+    ObservedChange { id: change.id, kind, state, generation: change.generation, is_enforced }
 }

@@ -18,6 +18,7 @@ use crate::scenario::{Action, FaultKind, Protocol, Settings};
 const MIN_SENT_FRACTION: f64 = 0.9;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const DEFAULT_OFFLINE_DEADLINE: Duration = DAY;
+const DEFAULT_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shorter warm-up has too few heartbeats to extrapolate to a day.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(60);
 
@@ -110,6 +111,9 @@ impl Coordinator {
                 .flat_map(|settings| list_lease_durations(settings))
                 .min()
                 .unwrap_or(DEFAULT_OFFLINE_DEADLINE),
+            step_timeout: (all_settings.iter())
+                .filter_map(|settings| parse_duration(settings.get("step_timeout")?))
+                .fold(DEFAULT_STEP_TIMEOUT, Duration::min),
             recovery_timeout: scenario.recovery_timeout,
             has_automatic_rotation: all_settings
                 .iter()
@@ -172,5 +176,9 @@ fn list_lease_durations(settings: &Settings) -> impl Iterator<Item = Duration> {
         .into_iter()
         .flat_map(|deadlines| deadlines.values())
         .chain(settings.get("offline_deadline"));
-    values.filter_map(|value| humantime::parse_duration(value.as_str()?).ok())
+    values.filter_map(parse_duration)
+}
+
+fn parse_duration(value: &serde_json::Value) -> Option<Duration> {
+    humantime::parse_duration(value.as_str()?).ok()
 }
