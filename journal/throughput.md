@@ -7,7 +7,7 @@ and an idle agent should stay under 12 MB. `benchmarks/throughput.py` measures a
 over a veth pair between two network namespaces.
 
 Every figure here was taken while builds and simulations kept the 32-core machine at a load average
-of 80 to 150. The absolute rates are therefore far below a quiet machine's, and differences under
+of 50 to 150. The absolute rates are therefore far below a quiet machine's, and differences under
 about 25% are noise. `docs/performance.md` has the current figures.
 
 ## The packet path
@@ -33,8 +33,26 @@ for long round trips, which this test does not have, and the MTU stays small for
 In a profile of both agents, ChaCha20-Poly1305 took 26% of the samples, `memmove` 14% and TCP
 checksums 3%; no other function outside the kernel reached 1.5%. The cipher alone would thus allow
 about four times the rate. At 2.1 Gbit/s the receiver made about 1,500 `recvmmsg` calls a second, so
-system calls are no longer the limit. What remains is the five copies on the sending side, and a
-second thread. Neither was tried.
+system calls are no longer the limit. What remains is the five copies on the sending side, which we
+did not try to remove.
+
+We expected a second thread to overlap the stack with the cipher. It showed no gain: in four
+interleaved rounds `--threads 1` carried 1.5-3.1 Gbit/s, 2 carried 1.3-3.2 and 3 carried 1.3-2.9.
+
+## Against the peers
+
+Gbit/s in six rounds, with every tunnel at `nice -20`:
+
+| tunnel | rounds | median |
+|---|---|---|
+| Ceview, through `--forward` and `--expose` | 1.35, 1.54, 2.52, 1.22, 1.50, 2.77 | 1.52 |
+| Ceview, `--tun` | 1.66, 1.42, 1.96, 1.69, 1.73, 3.12 | 1.71 |
+| nebula | 0.68, 0.28, 0.32, 0.34, 0.33, 0.94 | 0.34 |
+| wireguard-go | 0.38, 0.36, 0.32, 0.38, 0.55, 0.37 | 0.38 |
+
+The worst round was 1.99 times nebula, just short of the target; the others were 2.9 to 7.9 times.
+Against wireguard-go the worst was 2.7 times. The load may hurt the multi-threaded peers more than
+it hurts Ceview, so the ratio on a quiet machine can be lower than these medians suggest.
 
 ## A hub
 
