@@ -12,7 +12,7 @@ fan-out. The state now needs both: no removed flow can pass, and every live node
 
 That was too strict. On the cellular scenario some gateway has always just dropped off, and a metered node
 counts as live for 60 s, so every `policy apply` took 50-59 s while the live nodes had the rules after
-66 ms. Two changes followed. A sealed rule change now waits for live nodes only for `step_timeout`, and
+66 ms. Two changes followed. A rule change whose removed flows are closed now waits for live nodes only for `step_timeout`, and
 then completes without an `enforced` time; it keeps waiting while a replica is silent, because that
 replica's nodes are up and a fifth of the fleet. And a node that leaves an update unanswered for 10 s is
 offline whatever its heartbeat timeout, which costs no extra bytes and bounds the wait of a wave.

@@ -19,7 +19,7 @@ holds only the newest state.
    the controller would have to know or fetch the node's state. Kept only as the snapshot path.
 4. **Project once, when the generation is emitted, and keep the result until it is acknowledged.**
    Chosen. Each node has a backlog of `(generation, delta index)`. Each generation has its distinct
-   deltas, reference-counted, and a bitmap of the nodes that owe it an ack.
+   deltas, reference-counted, and a bitmap of the nodes that have not acknowledged it.
 
 Option 4 turned out to give the gates for nothing: "every live node has applied it" is
 `pending.is_disjoint(reachable)` on two bitmaps, and cutting a node off is emptying its backlog.

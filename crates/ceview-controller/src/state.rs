@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ceview_model::{Head, NodeId};
-use ceview_rollout::{Admission, Applicant, Entry, Mesh, Notice, Observer, ReplicaId, Reply};
+use ceview_rollout::{
+    Admission, AdmissionRequest, Entry, Mesh, Notice, Observer, ReplicaId, Reply,
+};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
@@ -81,15 +83,15 @@ impl SharedState {
         *self.head.read()
     }
 
-    /// Decides on `applicant`. If it is accepted, `mailbox` receives every later notice for it.
+    /// Decides on `request`. If it is accepted, `mailbox` receives every later notice for it.
     pub(crate) fn admit(
         &self,
-        applicant: &Applicant,
+        request: &AdmissionRequest,
         replica: ReplicaId,
         mailbox: &Arc<Mailbox>,
     ) -> Admission {
         let mesh = self.read();
-        let admission = applicant.admit(&mesh, replica);
+        let admission = request.admit(&mesh, replica);
         if let Admission::Accept(session, _) = &admission {
             let index = session.node_id().0 as usize;
             let mailboxes = &mut self.mailboxes.lock().0;

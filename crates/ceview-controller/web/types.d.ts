@@ -67,7 +67,7 @@ export interface Stragglers {
   nodes: {
     name: string;
     state: string;
-    owes: string;
+    awaited: string;
     since_unix_ms: number;
     until_unix_ms: number;
     error: string | null;

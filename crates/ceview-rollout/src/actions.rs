@@ -3,23 +3,17 @@
 //! Every action validates before it writes, so a refusal changes nothing (P6).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ceview_model::ChangeId;
 use ceview_model::control::ClusterInfo;
-use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::Notice;
 use crate::events::{format_quantity, push_bounded};
-use crate::{
-    Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, Settings, TokenScope,
-};
+use crate::{Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, TokenScope};
 
 const MAX_REQUEST_COUNT: usize = 20_000;
-const MIN_LEASE: Duration = Duration::from_secs(1);
-const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 type Outcome = Result<Option<ChangeId>, Refusal>;
 
@@ -132,21 +126,6 @@ impl Mesh {
         Ok(change)
     }
 
-    /// Returns the message for the audit log.
-    fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
-        validate_settings(settings)?;
-        let previous = self.settings.list_values();
-        self.settings = Arc::new(settings.clone());
-        self.prepeering.request(self.now());
-        let values = settings.list_values().into_iter().filter(|value| !previous.contains(value));
-        let values: Vec<_> = values.map(|(name, value)| format!("{name}={value}")).collect();
-        Ok(if values.is_empty() {
-            "keep the settings".into()
-        } else {
-            format!("set {}", values.join(" "))
-        })
-    }
-
     /// Returns whether the description changed.
     fn set_cluster(&mut self, cluster: &ClusterInfo, observer: &mut dyn Observer) -> bool {
         let mut cluster = ClusterInfo { version: self.cluster.version, ..cluster.clone() };
@@ -179,30 +158,6 @@ impl Mesh {
     }
 }
 
-impl Settings {
-    /// Lists each setting under the name that operators know it by.
-    fn list_values(&self) -> Vec<(&'static str, String)> {
-        let format = |duration| format_duration(duration).to_string();
-        let by_tag = self.offline_deadline_by_tag.iter();
-        let by_tag: Vec<_> = by_tag.map(|(tag, &it)| format!("{tag}={}", format(it))).collect();
-        let start_tags: Vec<_> = self.offline_start_tags.iter().map(SmolStr::as_str).collect();
-        vec![
-            ("offline_deadline", format(self.offline_deadline)),
-            ("offline_deadline_by_tag", format!("[{}]", by_tag.join(","))),
-            ("offline_start_tags", format!("[{}]", start_tags.join(","))),
-            ("overlap", self.is_overlapping.to_string()),
-            ("step_timeout", format(self.step_timeout)),
-            ("drain", format(self.drain)),
-            ("grace", format(self.grace)),
-            ("replica_timeout", format(self.replica_timeout)),
-            ("peering_idle_timeout", format(self.peering_idle_timeout)),
-            ("prepeer_small_group_size", self.prepeer_small_group_size.to_string()),
-            ("prepeer_large_group_size", self.prepeer_large_group_size.to_string()),
-            ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
-        ]
-    }
-}
-
 fn describe_scope(scope: &TokenScope) -> String {
     match scope {
         TokenScope::Enroll { tags, user, remaining_uses } => {
@@ -215,27 +170,4 @@ fn describe_scope(scope: &TokenScope) -> String {
         TokenScope::Operator { name, is_read_only: true } => format!("for {name}, read-only"),
         TokenScope::Operator { name, is_read_only: false } => format!("for {name}, as an admin"),
     }
-}
-
-fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
-    let leases = settings.offline_deadline_by_tag.values().chain([&settings.offline_deadline]);
-    let limits = leases
-        .map(|&duration| ("offline_deadline", duration, MIN_LEASE))
-        .chain(settings.key_lifetime.map(|duration| ("key_lifetime", duration, MIN_LEASE)))
-        .chain([
-            ("replica_timeout", settings.replica_timeout, 2 * MIN_LEASE),
-            ("peering_idle_timeout", settings.peering_idle_timeout, MIN_LEASE),
-            ("step_timeout", settings.step_timeout, Duration::ZERO),
-            ("drain", settings.drain, Duration::ZERO),
-            ("grace", settings.grace, Duration::ZERO),
-        ]);
-    for (name, duration, minimum) in limits {
-        if !(minimum..=MAX_DURATION).contains(&duration) {
-            let (duration, minimum) = (format_duration(duration), format_duration(minimum));
-            let message = format!("{name}={duration} must be between {minimum} and 10 years");
-            return Err(Refusal::invalid(message));
-        }
-    }
-    let mut tags = settings.offline_deadline_by_tag.keys().chain(&settings.offline_start_tags);
-    tags.try_for_each(|tag| ceview_policy::validate_tag(tag).map_err(Refusal::invalid))
 }

@@ -9,7 +9,7 @@ use crate::{
 
 /// A connection whose node has said hello and has no session yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Applicant {
+pub struct AdmissionRequest {
     hello: Hello,
     /// The TLS client key first.
     proven_keys: Vec<IdentityKey>,
@@ -21,13 +21,14 @@ pub enum Admission {
     Accept(Session, SessionOutput),
     /// Commit the enrollment, then ask again.
     Enroll(Enrollment),
-    /// Send `message`, commit what [`Applicant::handle_resync`] makes of the answer, then ask again.
+    /// Send `message`, commit what [`AdmissionRequest::handle_resync`] makes of the answer, then
+    /// ask again.
     Resync { node_id: NodeId, incarnation: u32, message: ControllerMessage },
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
     Reject(Rejection),
 }
 
-impl Applicant {
+impl AdmissionRequest {
     /// The caller has verified `tls_key` and the signature of every proof in `hello`.
     pub fn new(hello: Hello, tls_key: IdentityKey) -> Self {
         let proofs = hello.proofs.iter().take(Hello::MAX_PROOF_COUNT).map(|proof| proof.key);
@@ -38,7 +39,7 @@ impl Applicant {
         let Some(&node_id) =
             self.proven_keys.iter().find_map(|key| mesh.nodes.by_identity_key.get(key))
         else {
-            return self.admit_stranger(mesh);
+            return self.admit_unknown_key(mesh);
         };
         let node = &mesh.nodes[node_id];
         if !node.is_member() {
@@ -72,7 +73,7 @@ impl Applicant {
         Report::Resync { incarnation, held_keys: self.proven_keys.clone(), offer }
     }
 
-    fn admit_stranger(&self, mesh: &Mesh) -> Admission {
+    fn admit_unknown_key(&self, mesh: &Mesh) -> Admission {
         let Some(request) = &self.hello.enrollment else {
             return Admission::Reject(Rejection::UnknownKey);
         };
@@ -99,12 +100,12 @@ impl Applicant {
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.settings.peering_idle_timeout,
         });
-        let mut owed = mesh.head().generation;
+        let mut required_ack = mesh.head().generation;
         let version = mesh.endpoints_version;
         let mut peers = Vec::new();
         if let Some(from) = replay_from {
             let update = mesh.replay(node.id(), from);
-            owed = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
+            required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
             let endpoints = node.iter_peers().map(|peer| (peer, &mesh.nodes[peer].endpoints));
             let changed = endpoints.filter(|(_, it)| it.version > self.hello.endpoints_version);
@@ -116,7 +117,8 @@ impl Applicant {
         if self.hello.cluster_version < mesh.cluster.version {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
-        let session = Session::new(node, replica, self.proven_keys.clone(), mesh.head(), owed);
+        let session =
+            Session::new(node, replica, self.proven_keys.clone(), mesh.head(), required_ack);
         Admission::Accept(session, output)
     }
 }

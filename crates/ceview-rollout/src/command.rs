@@ -1,6 +1,6 @@
 //! The inputs of the state machine, which are the payloads of Raft log entries, and its replies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,8 @@ use ceview_model::{
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+
+use crate::{Refusal, Settings, Token, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -219,98 +221,6 @@ pub struct Reservation {
     pub address: Option<Ipv4Addr>,
 }
 
-/// The hash of a token's secret. The secret itself is never replicated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TokenHash(pub [u8; 32]);
-
-impl TokenHash {
-    pub fn from_secret(secret: &[u8]) -> Self {
-        Self(blake3::derive_key("ceview token v1", secret))
-    }
-
-    /// Returns the short public name of the token.
-    pub fn to_id(self) -> SmolStr {
-        blake3::Hash::from_bytes(self.0).to_hex()[..12].into()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token {
-    pub scope: TokenScope,
-    pub expires_unix_ms: Option<u64>,
-    pub is_revoked: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TokenScope {
-    /// Enrolls nodes with `tags` and `user`. A reserved name takes the reservation's attributes
-    /// instead, and can be claimed if the reservation has all of `tags` and the same `user`, if any.
-    Enroll {
-        tags: Vec<SmolStr>,
-        user: Option<SmolStr>,
-        remaining_uses: Option<u32>,
-    },
-    /// Enrolls once under `name`, with the address and tags of the node that it revokes.
-    Replace {
-        name: SmolStr,
-    },
-    Operator {
-        name: SmolStr,
-        is_read_only: bool,
-    },
-}
-
-/// Mesh-wide settings.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// The lease duration, and the default deadline of a change (R17).
-    pub offline_deadline: Duration,
-    /// Overrides `offline_deadline`. A node with several of these tags gets the longest.
-    pub offline_deadline_by_tag: BTreeMap<SmolStr, Duration>,
-    /// Nodes with these tags resume from disk without a controller. Empty by default, because a
-    /// rolled-back disk would then enforce removed rules; set it for nodes that reboot while their
-    /// site is isolated (R19, `journal/leases-and-cut-off.md`).
-    pub offline_start_tags: BTreeSet<SmolStr>,
-    /// Rule changes never wait for earlier ones. Off by default, because a removed flow can then
-    /// outlive the next change; turn it on where a dead pair of servers must not delay other
-    /// changes (R9, `journal/wait-or-overlap.md`).
-    pub is_overlapping: bool,
-    /// How long a wave waits for live nodes that have not acknowledged.
-    pub step_timeout: Duration,
-    /// The time between the last switch acknowledgement and the retirement of old addresses.
-    pub drain: Duration,
-    /// How long a node may owe a change something after its deadline before it is cut off.
-    pub grace: Duration,
-    /// How long a node counts as live after its controller stopped reporting.
-    pub replica_timeout: Duration,
-    pub peering_idle_timeout: Duration,
-    /// A rule's two groups are peered ahead of use if the smaller has at most this many nodes...
-    pub prepeer_small_group_size: u32,
-    /// ...and the larger at most this many.
-    pub prepeer_large_group_size: u32,
-    /// Keys older than this are rotated without an operator.
-    pub key_lifetime: Option<Duration>,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            offline_deadline: Duration::from_secs(24 * 3600),
-            offline_deadline_by_tag: BTreeMap::new(),
-            offline_start_tags: BTreeSet::new(),
-            is_overlapping: false,
-            step_timeout: Duration::from_secs(2),
-            drain: Duration::from_secs(2),
-            grace: Duration::from_secs(10),
-            replica_timeout: Duration::from_secs(10),
-            peering_idle_timeout: Duration::from_secs(6 * 3600),
-            prepeer_small_group_size: 64,
-            prepeer_large_group_size: 1024,
-            key_lifetime: None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Applied,
@@ -318,47 +228,4 @@ pub enum Reply {
     Enrolled(Vec<Result<NodeId, Refusal>>),
     /// The change that the action created or affected, if any.
     Operated(Result<Option<ChangeId>, Refusal>),
-}
-
-/// Why a request changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[error("{message}")]
-pub struct Refusal {
-    pub kind: RefusalKind,
-    pub message: String,
-    /// The next step for the operator.
-    pub help: Option<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RefusalKind {
-    Invalid,
-    NotFound,
-    /// Valid in itself, but not in the current state.
-    Conflict,
-}
-
-impl Refusal {
-    pub fn invalid(message: impl Into<String>) -> Self {
-        Self { kind: RefusalKind::Invalid, message: message.into(), help: None }
-    }
-
-    pub fn not_found(message: impl Into<String>) -> Self {
-        Self { kind: RefusalKind::NotFound, ..Self::invalid(message) }
-    }
-
-    pub fn conflict(message: impl Into<String>) -> Self {
-        Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
-    }
-
-    /// Returns a bounded copy for the log. The help can be as long as a policy.
-    pub fn to_summary(&self) -> Self {
-        const MAX_CHARACTER_COUNT: usize = 500;
-        let message = self.message.chars().take(MAX_CHARACTER_COUNT).collect();
-        Self { kind: self.kind, message, help: None }
-    }
-
-    pub fn with_help(self, help: impl Into<String>) -> Self {
-        Self { help: Some(help.into()), ..self }
-    }
 }

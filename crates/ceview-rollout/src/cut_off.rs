@@ -6,7 +6,7 @@ use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use crate::generations::Draft;
-use crate::node::{Standing, iter_ids};
+use crate::node::{Membership, iter_ids};
 use crate::{
     CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Notice, Observer, PublicKeys, Refusal,
 };
@@ -48,11 +48,11 @@ impl Mesh {
     /// Lists the active nodes that have been late for change `id` for the whole grace period.
     fn list_late_nodes(&self, id: ChangeId) -> RoaringBitmap {
         let (now, grace) = (self.now(), self.settings.grace);
-        let debts = self.list_debts(id).into_iter();
-        debts
-            .filter(|debt| debt.late_since.is_some_and(|since| now >= since + grace))
-            .filter(|debt| self.nodes[debt.node_id].is_active())
-            .map(|debt| debt.node_id.0)
+        let responses = self.list_pending_responses(id).into_iter();
+        responses
+            .filter(|response| response.late_since.is_some_and(|since| now >= since + grace))
+            .filter(|response| self.nodes[response.node_id].is_active())
+            .map(|response| response.node_id.0)
             .collect()
     }
 
@@ -64,7 +64,7 @@ impl Mesh {
         let node = self.find_node(name)?;
         if node.get_state(self.now()) == NodeState::Live {
             return Err(Refusal::conflict(format!("{name} is live, so it cannot be down")).with_help(
-                "wait for its heartbeat timeout, or use `ceview node revoke` to expel a running node",
+                "wait for its heartbeat timeout, or use `ceview node revoke` to revoke a running node",
             ));
         }
         let (node_id, is_active) = (node.id(), node.is_active());
@@ -78,7 +78,7 @@ impl Mesh {
     fn cut_off(&mut self, node_ids: &[NodeId], reason: CutOffReason, observer: &mut dyn Observer) {
         let mut draft = Draft::default();
         for &node_id in node_ids {
-            self.deactivate(node_id, Standing::CutOff(reason), observer);
+            self.deactivate(node_id, Membership::CutOff(reason), observer);
             if Gate::LeaseOutlivesCutOff.is_removed() {
                 self.nodes[node_id].lease.is_released = true;
             }
@@ -99,14 +99,14 @@ impl Mesh {
     pub(crate) fn deactivate(
         &mut self,
         node_id: NodeId,
-        standing: Standing,
+        membership: Membership,
         observer: &mut dyn Observer,
     ) {
-        self.nodes[node_id].standing = standing;
+        self.nodes[node_id].membership = membership;
         self.nodes[node_id].status = Default::default();
         self.set_presence(node_id, None, observer);
         self.trim_backlog(node_id, self.head().generation);
-        self.excuse_from_rotations(node_id);
+        self.remove_from_rotations(node_id);
         observer.notify(node_id, Notice::Readmit);
     }
 
@@ -133,7 +133,7 @@ impl Mesh {
                 let Some(&(_, keys)) = offer else { return };
                 self.replace_keys(draft, node_id, keys);
             }
-            self.nodes[node_id].standing = Standing::Active;
+            self.nodes[node_id].membership = Membership::Active;
             self.edit_record(draft, Operation::SetCutOff(node_id, false));
         }
         draft.record(&node_id);

@@ -1,4 +1,4 @@
-//! Tokens, reservations, and the enrollment of new nodes.
+//! Reservations, and the enrollment of new nodes.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -9,10 +9,8 @@ use smol_str::SmolStr;
 
 use crate::address_pool::validate_host;
 use crate::generations::Draft;
-use crate::node::Standing;
-use crate::{
-    Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, Token, TokenHash, TokenScope,
-};
+use crate::node::Membership;
+use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
 
 const MAX_TAG_COUNT: usize = 64;
 
@@ -27,7 +25,7 @@ pub(crate) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusa
     Ok(identity)
 }
 
-fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
+pub(crate) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
     if tags.len() > MAX_TAG_COUNT {
         return Err(Refusal::invalid(format!(
             "{} tags exceed the limit of {MAX_TAG_COUNT}",
@@ -39,55 +37,6 @@ fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), R
 }
 
 impl Mesh {
-    pub fn iter_tokens(&self) -> impl Iterator<Item = (TokenHash, &Token)> {
-        self.tokens.iter().map(|(&hash, token)| (hash, token))
-    }
-
-    /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
-    pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
-        let problem = match self.tokens.get(&hash) {
-            None => "is unknown",
-            Some(Token { is_revoked: true, .. }) => "was revoked",
-            Some(Token { expires_unix_ms: Some(expiry), .. }) if unix_ms >= *expiry => {
-                "has expired"
-            }
-            Some(Token { scope: TokenScope::Enroll { remaining_uses: Some(0), .. }, .. }) => {
-                "is used up"
-            }
-            Some(token) => return Ok(token),
-        };
-        Err(Refusal::invalid(format!("token {} {problem}", hash.to_id()))
-            .with_help("create another with `ceview token create`"))
-    }
-
-    pub(crate) fn create_token(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
-        match &token.scope {
-            TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
-            TokenScope::Replace { name } => drop(self.find_node(name)?),
-            TokenScope::Operator { .. } => {}
-        }
-        if self.tokens.contains_key(&hash) {
-            return Err(Refusal::conflict(format!("token {} already exists", hash.to_id())));
-        }
-        self.tokens.insert(hash, token.clone());
-        Ok(())
-    }
-
-    pub(crate) fn revoke_token(&mut self, id: &str) -> Result<(), Refusal> {
-        let hash = self.tokens.keys().copied().find(|hash| hash.to_id() == id);
-        let hash = hash.ok_or_else(|| Refusal::not_found(format!("there is no token {id:?}")))?;
-        let is_admin = |hash| {
-            let scope = self.authenticate(hash, self.clock.unix_ms()).map(|token| &token.scope);
-            matches!(scope, Ok(TokenScope::Operator { is_read_only: false, .. }))
-        };
-        if is_admin(hash) && !self.tokens.keys().any(|&other| other != hash && is_admin(other)) {
-            return Err(Refusal::conflict(format!("token {id} is the last valid admin token"))
-                .with_help("create another admin token first"));
-        }
-        self.tokens[&hash].is_revoked = true;
-        Ok(())
-    }
-
     /// Reserves the rows that name no existing node, and returns their count. Importing the same
     /// file again changes nothing.
     pub(crate) fn import_inventory(
@@ -243,7 +192,13 @@ impl Mesh {
                 let NodeRecord { id, identity, addresses, .. } =
                     self.find_node(name)?.record.clone();
                 let actor = format!("token {}", hash.to_id()).into();
-                self.expel(id, Standing::Removed, &actor, format!("replace {name}"), observer);
+                self.end_membership(
+                    id,
+                    Membership::Removed,
+                    &actor,
+                    format!("replace {name}"),
+                    observer,
+                );
                 let successor = self.insert_reserved(identity, addresses);
                 self.policies.redirect_retags(id, successor);
                 successor
@@ -264,7 +219,7 @@ impl Mesh {
     fn activate(&mut self, node_id: NodeId, enrollment: &Enrollment, observer: &mut dyn Observer) {
         self.nodes.set_keys(node_id, enrollment.keys, None);
         let node = &mut self.nodes[node_id];
-        node.standing = Standing::Active;
+        node.membership = Membership::Active;
         node.record.keys = Keys::Single(enrollment.keys.wireguard);
         node.keys_created_at = self.clock.now();
         if let Some(renumber) = &mut self.renumber {
@@ -279,7 +234,7 @@ impl Mesh {
 /// Checks that a token which grants `granted` may enroll as the existing `node`.
 fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
     let (name, reserved) = (node.name(), &node.record.identity);
-    if node.standing != Standing::Reserved {
+    if node.membership != Membership::Reserved {
         return Err(Refusal::conflict(format!("a node named {name} is already enrolled"))
             .with_help(format!(
                 "to replace it, use a token from `ceview token create --replace {name}`"

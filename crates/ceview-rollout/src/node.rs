@@ -26,7 +26,7 @@ pub enum CutOffReason {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Standing {
+pub(crate) enum Membership {
     /// Imported from an inventory and not enrolled yet. Its keys are placeholders.
     Reserved,
     Active,
@@ -94,7 +94,7 @@ pub struct Node {
     pub keys_created_at: ClusterTime,
     /// The open rotation that has yet to retire this node's keys.
     pub rotation: Option<ChangeId>,
-    pub(crate) standing: Standing,
+    pub(crate) membership: Membership,
     /// The node's incarnation starts with a snapshot of this generation or a later one.
     pub(crate) snapshot_generation: Generation,
     /// The unacknowledged generations that affect the node, each with the index of its delta.
@@ -123,7 +123,7 @@ impl Node {
             status: NodeStatus::default(),
             keys_created_at: ClusterTime::default(),
             rotation: None,
-            standing: Standing::Reserved,
+            membership: Membership::Reserved,
             snapshot_generation: Generation(0),
             backlog: VecDeque::new(),
             peerings: Arc::default(),
@@ -143,12 +143,12 @@ impl Node {
 
     /// Returns whether the node is enrolled and neither cut off nor revoked.
     pub fn is_active(&self) -> bool {
-        self.standing == Standing::Active
+        self.membership == Membership::Active
     }
 
     /// Returns whether the node is enrolled and not revoked.
     pub fn is_member(&self) -> bool {
-        matches!(self.standing, Standing::Active | Standing::CutOff(_))
+        matches!(self.membership, Membership::Active | Membership::CutOff(_))
     }
 
     /// Returns whether the node may be forwarding at `now`.
@@ -157,14 +157,14 @@ impl Node {
     }
 
     pub fn get_state(&self, now: ClusterTime) -> NodeState {
-        match self.standing {
-            Standing::Reserved => NodeState::Reserved,
-            Standing::CutOff(reason) => NodeState::CutOff(reason),
-            Standing::Revoked | Standing::Removed => NodeState::Revoked,
-            Standing::Active if self.is_reachable(now) && self.status.is_forwarding => {
+        match self.membership {
+            Membership::Reserved => NodeState::Reserved,
+            Membership::CutOff(reason) => NodeState::CutOff(reason),
+            Membership::Revoked | Membership::Removed => NodeState::Revoked,
+            Membership::Active if self.is_reachable(now) && self.status.is_forwarding => {
                 NodeState::Live
             }
-            Standing::Active => NodeState::Offline,
+            Membership::Active => NodeState::Offline,
         }
     }
 
@@ -240,14 +240,14 @@ impl NodeTable {
 
     /// Iterates over the nodes that are not removed.
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().map(Arc::as_ref).filter(|node| node.standing != Standing::Removed)
+        self.nodes.iter().map(Arc::as_ref).filter(|node| node.membership != Membership::Removed)
     }
 
     pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
         self.iter().filter(|node| predicate(node)).map(Node::id).collect()
     }
 
-    /// Call after a change to the standing, replica or lease of `node_id`.
+    /// Call after a change to the membership, replica or lease of `node_id`.
     pub fn refresh_reachable(&mut self, node_id: NodeId, now: ClusterTime) {
         if self[node_id].is_reachable(now) {
             self.reachable.insert(node_id.0);

@@ -166,7 +166,7 @@ impl Mesh {
             Arc::make_mut(&mut self.dropped_peerings).remove(&(first, second));
             for (node_id, peer_id) in [(first, second), (second, first)] {
                 Arc::make_mut(&mut self.nodes[node_id].peerings).remove(&peer_id);
-                self.excuse_confirmation(node_id, peer_id);
+                self.remove_pending_confirmation(node_id, peer_id);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Says how far an open change is, and what it waits for. Deadlines use the same list of debts.
+//! Says how far an open change is, and what it waits for. Deadlines use the same list.
 
 use std::sync::Arc;
 
@@ -15,8 +15,8 @@ pub struct Progress {
     pub steps: Vec<StepProgress>,
     /// What the change waits for besides nodes.
     pub hold: Option<Hold>,
-    /// The nodes that the change waits for, each with its oldest debt, in ID order.
-    pub debts: Vec<Debt>,
+    /// The nodes that the change waits for, each with its oldest pending response, in ID order.
+    pub pending_responses: Vec<PendingResponse>,
     /// What a rule change removed and can still flow (R8).
     pub open_flows: Vec<OpenFlow>,
 }
@@ -41,7 +41,7 @@ pub enum Hold {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
-pub enum DebtKind {
+pub enum ResponseKind {
     #[display("ack")]
     Ack,
     #[display("new_keys")]
@@ -52,16 +52,16 @@ pub enum DebtKind {
 
 /// Something that a change needs from one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Debt {
+pub struct PendingResponse {
     pub node_id: NodeId,
-    pub kind: DebtKind,
+    pub kind: ResponseKind,
     pub since: ClusterTime,
-    /// When the grace period started, or `None` if this debt cannot get the node cut off (R18).
+    /// When the grace period started, or `None` if this response cannot get the node cut off (R18).
     pub late_since: Option<ClusterTime>,
 }
 
-impl Debt {
-    pub(crate) fn new(node_id: NodeId, kind: DebtKind, since: ClusterTime) -> Self {
+impl PendingResponse {
+    pub(crate) fn new(node_id: NodeId, kind: ResponseKind, since: ClusterTime) -> Self {
         Self { node_id, kind, since, late_since: Some(since) }
     }
 }
@@ -79,7 +79,8 @@ impl Mesh {
     /// Returns the progress of change `id`, which is empty unless the change is open.
     pub fn get_progress(&self, id: ChangeId) -> Progress {
         let Ok(change) = self.get_open_change(id) else { return Progress::default() };
-        let mut progress = Progress { debts: self.list_debts(id), ..Progress::default() };
+        let mut progress =
+            Progress { pending_responses: self.list_pending_responses(id), ..Progress::default() };
         let enforce_step = || {
             let pending_count = change.generation.map_or(0, |it| self.log.get_pending(it).len());
             let total_count = change.audience_count;
@@ -94,7 +95,7 @@ impl Mesh {
                 progress.steps = enforce_step();
                 let is_queued = change.state == ChangeState::Queued;
                 let mut earlier = self.rule_changes.iter().take_while(|it| it.id < id);
-                let cause = earlier.find(|it| !is_queued || !it.is_sealed());
+                let cause = earlier.find(|it| !is_queued || !it.are_flows_closed());
                 progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
                 let running = self.rule_changes.iter().find(|it| it.id == id);
                 progress.open_flows =
@@ -113,26 +114,26 @@ impl Mesh {
         if change.is_cut_off_held && !change.is_cut_off_approved {
             progress.hold = Some(Hold::CutOffApproval);
         }
-        progress.debts.sort_by_key(|debt| (debt.node_id, debt.since));
-        progress.debts.dedup_by_key(|debt| debt.node_id);
+        progress.pending_responses.sort_by_key(|response| (response.node_id, response.since));
+        progress.pending_responses.dedup_by_key(|response| response.node_id);
         progress
     }
 
-    /// Returns when `debt` of change `id` ends unless the node pays it: at its cut-off, or at the
+    /// Returns when change `id` stops waiting for `response`: at the node's cut-off, or at the
     /// end of its lease for the kinds of change that count leases.
-    pub fn get_debt_expiry(&self, id: ChangeId, debt: &Debt) -> ClusterTime {
-        let (node, change) = (&self.nodes[debt.node_id], self.changes.get(id));
+    pub fn get_response_deadline(&self, id: ChangeId, response: &PendingResponse) -> ClusterTime {
+        let (node, change) = (&self.nodes[response.node_id], self.changes.get(id));
         let counts_leases = matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation);
         if counts_leases && node.replica.is_none() {
             return node.lease.expires_at;
         }
         let cut_off_at =
-            debt.late_since.map(|since| change.deadline.max(since + self.settings.grace));
+            response.late_since.map(|since| change.deadline.max(since + self.settings.grace));
         cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
     }
 
     /// Lists what the open change `id` needs from nodes. A node can appear more than once.
-    pub(crate) fn list_debts(&self, id: ChangeId) -> Vec<Debt> {
+    pub(crate) fn list_pending_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
         match self.changes.get(id).kind {
             ChangeKind::Policy => {
                 let Some(change) = self.rule_changes.iter().find(|it| it.id == id) else {
@@ -141,26 +142,30 @@ impl Mesh {
                 let mut nodes = self.log.get_pending(change.generation) & &self.nodes.reachable;
                 let flows = self.list_open_flows(change);
                 nodes.extend(flows.iter().flat_map(|flow| [flow.source.0, flow.destination.0]));
-                iter_ids(&nodes).map(|id| Debt::new(id, DebtKind::Ack, change.started_at)).collect()
+                iter_ids(&nodes)
+                    .map(|id| PendingResponse::new(id, ResponseKind::Ack, change.started_at))
+                    .collect()
             }
-            ChangeKind::Renumber => {
-                self.renumber.iter().flat_map(|it| self.list_renumber_debts(it)).collect()
-            }
-            ChangeKind::KeyRotation => self.list_rotation_debts(&self.rotations[&id]),
-            ChangeKind::Revocation => self.list_revocation_debts(id),
+            ChangeKind::Renumber => self
+                .renumber
+                .iter()
+                .flat_map(|it| self.list_pending_renumber_responses(it))
+                .collect(),
+            ChangeKind::KeyRotation => self.list_pending_rotation_responses(&self.rotations[&id]),
+            ChangeKind::Revocation => self.list_pending_revocation_responses(id),
         }
     }
 
-    /// Lists the nodes that owe an ack of `generation`, optionally only those in `filter`.
-    pub(crate) fn list_ack_debts(
+    /// Lists the nodes that have not acknowledged `generation`, optionally only those in `filter`.
+    pub(crate) fn list_pending_acks(
         &self,
         generation: Generation,
         filter: Option<&RoaringBitmap>,
-    ) -> Vec<Debt> {
+    ) -> Vec<PendingResponse> {
         let Some(since) = self.log.get_emitted_at(generation) else { return Vec::new() };
         iter_ids(self.log.get_pending(generation))
             .filter(|node_id| filter.is_none_or(|filter| filter.contains(node_id.0)))
-            .map(|node_id| Debt::new(node_id, DebtKind::Ack, since))
+            .map(|node_id| PendingResponse::new(node_id, ResponseKind::Ack, since))
             .collect()
     }
 }

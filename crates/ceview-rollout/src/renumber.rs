@@ -1,5 +1,7 @@
 //! Moves nodes to new addresses in three steps: accept, switch and retire (R14, R15).
 
+mod progress;
+
 use std::sync::Arc;
 
 use ceview_model::{Addresses, ChangeId, Generation, NodeId, NodeRecord, Operation, Subject};
@@ -11,13 +13,10 @@ use smol_str::SmolStr;
 use crate::clock::WaveTimer;
 use crate::events::format_quantity;
 use crate::generations::Draft;
-use crate::node::{Standing, iter_ids};
+use crate::node::{Membership, iter_ids};
 use crate::old_addresses::OldAddressUses;
 use crate::policy_store::PolicyStore;
-use crate::{
-    AddressPlan, ChangeKind, ClusterTime, Debt, DebtKind, Gate, Hold, Mesh, Observer, Refusal,
-    RenumberRequest, StepProgress,
-};
+use crate::{AddressPlan, ChangeKind, ClusterTime, Gate, Mesh, Observer, Refusal, RenumberRequest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Renumber {
@@ -311,7 +310,7 @@ impl Mesh {
         for node in iter_ids(&renumber.participants).map(|node_id| &self.nodes[node_id]) {
             let addresses = node.record.addresses;
             let retired = addresses.iter().find(|&address| address != addresses.target());
-            if let Some(address) = retired.filter(|_| node.standing != Standing::Removed) {
+            if let Some(address) = retired.filter(|_| node.membership != Membership::Removed) {
                 self.addresses.release(address, self.clock.now());
             }
         }
@@ -319,52 +318,5 @@ impl Mesh {
         let draft =
             self.draft_addresses(&renumber.participants, |it| Addresses::Single(it.target()));
         self.emit(draft, observer)
-    }
-
-    pub(crate) fn list_renumber_debts(&self, renumber: &Renumber) -> Vec<Debt> {
-        if let Some(retire) = renumber.retire {
-            return self.list_ack_debts(retire, Some(&self.nodes.reachable));
-        }
-        let waves = renumber.waves.iter();
-        let mut debts: Vec<_> =
-            waves.flat_map(|&wave| self.list_ack_debts(wave, Some(&renumber.users))).collect();
-        for node in self.iter_unswitched(renumber).map(|node_id| &self.nodes[node_id]) {
-            if node.acked < renumber.accept {
-                // A node that enrolled or resynced since owes its snapshot instead.
-                let is_pending = self.log.get_pending(renumber.accept).contains(node.id().0);
-                let emitted_at = self.log.get_emitted_at(renumber.accept).filter(|_| is_pending);
-                debts.push(Debt::new(
-                    node.id(),
-                    DebtKind::Ack,
-                    emitted_at.unwrap_or(node.offline_since),
-                ));
-            }
-        }
-        debts.extend(self.iter_dropped_users(renumber).filter_map(|(node_id, generation)| {
-            Some(Debt::new(node_id, DebtKind::Ack, self.log.get_emitted_at(generation)?))
-        }));
-        debts
-    }
-
-    pub(crate) fn get_renumber_hold(&self, renumber: &Renumber) -> Option<Hold> {
-        let ends_at = renumber.drain_ends_at.filter(|_| renumber.retire.is_none())?;
-        Some(if renumber.awaits_approval { Hold::RetireApproval } else { Hold::Drain { ends_at } })
-    }
-
-    pub(crate) fn list_renumber_steps(&self, renumber: &Renumber) -> Vec<StepProgress> {
-        let mut active = renumber.participants.clone();
-        active -= iter_ids(&renumber.participants)
-            .filter(|&id| !self.nodes[id].is_active())
-            .map(|id| id.0)
-            .collect::<RoaringBitmap>();
-        let mut switched = &active - &renumber.unswitched;
-        renumber.waves.iter().for_each(|&wave| switched -= self.log.get_pending(wave));
-        let count_acked = |generation| active.difference_len(self.log.get_pending(generation));
-        let step = |name, done_count| StepProgress { name, done_count, total_count: active.len() };
-        let retire = step("retire", renumber.retire.map_or(0, count_acked));
-        if renumber.is_reverting {
-            return vec![step("revert", switched.len()), retire];
-        }
-        vec![step("accept", count_acked(renumber.accept)), step("switch", switched.len()), retire]
     }
 }

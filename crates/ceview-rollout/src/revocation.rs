@@ -1,11 +1,11 @@
-//! Expels a node. It is assumed to be hostile, so only its peers' acknowledgements count (R8).
+//! Revokes a node. It is assumed to be hostile, so only its peers' acknowledgements count (R8).
 
 use ceview_model::{ChangeId, NodeId};
 use smol_str::SmolStr;
 
-use crate::node::Standing;
+use crate::node::Membership;
 use crate::peering::PeeringDraft;
-use crate::{ChangeKind, Debt, DebtKind, Mesh, Observer, Refusal};
+use crate::{ChangeKind, Mesh, Observer, PendingResponse, Refusal, ResponseKind};
 
 impl Mesh {
     pub(crate) fn revoke_node(
@@ -15,7 +15,13 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
-        Ok(self.expel(node_id, Standing::Revoked, actor, format!("revoke {name}"), observer))
+        Ok(self.end_membership(
+            node_id,
+            Membership::Revoked,
+            actor,
+            format!("revoke {name}"),
+            observer,
+        ))
     }
 
     pub(crate) fn remove_node(
@@ -25,7 +31,13 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let node_id = self.find_node(name)?.id();
-        let id = self.expel(node_id, Standing::Removed, actor, format!("remove {name}"), observer);
+        let id = self.end_membership(
+            node_id,
+            Membership::Removed,
+            actor,
+            format!("remove {name}"),
+            observer,
+        );
         for address in self.nodes[node_id].record.addresses.iter() {
             self.addresses.release(address, self.clock.now());
         }
@@ -33,17 +45,17 @@ impl Mesh {
     }
 
     /// Drops every peering of `node_id` in one generation, and saves a change that tracks it.
-    pub(crate) fn expel(
+    pub(crate) fn end_membership(
         &mut self,
         node_id: NodeId,
-        standing: Standing,
+        membership: Membership,
         actor: &SmolStr,
         description: String,
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, None);
-        self.deactivate(node_id, standing, observer);
-        if standing == Standing::Removed {
+        self.deactivate(node_id, membership, observer);
+        if membership == Membership::Removed {
             let name = self.nodes[node_id].name().clone();
             self.nodes.by_name.remove(&name);
         }
@@ -71,10 +83,10 @@ impl Mesh {
     }
 
     /// Lists the peers that may still accept traffic from the revoked node.
-    pub(crate) fn list_revocation_debts(&self, id: ChangeId) -> Vec<Debt> {
+    pub(crate) fn list_pending_revocation_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
         let (node_id, generation) = self.revocations[&id];
         let since = self.log.get_emitted_at(generation).unwrap_or(self.now());
         let peers = self.nodes[node_id].peerings.keys();
-        peers.map(|&peer| Debt::new(peer, DebtKind::Ack, since)).collect()
+        peers.map(|&peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
     }
 }

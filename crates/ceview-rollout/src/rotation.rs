@@ -2,6 +2,9 @@
 //!
 //! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
 
+mod progress;
+mod waves;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,10 +15,9 @@ use smol_str::SmolStr;
 
 use crate::clock::WaveTimer;
 use crate::generations::Draft;
-use crate::node::{KeySwitch, iter_ids};
+use crate::node::iter_ids;
 use crate::{
-    ChangeKind, ClusterTime, Debt, DebtKind, Gate, Mesh, Node, NodeSelection, Notice, Observer,
-    PublicKeys, Refusal, StepProgress,
+    ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer, PublicKeys, Refusal,
 };
 
 /// Every node whose keys are not retired yet is in exactly one of the sets.
@@ -137,7 +139,7 @@ impl Mesh {
         self.rotations.insert(id, rotation);
     }
 
-    /// Spares the nodes that have not reported new keys. The others finish their rotation,
+    /// Skips the nodes that have not reported new keys. The others finish their rotation,
     /// because peers may already be using those keys.
     pub(crate) fn abort_rotation(
         &mut self,
@@ -145,19 +147,19 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
         let rotation = self.rotations.get_mut(&id).expect("an open rotation has state");
-        let spared: Vec<_> = iter_ids(&std::mem::take(&mut rotation.generating)).collect();
-        if spared.is_empty() {
+        let skipped: Vec<_> = iter_ids(&std::mem::take(&mut rotation.generating)).collect();
+        if skipped.is_empty() {
             return Err(Refusal::conflict(format!(
                 "every node of change {id} already has its new keys"
             ))
             .with_help(format!("`ceview change show {id}` says what it waits for")));
         }
-        for &node_id in &spared {
+        for &node_id in &skipped {
             let node = &mut self.nodes[node_id];
             (node.rotation, node.key_request) = (None, None);
         }
         let mut draft = Draft::default();
-        draft.send_shared(spared, Operation::SetKeyRequest(None));
+        draft.send_shared(skipped, Operation::SetKeyRequest(None));
         self.emit(draft, observer);
         self.changes.get_mut(id).is_aborting = true;
         Ok(())
@@ -187,12 +189,12 @@ impl Mesh {
     pub(crate) fn confirm_key(&mut self, owner: NodeId, confirmer: NodeId, generation: Generation) {
         let switch = self.nodes.get(owner).and_then(|owner| owner.key_switch.as_ref());
         if switch.is_some_and(|switch| generation >= switch.generation) {
-            self.excuse_confirmation(owner, confirmer);
+            self.remove_pending_confirmation(owner, confirmer);
         }
     }
 
     /// Stops waiting for `confirmer` before retiring the old key of `owner`.
-    pub(crate) fn excuse_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
+    pub(crate) fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
         if self.nodes[owner].key_switch.is_some()
             && let Some(switch) = &mut self.nodes[owner].key_switch
             && switch.unconfirmed.remove(confirmer.0)
@@ -206,7 +208,7 @@ impl Mesh {
 
     /// Takes a node that is no longer active out of its own rotation and those of its peers. It
     /// keeps a key request, so that it resyncs with fresh keys.
-    pub(crate) fn excuse_from_rotations(&mut self, node_id: NodeId) {
+    pub(crate) fn remove_from_rotations(&mut self, node_id: NodeId) {
         if let Some(rotation) = self.get_rotation_mut(node_id) {
             rotation.remove(node_id);
             let node = &mut self.nodes[node_id];
@@ -214,7 +216,7 @@ impl Mesh {
             node.key_request = Some(self.log.get_next_generation());
         }
         for &peer in self.nodes[node_id].peerings.clone().keys() {
-            self.excuse_confirmation(peer, node_id);
+            self.remove_pending_confirmation(peer, node_id);
         }
     }
 
@@ -266,158 +268,5 @@ impl Mesh {
 
     fn get_rotation_mut(&mut self, node_id: NodeId) -> Option<&mut Rotation> {
         self.rotations.get_mut(&self.nodes[node_id].rotation?)
-    }
-
-    fn get_new_keys(&self, node_id: NodeId) -> PublicKeys {
-        self.nodes[node_id].new_keys.expect("a node past the generate step has new keys")
-    }
-
-    pub(crate) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
-        for (id, mut rotation) in std::mem::take(&mut self.rotations) {
-            self.emit_accept_wave(&mut rotation, observer);
-            self.emit_switch_wave(&mut rotation, observer);
-            self.emit_retire_wave(&mut rotation, observer);
-            rotation.switch_waves.retain(|&wave| !self.log.get_pending(wave).is_empty());
-            rotation.retire_waves.retain(|&wave| !self.is_enforced(wave));
-            if rotation.iter_unswitched().all(|nodes| nodes.is_disjoint(&self.nodes.reachable))
-                && rotation.switch_waves.iter().all(|&wave| self.is_enforced(wave))
-            {
-                self.mark_enforced(id);
-            }
-            let mut sets =
-                rotation.iter_unswitched().chain([&rotation.switched, &rotation.confirmed]);
-            let is_finished = sets.all(RoaringBitmap::is_empty) && rotation.retire_waves.is_empty();
-            drop(sets);
-            if is_finished {
-                self.mark_ended(id);
-            } else {
-                self.rotations.insert(id, rotation);
-            }
-        }
-    }
-
-    fn emit_accept_wave(&mut self, rotation: &mut Rotation, observer: &mut dyn Observer) {
-        let (now, step_timeout) = (self.now(), self.settings.step_timeout);
-        let expects_more = !rotation.generating.is_disjoint(&self.nodes.reachable);
-        if rotation.offered.is_empty()
-            || !rotation.accept_timer.is_due(now, step_timeout, expects_more)
-        {
-            return;
-        }
-        let nodes = std::mem::take(&mut rotation.offered);
-        let mut draft = Draft::default();
-        for node_id in iter_ids(&nodes) {
-            let (old, new) =
-                (self.nodes[node_id].keys.wireguard, self.get_new_keys(node_id).wireguard);
-            self.edit_record(
-                &mut draft,
-                Operation::SetKeys(node_id, Arc::new(Keys::Accepting { old, new })),
-            );
-            self.nodes[node_id].key_request = None;
-            draft.send(node_id, Operation::SetKeyRequest(None));
-        }
-        let generation = self.emit(draft, observer);
-        rotation.accepting.push(AcceptWave { generation, timeout_at: now + step_timeout, nodes });
-        rotation.accept_timer.record_wave(now);
-    }
-
-    fn emit_switch_wave(&mut self, rotation: &mut Rotation, observer: &mut dyn Observer) {
-        let now = self.now();
-        let is_ready =
-            |wave: &mut AcceptWave| now >= wave.timeout_at || self.is_enforced(wave.generation);
-        let ready = rotation.accepting.extract_if(.., is_ready);
-        let nodes = ready.fold(RoaringBitmap::new(), |nodes, wave| nodes | wave.nodes);
-        if nodes.is_empty() {
-            return;
-        }
-        let generation = self.log.get_next_generation();
-        let active: RoaringBitmap =
-            self.nodes.list_ids(Node::is_active).iter().map(|id| id.0).collect();
-        let mut draft = Draft::default();
-        for node_id in iter_ids(&nodes) {
-            let node = &self.nodes[node_id];
-            let peers = node.peerings.keys().filter(|_| !Gate::PeersConfirmed.is_removed());
-            let owner = (!Gate::OwnerConfirmed.is_removed()).then_some(&node_id);
-            let unconfirmed: RoaringBitmap =
-                peers.chain(owner).map(|id| id.0).filter(|&id| active.contains(id)).collect();
-            let next_set = if unconfirmed.is_empty() {
-                &mut rotation.confirmed
-            } else {
-                &mut rotation.switched
-            };
-            next_set.insert(node_id.0);
-            let keys = Keys::Switched {
-                old: node.keys.wireguard,
-                new: self.get_new_keys(node_id).wireguard,
-            };
-            self.nodes[node_id].key_switch =
-                Some(KeySwitch { generation, switched_at: now, unconfirmed });
-            self.edit_record(&mut draft, Operation::SetKeys(node_id, Arc::new(keys)));
-        }
-        rotation.switch_waves.push(self.emit(draft, observer));
-    }
-
-    fn emit_retire_wave(&mut self, rotation: &mut Rotation, observer: &mut dyn Observer) {
-        let expects_more = !rotation.switched.is_empty();
-        if rotation.confirmed.is_empty()
-            || !rotation.retire_timer.is_due(self.now(), self.settings.step_timeout, expects_more)
-        {
-            return;
-        }
-        let mut draft = Draft::default();
-        for node_id in iter_ids(&std::mem::take(&mut rotation.confirmed)) {
-            self.replace_keys(&mut draft, node_id, self.get_new_keys(node_id));
-            rotation.retired_count += 1;
-        }
-        rotation.retire_waves.push(self.emit(draft, observer));
-        rotation.retire_timer.record_wave(self.now());
-    }
-
-    pub(crate) fn list_rotation_debts(&self, rotation: &Rotation) -> Vec<Debt> {
-        let accept_waves = rotation.accepting.iter().map(|wave| wave.generation);
-        let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
-        let mut debts: Vec<_> = live_waves
-            .flat_map(|wave| self.list_ack_debts(wave, Some(&self.nodes.reachable)))
-            .collect();
-        debts.extend(self.list_ack_debts(rotation.request, Some(&rotation.generating)));
-        debts
-            .extend(rotation.switch_waves.iter().flat_map(|&wave| self.list_ack_debts(wave, None)));
-        // A node that is online is never late for a confirmation: its peer may be the frozen one.
-        let owe = |node_id, kind, since: ClusterTime| {
-            let node: &Node = &self.nodes[node_id];
-            let late_since = node.replica.is_none().then(|| since.max(node.offline_since));
-            Debt { node_id, kind, since, late_since }
-        };
-        debts.extend(
-            iter_ids(&rotation.generating)
-                .map(|id| owe(id, DebtKind::NewKeys, rotation.started_at)),
-        );
-        let mut confirmers = RoaringBitmap::new();
-        for owner in iter_ids(&rotation.switched) {
-            let switch = self.nodes[owner].key_switch.as_ref().expect("the node is switched");
-            // The owner cannot confirm before its peers have, so it is listed only after them.
-            let is_awaited = |&id: &NodeId| {
-                id != owner || switch.unconfirmed.len() == 1 || self.nodes[id].replica.is_none()
-            };
-            let new_confirmers = iter_ids(&switch.unconfirmed)
-                .filter(is_awaited)
-                .filter(|id| confirmers.insert(id.0));
-            debts.extend(
-                new_confirmers.map(|id| owe(id, DebtKind::Confirmation, switch.switched_at)),
-            );
-        }
-        debts
-    }
-
-    pub(crate) fn list_rotation_steps(&self, rotation: &Rotation) -> Vec<StepProgress> {
-        let retired = rotation.retired_count;
-        let switched = retired + rotation.switched.len() + rotation.confirmed.len();
-        let accepted =
-            switched + rotation.accepting.iter().map(|wave| wave.nodes.len()).sum::<u64>();
-        let generated = accepted + rotation.offered.len();
-        let total_count = generated + rotation.generating.len();
-        [("generate", generated), ("accept", accepted), ("switch", switched), ("retire", retired)]
-            .map(|(name, done_count)| StepProgress { name, done_count, total_count })
-            .into()
     }
 }

@@ -1,21 +1,21 @@
 //! Starts rule changes in saved order, and holds each open while a removed flow can pass (R6-R9).
 
+mod open_flows;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{
-    ChangeId, Generation, Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Service, Subject,
-    subtract_services,
+    ChangeId, Generation, Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Subject,
 };
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::classes::{Classifier, RuleIndex};
 use crate::events::format_quantity;
 use crate::generations::Draft;
-use crate::node::Standing;
+use crate::node::Membership;
 use crate::policy_store::QueuedRuleChange;
 use crate::{ChangeKind, ClusterTime, Gate, Mesh, Observer, OpenFlow, PolicyRequest, Refusal};
 
@@ -48,7 +48,7 @@ enum Exposure {
 
 impl RuleChange {
     /// Returns whether nothing that this change removed can flow (R8).
-    pub fn is_sealed(&self) -> bool {
+    pub fn are_flows_closed(&self) -> bool {
         Gate::RemovedFlows
             .is_open(matches!(&self.exposure, Exposure::Flows(flows) if flows.is_empty()))
     }
@@ -115,7 +115,7 @@ impl Mesh {
             let may_start = self.settings.is_overlapping
                 || self.policies.queue.iter().any(|queued| queued.is_overlapping)
                 || Gate::PreviousRuleChange
-                    .is_open(self.rule_changes.iter().all(RuleChange::is_sealed));
+                    .is_open(self.rule_changes.iter().all(RuleChange::are_flows_closed));
             let Some(queued) = self.policies.queue.pop_front_if(|_| may_start) else { return };
             self.start_rule_change(queued, observer);
         }
@@ -140,8 +140,8 @@ impl Mesh {
             // R8 needs no ack from a node that has just gone silent, and so still counts as live.
             // A silent replica is different: its nodes are up, and about to move to another.
             let is_overdue = self.now() >= change.started_at + self.settings.step_timeout;
-            is_oldest &=
-                change.is_sealed() && (is_enforced || is_overdue && self.are_replicas_reporting());
+            is_oldest &= change.are_flows_closed()
+                && (is_enforced || is_overdue && self.are_replicas_reporting());
             if is_oldest {
                 self.mark_ended(change.id);
             }
@@ -160,7 +160,7 @@ impl Mesh {
         let mut previous_identities = BTreeMap::new();
         for (node_id, identity) in queued.retags.iter() {
             let node = &self.nodes[*node_id];
-            if node.standing != Standing::Removed && node.record.identity != *identity {
+            if node.membership != Membership::Removed && node.record.identity != *identity {
                 previous_identities.entry(*node_id).or_insert(node.record.identity.clone());
                 self.edit_record(&mut draft, Operation::SetIdentity(*node_id, identity.clone()));
                 // A peer that has not applied its drop still sees the old tags. Repeating the drop
@@ -255,75 +255,6 @@ impl Mesh {
                 draft.send_shared(node_ids, Operation::EditRules(Arc::new(delta)));
             }
         }
-    }
-
-    /// One updated end closes a flow (R7), and so does an end that may not forward.
-    fn is_flow_open(&self, flow: &OpenFlow, generation: Generation) -> bool {
-        [flow.source, flow.destination].iter().all(|&end| self.may_enforce_older(end, generation))
-            && self.nodes[flow.source].peerings.contains_key(&flow.destination)
-    }
-
-    fn may_enforce_older(&self, node_id: NodeId, generation: Generation) -> bool {
-        let node = &self.nodes[node_id];
-        node.acked < generation && node.is_leased(self.now())
-    }
-
-    /// Resolves the exposure of the newest rule change, the only one that can be unknown.
-    pub(crate) fn search_open_flows(&mut self) {
-        if let Some(change @ RuleChange { exposure: Exposure::Unknown { .. }, .. }) =
-            self.rule_changes.last()
-        {
-            let exposure = Exposure::Flows(Arc::new(self.list_open_flows(change)));
-            self.rule_changes.last_mut().expect("the change was just read").exposure = exposure;
-        }
-    }
-
-    /// Lists the peerings on which traffic that `change` removed can still flow.
-    pub(crate) fn list_open_flows(&self, change: &RuleChange) -> Vec<OpenFlow> {
-        let generation = change.generation;
-        let (previous_rules, previous_identities) = match &change.exposure {
-            Exposure::Unknown { previous_rules, previous_identities } => {
-                (previous_rules, previous_identities)
-            }
-            Exposure::Flows(flows) => {
-                return flows
-                    .iter()
-                    .filter(|flow| self.is_flow_open(flow, generation))
-                    .cloned()
-                    .collect();
-            }
-        };
-        let rules = &self.policies.current.rules;
-        let mut classifier =
-            Classifier::new(previous_rules.as_slice().iter().chain(rules.as_slice()));
-        // Removed nodes are included: a peer that has not heard of the removal still trusts them.
-        let mut lagging = vec![None; self.nodes.get_next_id().0 as usize];
-        for node_id in (0..lagging.len() as u32).map(NodeId) {
-            if self.may_enforce_older(node_id, generation) {
-                let subject = self.nodes[node_id].record.as_subject();
-                let identity =
-                    previous_identities.get(&node_id).map_or(subject.identity, Arc::as_ref);
-                let previous = Subject { identity, ..subject };
-                let classes = (classifier.classify(previous), classifier.classify(subject));
-                lagging[node_id.0 as usize] = Some((classes, previous, subject));
-            }
-        }
-        let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
-        let mut flows = Vec::new();
-        for (source, end) in (0..).map(NodeId).zip(&lagging) {
-            let Some(from) = end else { continue };
-            for (&destination, peering) in self.nodes[source].peerings.iter() {
-                let Some(to) = &lagging[destination.0 as usize] else { continue };
-                let services = removed_by_classes.entry((from.0, to.0)).or_insert_with(|| {
-                    let previous = previous_rules.list_services(from.1, to.1);
-                    subtract_services(previous, rules.list_services(from.2, to.2)).into()
-                });
-                if !services.is_empty() && peering.created < generation {
-                    flows.push(OpenFlow { source, destination, services: services.clone() });
-                }
-            }
-        }
-        flows
     }
 }
 

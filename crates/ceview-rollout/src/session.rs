@@ -36,7 +36,7 @@ pub struct Session {
     /// The head that the node is at once it has applied everything sent so far.
     sent: Head,
     /// The newest generation that was sent with content.
-    owed: Generation,
+    required_ack: Generation,
     acked: Generation,
     /// A lease request, and the generation that the node has to acknowledge first (R17).
     lease_request: Option<(u64, Generation)>,
@@ -50,7 +50,7 @@ impl Session {
         replica: ReplicaId,
         proven_keys: Vec<IdentityKey>,
         sent: Head,
-        owed: Generation,
+        required_ack: Generation,
     ) -> Self {
         let (node_id, acked) = (node.id(), node.acked);
         Self {
@@ -58,7 +58,7 @@ impl Session {
             replica,
             proven_keys,
             sent,
-            owed,
+            required_ack,
             acked,
             lease_request: None,
             is_present: node.replica == Some(replica),
@@ -77,7 +77,7 @@ impl Session {
     ) -> Result<(), SessionEnd> {
         match notice {
             Notice::Delta { head, delta } => {
-                self.owed = head.generation;
+                self.required_ack = head.generation;
                 self.send_update(head, Some(delta), output);
             }
             Notice::Lease { head, grant } => {
@@ -136,7 +136,7 @@ impl Session {
                 .is_current(epoch, generation)?
                 .then_some(Report::ConfirmKeys { generation, owners }),
             NodeMessage::RequestLease { request_id } => {
-                self.lease_request = Some((request_id, self.owed));
+                self.lease_request = Some((request_id, self.required_ack));
                 None
             }
             NodeMessage::OfferKeys(offer) => {
@@ -169,7 +169,9 @@ impl Session {
             }
         };
         output.reports.extend(report);
-        if let Some((request_id, _)) = self.lease_request.take_if(|(_, owed)| *owed <= self.acked) {
+        if let Some((request_id, _)) =
+            self.lease_request.take_if(|(_, required_ack)| *required_ack <= self.acked)
+        {
             output.reports.push(Report::RequestLease { request_id });
         }
         Ok(())

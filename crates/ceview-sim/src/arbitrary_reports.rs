@@ -146,7 +146,10 @@ fn check_mesh(mesh: &Mesh, seed: u64) {
             progress.steps.iter().all(|step| step.done_count <= step.total_count),
             "seed={seed}: {progress:?}"
         );
-        progress.debts.iter().for_each(|debt| _ = mesh.get_debt_expiry(change.id, debt));
+        progress
+            .pending_responses
+            .iter()
+            .for_each(|response| _ = mesh.get_response_deadline(change.id, response));
     }
     let mut addresses: Vec<_> =
         mesh.iter_nodes().flat_map(|node| node.record.addresses.iter()).collect();

@@ -41,7 +41,7 @@ enum Command {
     /// Follow, abort and approve changes
     #[command(subcommand)]
     Change(commands::change::Arguments),
-    /// List, retag and expel nodes
+    /// List, retag and revoke nodes
     #[command(subcommand)]
     Node(commands::node::Arguments),
     /// Import and export names, addresses and tags as CSV

@@ -114,7 +114,7 @@ pub struct Straggler {
     pub name: String,
     pub state: NodeState,
     /// `ack`, `new_keys` or `confirmation`.
-    pub owes: String,
+    pub awaited: String,
     pub since_unix_ms: u64,
     /// When the change stops waiting: at the node's cut-off or at the end of its lease.
     pub until_unix_ms: u64,

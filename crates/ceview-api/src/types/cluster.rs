@@ -55,7 +55,7 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     #[schema(value_type = String)]
     pub drain: Duration,
-    /// How long a node may owe a change something after its deadline before it is cut off.
+    /// How long a node may leave a change unanswered after its deadline before it is cut off.
     #[serde(with = "humantime_serde")]
     #[schema(value_type = String)]
     pub grace: Duration,

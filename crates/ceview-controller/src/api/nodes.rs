@@ -1,4 +1,4 @@
-//! Lists, shows, imports and expels nodes.
+//! Lists, shows, imports and revokes nodes.
 
 use std::net::Ipv4Addr;
 
@@ -127,8 +127,8 @@ async fn get_node(
 fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {
     let get_time_if = |condition: bool, time| condition.then(|| mesh.to_unix_ms(time));
     let awaiting_changes = mesh.iter_open_changes().filter(|change| {
-        let debts = mesh.get_progress(change.id).debts;
-        debts.binary_search_by_key(&node.id(), |debt| debt.node_id).is_ok()
+        let responses = mesh.get_progress(change.id).pending_responses;
+        responses.binary_search_by_key(&node.id(), |response| response.node_id).is_ok()
     });
     let mut peers: Vec<_> = node.iter_peers().map(|id| get_known_node(mesh, id).name()).collect();
     peers.sort_unstable();
@@ -161,7 +161,7 @@ async fn confirm_down(Path(name): Path<SmolStr>, submission: Submission) -> Json
     submission.submit_bodiless(Action::ConfirmDown(name)).await
 }
 
-/// Expel a node for good. It keeps its name and address
+/// Revoke a node permanently. It keeps its name and address
 #[utoipa::path(post, path = "/v1/nodes/{name}/revoke", tag = "nodes", params(("name" = String, Path), WriteQuery),
     responses((status = OK, body = Outcome)))]
 async fn revoke_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {

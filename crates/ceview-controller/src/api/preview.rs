@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use ceview_api::{NodeState, Preview};
 use ceview_model::{ChangeId, NodeId};
 use ceview_rollout::{
-    Action, ChangeKind, ChangeState, Command, Debt, DebtKind, Entry, Hold, Mesh, Progress, Refusal,
-    Reply, Request, Stamp,
+    Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, Progress,
+    Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
 use super::changes::{to_change, to_change_kind};
@@ -73,14 +73,14 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     let is_absent =
         |node_id| get_node_state(mesh, get_known_node(mesh, node_id)) != NodeState::Live;
     let mut progress = mesh.get_progress(id);
-    progress.debts.retain(|debt| is_absent(debt.node_id));
+    progress.pending_responses.retain(|response| is_absent(response.node_id));
     progress.open_flows.retain(|flow| is_absent(flow.source) && is_absent(flow.destination));
     match kind {
         ChangeKind::Policy => {
             let flows = progress.open_flows.iter();
             let ends: BTreeSet<_> =
                 flows.flat_map(|flow| [flow.source, flow.destination]).collect();
-            progress.debts.retain(|debt| ends.contains(&debt.node_id));
+            progress.pending_responses.retain(|response| ends.contains(&response.node_id));
         }
         // An old key is retired only once the owner's peers have confirmed the new one (R12).
         ChangeKind::KeyRotation => {
@@ -91,10 +91,14 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
                     && !is_rotating(node.id())
                     && node.iter_peers().any(is_rotating)
             });
-            let (kind, since) = (DebtKind::Confirmation, mesh.now());
-            let debts =
-                peers.map(|node| Debt { node_id: node.id(), kind, since, late_since: Some(since) });
-            progress.debts.extend(debts);
+            let (kind, since) = (ResponseKind::Confirmation, mesh.now());
+            let responses = peers.map(|node| PendingResponse {
+                node_id: node.id(),
+                kind,
+                since,
+                late_since: Some(since),
+            });
+            progress.pending_responses.extend(responses);
         }
         ChangeKind::Renumber | ChangeKind::Revocation => {}
     }

@@ -4,7 +4,7 @@ use ceview_api::{
     Change, ChangeDetail, Hold, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
 };
 use ceview_model::{ChangeId, NodeId};
-use ceview_rollout::{self as rollout, Debt, Mesh, Progress};
+use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress};
 
 use super::nodes::get_node_state;
 
@@ -25,7 +25,7 @@ pub fn describe_progress(
         change,
         steps: steps.collect(),
         hold: progress.hold.map(|hold| describe_hold(mesh, id, hold)),
-        stragglers: describe_debts(mesh, id, &progress.debts, limit),
+        stragglers: describe_stragglers(mesh, id, &progress.pending_responses, limit),
         open_flows: progress
             .open_flows
             .iter()
@@ -50,11 +50,11 @@ fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     };
     match hold {
         rollout::Hold::EarlierChange(earlier) => {
-            let debts = mesh.get_progress(earlier).debts;
+            let responses = mesh.get_progress(earlier).pending_responses;
             let message = format!("rule change {earlier} is still open");
             Hold {
                 change: Some(earlier.0),
-                until_unix_ms: describe_debts(mesh, earlier, &debts, 0).until_unix_ms,
+                until_unix_ms: describe_stragglers(mesh, earlier, &responses, 0).until_unix_ms,
                 ..build(
                     HoldKind::EarlierChange,
                     &message,
@@ -79,13 +79,20 @@ fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     }
 }
 
-fn describe_debts(mesh: &Mesh, id: ChangeId, debts: &[Debt], limit: usize) -> Stragglers {
-    let mut stragglers = Stragglers { total_count: debts.len() as u64, ..Stragglers::default() };
-    let get_expiry = |debt: &Debt| mesh.to_unix_ms(mesh.get_debt_expiry(id, debt));
-    for debt in debts {
-        let node = get_known_node(mesh, debt.node_id);
+fn describe_stragglers(
+    mesh: &Mesh,
+    id: ChangeId,
+    responses: &[PendingResponse],
+    limit: usize,
+) -> Stragglers {
+    let mut stragglers =
+        Stragglers { total_count: responses.len() as u64, ..Stragglers::default() };
+    let get_expiry =
+        |response: &PendingResponse| mesh.to_unix_ms(mesh.get_response_deadline(id, response));
+    for response in responses {
+        let node = get_known_node(mesh, response.node_id);
         stragglers.live_count += u64::from(get_node_state(mesh, node) == NodeState::Live);
-        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(get_expiry(debt)));
+        stragglers.until_unix_ms = stragglers.until_unix_ms.max(Some(get_expiry(response)));
         for tag in &node.record.identity.tags {
             match stragglers.count_by_tag.get_mut(tag.as_str()) {
                 Some(count) => *count += 1,
@@ -93,16 +100,18 @@ fn describe_debts(mesh: &Mesh, id: ChangeId, debts: &[Debt], limit: usize) -> St
             }
         }
     }
-    let mut oldest_first: Vec<_> = debts.iter().collect();
-    oldest_first.sort_by_cached_key(|debt| (debt.since, get_known_node(mesh, debt.node_id).name()));
-    let to_straggler = |debt: &Debt| {
-        let node = get_known_node(mesh, debt.node_id);
+    let mut oldest_first: Vec<_> = responses.iter().collect();
+    oldest_first.sort_by_cached_key(|response| {
+        (response.since, get_known_node(mesh, response.node_id).name())
+    });
+    let to_straggler = |response: &PendingResponse| {
+        let node = get_known_node(mesh, response.node_id);
         Straggler {
             name: node.name().to_string(),
             state: get_node_state(mesh, node),
-            owes: debt.kind.to_string(),
-            since_unix_ms: mesh.to_unix_ms(debt.since),
-            until_unix_ms: get_expiry(debt),
+            awaited: response.kind.to_string(),
+            since_unix_ms: mesh.to_unix_ms(response.since),
+            until_unix_ms: get_expiry(response),
             error: node.status.error.as_deref().map(String::from),
         }
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use ceview_model::control::{ControllerMessage, Hello, NodeMessage, Rejection};
 use ceview_proto::{AcceptedNode, MAX_NODE_FRAME_BYTES};
-use ceview_rollout::{Admission, Applicant};
+use ceview_rollout::{Admission, AdmissionRequest};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -58,12 +58,12 @@ async fn negotiate(
     hello: Hello,
 ) -> anyhow::Result<Connection> {
     let heartbeat_timeout = hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT);
-    let mut applicant = Applicant::new(hello, node.identity_key);
+    let mut request = AdmissionRequest::new(hello, node.identity_key);
     let mailbox = Arc::new(Mailbox::default());
     let mut is_up_to_date = false;
     let mut rejection = Rejection::Unavailable;
     for _ in 0..MAX_ROUND_COUNT {
-        match decide(server, &applicant, &mailbox).await? {
+        match decide(server, &request, &mailbox).await? {
             Admission::Accept(session, output) => {
                 node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
                 return Ok(Connection::new(node, session, output, mailbox, heartbeat_timeout));
@@ -93,7 +93,7 @@ async fn negotiate(
                 ensure!(is_proven, "invalid identity proof");
                 server
                     .batcher
-                    .report(node_id, applicant.handle_resync(incarnation, offer.as_deref()))
+                    .report(node_id, request.handle_resync(incarnation, offer.as_deref()))
                     .await;
                 server.batcher.flush().await;
             }
@@ -106,11 +106,11 @@ async fn negotiate(
 
 async fn decide(
     server: &Arc<Server>,
-    applicant: &Applicant,
+    request: &AdmissionRequest,
     mailbox: &Arc<Mailbox>,
 ) -> anyhow::Result<Admission> {
     let _permit = server.admissions.acquire().await?;
-    let (server, applicant, mailbox) = (server.clone(), applicant.clone(), mailbox.clone());
-    let admit = move || server.state.admit(&applicant, server.replica_id, &mailbox);
+    let (server, request, mailbox) = (server.clone(), request.clone(), mailbox.clone());
+    let admit = move || server.state.admit(&request, server.replica_id, &mailbox);
     Ok(tokio::task::spawn_blocking(admit).await?)
 }

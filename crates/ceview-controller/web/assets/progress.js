@@ -83,13 +83,13 @@ function renderStragglers({ total_count, count_by_tag, nodes }, tagLimit) {
   const nodeRows = nodes.map((node) => [
     [renderNodeLink(node.name), node.error && createElement("div.error", node.error)],
     renderBadge(node.state),
-    formatLabel(node.owes),
+    formatLabel(node.awaited),
     renderTime(node.since_unix_ms),
     renderTime(node.until_unix_ms),
   ]);
   return createElement("div.stragglers", [
     renderTable(["Stragglers by tag", "", ">Nodes"], tagRows, "The stragglers have no tags."),
-    renderTable(["Awaited longest", "State", "Owes", "Since", "Wait ends"], nodeRows, ""),
+    renderTable(["Awaited longest", "State", "Response", "Since", "Wait ends"], nodeRows, ""),
   ]);
 }
 

@@ -15,7 +15,7 @@ fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
         endpoints_version: 0,
         cluster_version: 0,
     };
-    Applicant::new(hello, IdentityKey(fleet.get_record(name).keys.active().0))
+    AdmissionRequest::new(hello, IdentityKey(fleet.get_record(name).keys.active().0))
         .admit(&fleet.mesh, REPLICA)
 }
 

@@ -203,8 +203,10 @@ impl Fleet {
     }
 
     pub fn list_awaited(&self, id: ChangeId) -> Vec<&str> {
-        let debts = self.mesh.get_progress(id).debts.into_iter();
-        debts.map(|debt| self.mesh.get_node(debt.node_id).unwrap().name().as_str()).collect()
+        let responses = self.mesh.get_progress(id).pending_responses.into_iter();
+        responses
+            .map(|response| self.mesh.get_node(response.node_id).unwrap().name().as_str())
+            .collect()
     }
 
     /// Lets the nodes apply and answer generations until no more follow, checking R2 each time.

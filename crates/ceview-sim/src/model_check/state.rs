@@ -9,8 +9,8 @@ use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget};
 use ceview_node::StoredNode;
 use ceview_rollout::{
-    Admission, Applicant, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report, SessionOutput,
-    Stamp,
+    Admission, AdmissionRequest, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report,
+    SessionOutput, Stamp,
 };
 use foldhash::quality::FixedState;
 
@@ -183,10 +183,10 @@ impl State {
         let NodeMessage::Hello(hello) = agent.client.handle_connect(tls_key, create_proof) else {
             bail!("the first message is not Hello");
         };
-        let mut applicant = Applicant::new(*hello, tls_key);
+        let mut request = AdmissionRequest::new(*hello, tls_key);
         for _ in 0..2 {
             let agent = self.agents[slot].get_mut();
-            match applicant.admit(&self.controller.mesh, REPLICA) {
+            match request.admit(&self.controller.mesh, REPLICA) {
                 Admission::Accept(session, SessionOutput { mut messages, reports }) => {
                     let reports =
                         reports.into_iter().map(|report| (session.node_id(), report)).collect();
@@ -212,7 +212,7 @@ impl State {
                     };
                     self.commit_reports(vec![(
                         node_id,
-                        applicant.handle_resync(incarnation, offer.as_deref()),
+                        request.handle_resync(incarnation, offer.as_deref()),
                     )])?;
                 }
             }

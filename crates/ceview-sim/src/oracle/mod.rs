@@ -1,6 +1,6 @@
 //! Follows the committed log, and knows what the promises allow at each point of it.
 //!
-//! It reads the states of changes and the standing of nodes from the mesh, since those are the
+//! It reads the states of changes and the membership of nodes from the mesh, since those are the
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
 mod nodes;

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use ceview_model::control::{ControllerMessage, NodeMessage, Rejection};
 use ceview_model::{IdentityKey, NodeId};
 use ceview_rollout::{
-    Admission, Applicant, Command, Enrollment, Mesh, Notice, ReplicaId, Report, Session,
+    Admission, AdmissionRequest, Command, Enrollment, Mesh, Notice, ReplicaId, Report, Session,
     SessionEnd, SessionOutput,
 };
 
@@ -24,8 +24,8 @@ const MAX_ROUND_COUNT: u8 = 5;
 enum Phase {
     AwaitingHello(IdentityKey),
     /// Asks for admission once this many batches have been applied.
-    Admitting(Applicant, u64),
-    AwaitingResync(Applicant, NodeId, u32),
+    Admitting(AdmissionRequest, u64),
+    AwaitingResync(AdmissionRequest, NodeId, u32),
     Established(Session),
     /// The node is reported offline unless it returns within its heartbeat timeout.
     Closed(Option<NodeId>),
@@ -235,16 +235,16 @@ impl Replica {
                     connection.close(environment)
                 }
                 (&mut Phase::AwaitingHello(tls_key), Some(NodeMessage::Hello(hello))) => {
-                    connection.phase = Phase::Admitting(Applicant::new(*hello, tls_key), 0);
+                    connection.phase = Phase::Admitting(AdmissionRequest::new(*hello, tls_key), 0);
                 }
                 (
-                    Phase::AwaitingResync(applicant, node_id, incarnation),
+                    Phase::AwaitingResync(request, node_id, incarnation),
                     Some(NodeMessage::Resync(offer)),
                 ) => {
                     self.batcher
                         .reports
-                        .push((*node_id, applicant.handle_resync(*incarnation, offer.as_deref())));
-                    connection.phase = Phase::Admitting(applicant.clone(), next_batch);
+                        .push((*node_id, request.handle_resync(*incarnation, offer.as_deref())));
+                    connection.phase = Phase::Admitting(request.clone(), next_batch);
                 }
                 (Phase::Established(session), Some(message)) => {
                     let (node_id, mut output) = (session.node_id(), SessionOutput::default());
@@ -271,14 +271,14 @@ impl Replica {
         connection: &mut Connection,
         leader: Option<&Cluster>,
     ) -> Result<Option<NodeId>> {
-        let Phase::Admitting(applicant, batch_count) = &mut connection.phase else {
+        let Phase::Admitting(request, batch_count) = &mut connection.phase else {
             return Ok(None);
         };
         if self.batcher.applied_count < *batch_count {
             return Ok(None);
         }
         let is_up_to_date = leader.is_some_and(|cluster| cluster.mesh.head() == self.mesh.head());
-        match applicant.admit(&self.mesh, self.id) {
+        match request.admit(&self.mesh, self.id) {
             Admission::Accept(session, output) => {
                 let node_id = session.node_id();
                 connection.phase = Phase::Established(session);
@@ -298,7 +298,7 @@ impl Replica {
                 *batch_count = self.batcher.proposed_count + 1;
             }
             Admission::Resync { node_id, incarnation, message } => {
-                connection.phase = Phase::AwaitingResync(applicant.clone(), node_id, incarnation);
+                connection.phase = Phase::AwaitingResync(request.clone(), node_id, incarnation);
                 connection.send(environment, message);
             }
         }

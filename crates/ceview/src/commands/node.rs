@@ -47,7 +47,7 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Expel a lost or compromised node; it keeps its name and address
+    /// Revoke a lost or compromised node; it keeps its name and address
     Revoke {
         name: String,
         #[command(flatten)]

@@ -135,14 +135,14 @@ pub fn render_stragglers(heading: &str, stragglers: &Stragglers) -> String {
             node.error.as_ref().map_or(node.state.to_string(), |error| format!("failing: {error}"));
         let (since, until) =
             (format_relative(node.since_unix_ms), format_relative(node.until_unix_ms));
-        [node.name.clone(), node.owes.clone(), since, until, state]
+        [node.name.clone(), node.awaited.clone(), since, until, state]
     };
     format!(
         "{heading} {}, until {} at the latest\n{}{}{by_tag}",
         count_stragglers(stragglers),
         format_time(until_unix_ms),
         indent(&format_table(
-            ["NODE", "OWES", "SINCE", "WAIT ENDS", "STATE"],
+            ["NODE", "AWAITED", "SINCE", "WAIT ENDS", "STATE"],
             stragglers.nodes.iter().map(to_row)
         )),
         format_omitted(stragglers.nodes.len(), stragglers.total_count),

@@ -1,0 +1,129 @@
+//! The mesh-wide settings: their defaults, their limits and how a change of them is applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use humantime::format_duration;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{Mesh, Refusal};
+
+const MIN_LEASE: Duration = Duration::from_secs(1);
+const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// Mesh-wide settings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The lease duration, and the default deadline of a change (R17).
+    pub offline_deadline: Duration,
+    /// Overrides `offline_deadline`. A node with several of these tags gets the longest.
+    pub offline_deadline_by_tag: BTreeMap<SmolStr, Duration>,
+    /// Nodes with these tags resume from disk without a controller. Empty by default, because a
+    /// rolled-back disk would then enforce removed rules; set it for nodes that reboot while their
+    /// site is isolated (R19, `journal/leases-and-cut-off.md`).
+    pub offline_start_tags: BTreeSet<SmolStr>,
+    /// Rule changes never wait for earlier ones. Off by default, because a removed flow can then
+    /// outlive the next change; turn it on where a dead pair of servers must not delay other
+    /// changes (R9, `journal/wait-or-overlap.md`).
+    pub is_overlapping: bool,
+    /// How long a wave waits for live nodes that have not acknowledged.
+    pub step_timeout: Duration,
+    /// The time between the last switch acknowledgement and the retirement of old addresses.
+    pub drain: Duration,
+    /// How long a node may leave a change unanswered after its deadline before it is cut off.
+    pub grace: Duration,
+    /// How long a node counts as live after its controller stopped reporting.
+    pub replica_timeout: Duration,
+    pub peering_idle_timeout: Duration,
+    /// A rule's two groups are peered ahead of use if the smaller has at most this many nodes...
+    pub prepeer_small_group_size: u32,
+    /// ...and the larger at most this many.
+    pub prepeer_large_group_size: u32,
+    /// Keys older than this are rotated without an operator.
+    pub key_lifetime: Option<Duration>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            offline_deadline: Duration::from_secs(24 * 3600),
+            offline_deadline_by_tag: BTreeMap::new(),
+            offline_start_tags: BTreeSet::new(),
+            is_overlapping: false,
+            step_timeout: Duration::from_secs(2),
+            drain: Duration::from_secs(2),
+            grace: Duration::from_secs(10),
+            replica_timeout: Duration::from_secs(10),
+            peering_idle_timeout: Duration::from_secs(6 * 3600),
+            prepeer_small_group_size: 64,
+            prepeer_large_group_size: 1024,
+            key_lifetime: None,
+        }
+    }
+}
+
+impl Settings {
+    /// Lists each setting under the name that operators know it by.
+    fn list_values(&self) -> Vec<(&'static str, String)> {
+        let format = |duration| format_duration(duration).to_string();
+        let by_tag = self.offline_deadline_by_tag.iter();
+        let by_tag: Vec<_> = by_tag.map(|(tag, &it)| format!("{tag}={}", format(it))).collect();
+        let start_tags: Vec<_> = self.offline_start_tags.iter().map(SmolStr::as_str).collect();
+        vec![
+            ("offline_deadline", format(self.offline_deadline)),
+            ("offline_deadline_by_tag", format!("[{}]", by_tag.join(","))),
+            ("offline_start_tags", format!("[{}]", start_tags.join(","))),
+            ("overlap", self.is_overlapping.to_string()),
+            ("step_timeout", format(self.step_timeout)),
+            ("drain", format(self.drain)),
+            ("grace", format(self.grace)),
+            ("replica_timeout", format(self.replica_timeout)),
+            ("peering_idle_timeout", format(self.peering_idle_timeout)),
+            ("prepeer_small_group_size", self.prepeer_small_group_size.to_string()),
+            ("prepeer_large_group_size", self.prepeer_large_group_size.to_string()),
+            ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
+        ]
+    }
+}
+
+impl Mesh {
+    /// Returns the message for the audit log.
+    pub(crate) fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
+        validate_settings(settings)?;
+        let previous = self.settings.list_values();
+        self.settings = Arc::new(settings.clone());
+        self.prepeering.request(self.now());
+        let values = settings.list_values().into_iter().filter(|value| !previous.contains(value));
+        let values: Vec<_> = values.map(|(name, value)| format!("{name}={value}")).collect();
+        Ok(if values.is_empty() {
+            "keep the settings".into()
+        } else {
+            format!("set {}", values.join(" "))
+        })
+    }
+}
+
+fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
+    let leases = settings.offline_deadline_by_tag.values().chain([&settings.offline_deadline]);
+    let limits = leases
+        .map(|&duration| ("offline_deadline", duration, MIN_LEASE))
+        .chain(settings.key_lifetime.map(|duration| ("key_lifetime", duration, MIN_LEASE)))
+        .chain([
+            ("replica_timeout", settings.replica_timeout, 2 * MIN_LEASE),
+            ("peering_idle_timeout", settings.peering_idle_timeout, MIN_LEASE),
+            ("step_timeout", settings.step_timeout, Duration::ZERO),
+            ("drain", settings.drain, Duration::ZERO),
+            ("grace", settings.grace, Duration::ZERO),
+        ]);
+    for (name, duration, minimum) in limits {
+        if !(minimum..=MAX_DURATION).contains(&duration) {
+            let (duration, minimum) = (format_duration(duration), format_duration(minimum));
+            let message = format!("{name}={duration} must be between {minimum} and 10 years");
+            return Err(Refusal::invalid(message));
+        }
+    }
+    let mut tags = settings.offline_deadline_by_tag.keys().chain(&settings.offline_start_tags);
+    tags.try_for_each(|tag| ceview_policy::validate_tag(tag).map_err(Refusal::invalid))
+}
