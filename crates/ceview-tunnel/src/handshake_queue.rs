@@ -16,6 +16,12 @@ use crate::{HashMap, HashSet};
 /// An initiator has given up on an initiation of this age.
 const INITIATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Under a backlog, an initiation that has waited this long gives way to newer ones, which
+/// retransmissions keep supplying. A queue that is deeper in time answers only initiations whose
+/// senders have given up, and then completes no handshake at all.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(1);
+const MIN_BACKLOG: usize = 8;
+
 /// Up to this backlog, every source counts as known, which saves building the set of sources.
 const UNCLASSIFIED_BACKLOG: usize = 64;
 const MAX_KNOWN_SOURCE_BACKLOG: usize = 32_768;
@@ -137,6 +143,24 @@ impl HandshakeQueue {
         true
     }
 
+    /// Removes the initiations that have waited for `MAX_BACKLOG_DELAY`, and returns their number.
+    pub fn shed_backlog(&mut self, now: Instant) -> usize {
+        let is_stale = |job: &mut Job| {
+            matches!(job, Job::OpenInitiation(received)
+                if received.expires_at + MAX_BACKLOG_DELAY <= now + INITIATION_TIMEOUT)
+        };
+        let mut shed_count = 0;
+        for lane in [Lane::KnownSource, Lane::UnknownSource].map(|lane| lane as usize) {
+            while self.lanes[lane].len() > MIN_BACKLOG
+                && let Some(job) = self.lanes[lane].pop_front_if(is_stale)
+            {
+                self.forget_job(&job);
+                shed_count += 1;
+            }
+        }
+        shed_count
+    }
+
     pub fn pop_job(&mut self) -> Option<Job> {
         if let Some(response) = self.responses.pop_front() {
             return Some(Job::AcceptResponse(response));
@@ -145,7 +169,12 @@ impl HandshakeQueue {
             self.next_lane = (self.next_lane + 1) % LANES.len();
             self.lanes[self.next_lane].pop_front()
         })?;
-        match &job {
+        self.forget_job(&job);
+        Some(job)
+    }
+
+    fn forget_job(&mut self, job: &Job) {
+        match job {
             Job::OpenInitiation(Received { path, digest, .. }) => {
                 self.digests.remove(digest);
                 if let Some(backlog @ 2..) = self.backlog_by_source.remove(path) {
@@ -155,7 +184,6 @@ impl HandshakeQueue {
             Job::AnswerInitiation(received) => drop(self.digests.remove(&received.digest)),
             Job::AcceptResponse(_) | Job::Initiate(..) => {}
         }
-        Some(job)
     }
 
     /// Keeps an initiation until its key is known or it expires (R2). Returns whether that evicted

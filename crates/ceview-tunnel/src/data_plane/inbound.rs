@@ -44,6 +44,7 @@ impl DataPlane {
     /// Runs one queued handshake operation, which takes up to about 0.4 ms. No other method but
     /// [`Self::set_private_keys`] does elliptic-curve arithmetic.
     pub fn step_handshake(&mut self, context: &mut Context<'_>) {
+        self.shed_backlog(context);
         if self.transport.relays.has_key_work() {
             self.transport.relays.derive_key(context, &self.transport.keyring);
         } else if let Some(job) = self.transport.handshakes.pop_job()
@@ -178,6 +179,8 @@ impl DataPlane {
             });
             return Ok(());
         }
+        // A stale copy in the queue would hide this retransmission.
+        self.shed_backlog(context);
         let list_known_sources = || {
             let announced = context.view.peers.values().flat_map(|peer| &peer.endpoints.direct);
             let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
@@ -187,6 +190,11 @@ impl DataPlane {
         let is_queued =
             handshakes.push_initiation(path, digest, initiation, context.now, list_known_sources);
         is_queued.then_some(()).ok_or(DropReason::HandshakeOverload)
+    }
+
+    fn shed_backlog(&mut self, context: &Context<'_>) {
+        let shed_count = self.transport.handshakes.shed_backlog(context.now);
+        self.transport.counters.count_drops(DropReason::HandshakeOverload, shed_count);
     }
 
     fn queue_response(

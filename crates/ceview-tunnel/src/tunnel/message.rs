@@ -26,6 +26,8 @@ pub(crate) enum TunnelMessage {
         epoch: u64,
         generation: Generation,
     },
+    /// Answers `RequestUpgrade` while the sender's own initiation waits in its queue.
+    DeferUpgrade,
 }
 
 impl TunnelMessage {

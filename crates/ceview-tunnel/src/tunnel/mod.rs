@@ -112,7 +112,8 @@ impl Tunnel {
             self.needs_poll = true;
             return false;
         };
-        self.needs_poll |= self.reachability.record_send(now);
+        let min_probe_interval = self.get_min_probe_interval(context);
+        self.needs_poll |= self.reachability.record_send(now, min_probe_interval);
         let session = &mut self.sessions[index];
         let Some(backup_path) = self.reachability.get_backup_path(context.peer, now) else {
             return session.send_plaintext(context, path, packet);

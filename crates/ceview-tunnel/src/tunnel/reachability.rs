@@ -16,10 +16,15 @@ use crate::transport::Path;
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// If either end has many peers, unanswered traffic more likely means overload than a lost path.
+/// Probes are then this much further apart for each peer, which bounds their total rate.
+const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_micros(500);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+
 /// After this much probing the tunnel tries a new handshake, and then it drops its sessions. An
 /// overloaded peer must not be sent handshakes, and a restarted one says so by itself.
-const SUSPECT_TIMEOUT: Duration = Duration::from_secs(5);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+const SUSPECT_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
@@ -61,9 +66,10 @@ struct Probe {
 
 impl Reachability {
     /// Returns whether the tunnel needs a poll.
-    pub fn record_send(&mut self, now: Instant) -> bool {
+    pub fn record_send(&mut self, now: Instant, min_probe_interval: Duration) -> bool {
+        let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
         let unanswered_since = *self.unanswered_since.get_or_insert(now);
-        let is_probe_due = self.probe.is_none() && now >= unanswered_since + UNANSWERED_TIMEOUT;
+        let is_probe_due = self.probe.is_none() && now >= unanswered_since + timeout;
         if is_probe_due {
             self.start_probe(now);
         }
@@ -156,6 +162,15 @@ impl Tunnel {
         }
     }
 
+    pub(super) fn get_min_probe_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
+        // Between two NATs only a probe finds the relay. Otherwise packets repair the path.
+        if context.transport.relays.is_behind_nat() && context.peer.endpoints.relay.is_some() {
+            return Duration::ZERO;
+        }
+        let peer_count = self.local_peer_count.max(self.remote_peer_count.unwrap_or(0));
+        (PROBE_INTERVAL_PER_PEER * peer_count).min(MAX_PROBE_INTERVAL)
+    }
+
     fn poll_confirmations(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
         let first_interval = self.get_retry_interval();
         for index in 0..self.sessions.len() {
@@ -169,7 +184,9 @@ impl Tunnel {
     }
 
     fn poll_probe(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
-        let first_interval = self.get_retry_interval();
+        let min_interval = self.get_min_probe_interval(context);
+        let first_interval = self.get_retry_interval().max(min_interval);
+        let max_interval = MAX_RETRY_INTERVAL.max(min_interval);
         let index = self.find_sending_index(deadline.now);
         let Some(probe) = &mut self.reachability.probe else { return };
         let is_expired = deadline.has_passed(probe.started_at + PROBE_TIMEOUT);
@@ -180,7 +197,7 @@ impl Tunnel {
         if deadline.has_passed(probe.started_at + SUSPECT_TIMEOUT) {
             self.sessions.iter_mut().for_each(|session| session.is_suspect |= session.is_live());
         }
-        if probe.pings.take_round(deadline, first_interval, MAX_RETRY_INTERVAL).is_some() {
+        if probe.pings.take_round(deadline, first_interval, max_interval).is_some() {
             let paths = self.reachability.list_paths(context.peer, false);
             self.send_pings(context, index, paths);
             context.transport.relays.expedite_keepalive();

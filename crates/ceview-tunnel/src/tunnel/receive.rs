@@ -151,6 +151,10 @@ impl Tunnel {
                 self.sessions[index].send_message(context, path, pong);
             }
             TunnelMessage::Pong { peer_count } => self.remote_peer_count = Some(peer_count),
+            TunnelMessage::RequestUpgrade if self.schedule.is_queued() => {
+                self.send_message(context, TunnelMessage::DeferUpgrade);
+            }
+            TunnelMessage::DeferUpgrade => self.schedule.defer_upgrade(context.node.now),
             TunnelMessage::RequestUpgrade => self.schedule.handle_upgrade_request(),
             TunnelMessage::CutOff { epoch, generation } => {
                 let now = context.node.now;

@@ -25,12 +25,13 @@ const TAKEOVER_RENEWAL_WINDOW: Duration = Duration::from_secs(10);
 const ROTATING_END_DELAY: Duration = Duration::from_secs(4);
 const STABLE_END_DELAY: Duration = Duration::from_secs(1);
 
-/// The less busy end asks for an upgrade after this time, and initiates after the takeover delay,
-/// which is a few times what the busier end needs for all of its tunnels.
-const UPGRADE_REQUEST_DELAY: Duration = Duration::from_secs(1);
+/// The less busy end initiates after the takeover delay, which is a few times what the busier end
+/// needs for all of its tunnels. It asks for the upgrade after a third of that delay.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const TAKEOVER_DELAY_PER_PEER: Duration = Duration::from_millis(1);
 const MAX_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
+/// A `DeferUpgrade` restarts the takeover delay after this time.
+const UPGRADE_DEFERRAL: Duration = Duration::from_secs(10);
 
 /// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
 const MAX_UPGRADE_INTERVAL: Duration = Duration::from_secs(120);
@@ -79,6 +80,13 @@ impl Schedule {
         let upgrade_retries = self.upgrade.as_mut().map(|upgrade| &mut upgrade.retries);
         for retries in upgrade_retries.into_iter().chain([&mut self.retries]) {
             retries.due_at = None;
+        }
+    }
+
+    /// Waits again before the next request and the takeover, because the busier end is only slow.
+    pub fn defer_upgrade(&mut self, now: Instant) {
+        if let Some(upgrade) = &mut self.upgrade {
+            (upgrade.needed_at, upgrade.is_requested) = (now + UPGRADE_DEFERRAL, false);
         }
     }
 
@@ -236,15 +244,13 @@ impl Tunnel {
         if is_busier_end {
             return deadline.has_passed(due_at);
         }
-        let spread = 1.0 + upgrade.jitter;
-        if !upgrade.is_requested
-            && deadline.has_passed(due_at + UPGRADE_REQUEST_DELAY.mul_f64(spread))
-        {
+        let delay = TAKEOVER_DELAY + TAKEOVER_DELAY_PER_PEER * self.remote_peer_count.unwrap_or(0);
+        let delay = delay.min(MAX_TAKEOVER_DELAY).mul_f64(1.0 + upgrade.jitter);
+        if !upgrade.is_requested && deadline.has_passed(due_at + delay / 3) {
             upgrade.is_requested = true;
             self.send_message(context, TunnelMessage::RequestUpgrade);
         }
-        let delay = TAKEOVER_DELAY + TAKEOVER_DELAY_PER_PEER * self.remote_peer_count.unwrap_or(0);
-        deadline.has_passed(due_at + delay.min(MAX_TAKEOVER_DELAY).mul_f64(spread))
+        deadline.has_passed(due_at + delay)
     }
 
     /// Lists the keys to try in `round`, the preferred ones first so that their response wins.

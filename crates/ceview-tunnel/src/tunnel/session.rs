@@ -19,7 +19,8 @@ pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(165);
 
 /// An initiation is retransmitted unchanged for this long, and then replaced by a fresh one.
 pub(super) const INITIATION_REUSE_TIME: Duration = Duration::from_secs(4);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6);
+/// Leaves the last copy 4 s in the socket buffer and the queue of an overloaded responder.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Longer than the 10 s after which plain WireGuard answers a `Ping` with a keepalive.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);

@@ -5,6 +5,7 @@ mod filter;
 mod handshakes;
 mod keys;
 mod nat;
+mod overload;
 mod peerings;
 mod robustness;
 mod support;
