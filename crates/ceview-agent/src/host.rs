@@ -67,7 +67,9 @@ impl Host {
     pub fn open(data_directory: &Path) -> Result<Self, AgentError> {
         let path = data_directory.to_owned();
         let to_storage_error = |cause: String| AgentError::Storage { path: path.clone(), cause };
-        let lock_file = lock_directory(data_directory).map_err(|error| match error {
+        let is_locked = |error: &_| matches!(error, TryLockError::WouldBlock);
+        let lock = ceview_proto::retry_while_locked(|| lock_directory(data_directory), is_locked);
+        let lock_file = lock.map_err(|error| match error {
             TryLockError::WouldBlock => AgentError::DataDirectoryLocked { path: path.clone() },
             TryLockError::Error(error) => to_storage_error(error.to_string()),
         })?;

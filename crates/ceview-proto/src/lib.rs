@@ -4,6 +4,7 @@
 //! end gets a [`MessageStream`] of the messages in [`ceview_model::control`].
 
 mod authority;
+mod file_lock;
 mod frame;
 mod identity;
 mod node_tls;
@@ -12,6 +13,7 @@ pub mod tls;
 mod token;
 
 pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
+pub use file_lock::retry_while_locked;
 pub use frame::{Frame, FrameError, MessageStream, StreamEvent};
 pub use identity::{ChannelBinding, IdentityKeyPair};
 pub use node_tls::{

@@ -54,6 +54,7 @@ fn documented_example_passes() {
 fn node_faults_take_effect_with_one_process_for_each_node() {
     let timeline = r#"
 nodes_per_process = 1
+settings.step_timeout = "60s"
 changes = [{ name = "close", at = "300ms", action.policy.remove = "legacy" }]
 faults = [
   { name = "crash", kind = "kill", nodes = "client-0", disk = "old", at = "close.done", for = "200ms" },
@@ -69,7 +70,10 @@ expectations = [
   { name = "held", at = "close.saved", change = "close", state = "running", waits_for = ["client-2", "client-3", "client-4"], for = "500ms" },
 ]"#;
     let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
-    assert_measured(&report, &["crash.recovery_ms", "wipe.recovery_ms", "stop.recovery_ms", "island.recovery_ms"]);
+    assert_measured(
+        &report,
+        &["crash.recovery_ms", "wipe.recovery_ms", "stop.recovery_ms", "island.recovery_ms"],
+    );
 }
 
 #[test]

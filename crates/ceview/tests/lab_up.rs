@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use ceview_lab::StandingLab;
-use lab_support::{RunningProcess, assert_status, build_command, wait_until_exited};
+use lab_support::{RunningProcess, assert_status, build_command};
 use serde_json::Value;
 
 /// Runs `lab down` when dropped.
@@ -63,7 +63,7 @@ fn down_stops_every_process_including_a_restarted_controller() {
             .unwrap()
             .success()
     );
-    wait_until_exited(&[controller.pid]);
+    // The killed process may still hold its lock.
     let restarted =
         RunningProcess::spawn(Command::new(&controller.command[0]).args(&controller.command[1..]));
     assert_eq!(list_node_states(&description.config).len(), 2);

@@ -105,11 +105,10 @@ impl LogFile {
 
 fn open_database(path: &Path) -> Result<Database> {
     // The check verifies every page's checksum, which redb otherwise does only after a crash.
-    match Database::builder()
-        .set_cache_size(CACHE_BYTES)
-        .set_check_integrity_on_open(true)
-        .open(path)
-    {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    let is_locked = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
+    match ceview_proto::retry_while_locked(|| builder.open(path), is_locked) {
         Err(DatabaseError::DatabaseAlreadyOpen) => bail!("another process is using it"),
         result => Ok(result?),
     }
