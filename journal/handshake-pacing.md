@@ -60,6 +60,45 @@ peers restart 1 s before the end.
 The set of peer addresses is built only under a backlog of more than 64, so idle nodes do not pay
 for it. An attacker who forges a peer's address can take that peer's four slots, and no others.
 
+## Congestion collapse
+
+On 100 real machines, a hub with 9,475 peers on a starved machine needed 4 minutes until every peer
+had a session, with 45 s of no progress at all. The tests above had missed it: their hub was never
+more than 3 s behind, and read datagrams for free.
+
+`tests/data_plane/overload.rs` gives the hub a CPU budget, a bounded socket buffer and the agent's
+way of alternating between packets and handshakes. Each leaf sends one echo a second over a round
+trip of 10-300 ms. It reproduced a worse form, from which the hub never recovered.
+
+The suspects were fast retries, probes and the lost datagrams. But the stuck hub received 1.01
+datagrams for each echo, so none of them added load, and a buffer 40 times larger changed nothing.
+The cause was the queue. It was first in, first out, and dropped an initiation after 5 s, so under a
+backlog every initiation that it answered was 5 s old. The initiator forgets an initiation 6 s after
+computing it, and the queued copy could be a retransmission from 4 s later. The hub spent all its
+handshake time on answers that nobody accepted, and the unconnected peers kept the queue full.
+
+The table has 3,000 leaves and a socket buffer of 90 datagrams. Each row adds one change. The two
+figures of a hub are the share of its CPU that the echoes need, and the time for one handshake step
+with every leaf.
+
+| change | 25%, 9 s: contact, rotation | 50%, 17 s: contact, rotation | 100%, 35 s: echoes answered in the first 200 s |
+|---|---|---|---|
+| none | stuck at 44% of the echoes | stuck at 18% | 5% |
+| shed initiations after 1 s; the initiator waits 8 s | 15 s, 30 s | 34 s, 86 s | 47% |
+| probe less often with many peers; handshake after 10 s and not 5 s | 15 s, 30 s | 34 s, 85 s | 55% |
+| a slow hub answers `RequestUpgrade` with `DeferUpgrade` | 15 s, 27 s | 34 s, 76 s | 55% |
+| the CPU's limit | 12 s, 24 s | 34 s, 68 s | |
+
+Without `DeferUpgrade` the leaves of a slow hub all took over and retransmitted, which sent it 1.31
+datagrams for each echo instead of 1.12. Serving the newest initiation first was rejected on paper,
+because a flood could then bury a peer's initiation for good. The queue also sheds when an initiation
+arrives, or a stale copy would hide its own retransmission from a hub that rarely gets to compute.
+
+With 9,000 leaves (`CEVIEW_LEAF_COUNT=9000`) the first hub takes 14 s and 27 s, and answers every
+echo during the rotation. The last hub cannot carry its load at all. It answers 68% of the echoes
+after 90 s. At 3,000 leaves it kept making progress but finished neither contact nor rotation within
+200 s, because the agent gives handshakes a small share while datagrams wait.
+
 ## Real cost
 
 `cargo bench -p ceview-tunnel --bench hub`, CPU time of one thread on a loaded machine. All records

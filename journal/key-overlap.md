@@ -58,7 +58,7 @@ current session. About half of the 71 are the peer's attempts with its own new k
 does not know.
 
 Those attempts back off to one every 2 minutes. When the straggler catches up, it sends
-`RequestUpgrade`, and the confirmation follows within 5 s.
+`RequestUpgrade`, and in the test the confirmation follows within 5 s.
 
 ## Restarts
 
@@ -69,7 +69,7 @@ starts a handshake beside the old session.
 
 | variant | gap at a 10 ms round trip |
 |---|---|
-| timeouts only (`no-unknown-session`) | the whole 2 s of the test; the timeout is 5.5 s |
+| timeouts only (`no-unknown-session`) | the whole 2 s of the test; the timeout was then 5.5 s |
 | with the answer | 30 ms |
 
 ## Bugs found
