@@ -55,6 +55,18 @@ the error was 0.1 ms.
 restarted voter does not count while the others are no majority without it (R20). Otherwise a correct
 wait would be reported as a violation.
 
+## What the lab's own tests found
+
+The test that kills a controller and restarts it with its `command` failed once, and twelve repetitions
+did not reproduce it. Four parallel loops did, 5 times in 160: the killed process already showed as a
+zombie while its other threads still held the lock on the log. Making the test wait longer would have
+left every restart script with the same race, so controllers and agents now wait up to 2 s for their
+lock. The loops then failed 0 times in 160.
+
+A node that restarted on an empty disk never came back, and the checker reported it. That was the
+design (R19): its keys are gone and its name is taken. The lab now issues a replacement token, as an
+operator would.
+
 ## Known limits
 
 - Nodes cannot enroll during the timeline.
