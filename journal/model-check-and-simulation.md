@@ -18,7 +18,7 @@ the state: `addresses-move` had 10,441 states with one tick and has 53,549 with 
 two.
 
 **Fixed steps instead of an event queue.** The simulation polls everything every 25 ms of virtual time. A
-seed costs 17 to 31 ms of one thread, real handshakes included, so an event queue was not worth its code.
+seed took 17 to 48 ms of one thread, depending on the load, real handshakes included, so an event queue was not worth its code.
 
 **One gate looked redundant.** Without `LeaseGeneration` the search found nothing, because a session sends
 a grant after the generations that it requires. The node's own check is a second line of defence. The model now
@@ -69,8 +69,11 @@ These are not fixed, and the simulation avoids them.
 
 ## Runs
 
-The model check has 38 configurations with 7,081,409 states and 18,721,523 transitions in all; the largest has
-1,663,697 states. The simulation's first set of 100,000 seeds had 7 failures and the second 1, all errors of
-the tests that are listed above. On 8bb2982, seeds 0 to 99,999 passed in 397 s on 12 threads of a loaded machine:
-34 virtual days, 39.6 million deliveries, 942,948 faults, 745,492 rule changes, 187,265 renumbers, 245,275
-rotations, 53,468 cut-offs and 18,117 restores.
+The simulation's first set of 100,000 seeds had 7 failures and the second had 1, all errors of the tests that are
+listed above. Seeds 0 to 99,999 then passed on 8bb2982, and again on 9f9ddd4, after rule changes had learned to
+complete past a silent node.
+
+| on 9f9ddd4 | |
+|---|---|
+| model check | 38 configurations, 7,176,560 states, 19,022,571 transitions; the largest has 1,663,697 states; the 19 of the tests have 380,469 |
+| simulation | 321 s on 12 threads of a loaded machine; 34 virtual days, 39.6 million deliveries, 942,927 faults, 745,375 rule changes, 187,111 renumbers, 245,034 rotations, 52,373 cut-offs, 18,120 restores |
