@@ -56,3 +56,17 @@ is too noisy to prove the gain.
 
 Separate low-priority threads for the arithmetic would also protect the controllers on the same machine.
 They were not built: the data plane owns its handshake state, and would have to lend it across threads.
+
+## Responders first
+
+Classifying tasks by peer count was the wrong axis. On idle 8-core machines, 10,000 freight nodes took
+8.9, 14.9, 17.5, 23.5 and 26.2 s to switch in five runs (one took 2.8 s), returning gateways timed out
+in their TLS handshakes, and a cellular run lost its sessions at 180 s because renewals never finished:
+20,258 gaps of up to 69 s. Hubs initiate, and got up to 256 steps in a grant. The scanners that had to
+answer got one or two steps after waiting a whole round, by which time the initiation had expired and
+the hub had computed another. Nothing slowed the side that made the work.
+
+The budget now has two priorities. Work that someone waits for (an answer, a received response, key
+generation, TLS) queues directly. Work that starts handshakes enters that queue one task at a time, so
+new handshakes start only as fast as earlier ones finish. On four such machines the switch took 2.7,
+2.8, 4.8 and 5.2 s, beside 14.9 s for the old build on a fifth.

@@ -169,7 +169,7 @@ impl NodeTask {
         });
         match (self.exit.take(), &self.budget) {
             (Some(result), _) => Poll::Ready(TurnOutcome::Exit(result)),
-            (None, Budget::Running(_)) => Poll::Ready(TurnOutcome::Yield),
+            (None, Budget::Running(..)) => Poll::Ready(TurnOutcome::Yield),
             (None, _) => Poll::Pending,
         }
     }

@@ -134,6 +134,11 @@ impl Node {
         self.data_plane.as_ref().is_some_and(DataPlane::has_handshake_work)
     }
 
+    /// See [`DataPlane::has_received_handshakes`].
+    pub fn has_received_handshakes(&self) -> bool {
+        self.data_plane.as_ref().is_some_and(DataPlane::has_received_handshakes)
+    }
+
     /// Runs one handshake operation, which takes up to about 0.4 ms.
     pub fn step_handshake(&mut self, now: Now, output: &mut Output) {
         self.run_data_plane(now, output, DataPlane::step_handshake);

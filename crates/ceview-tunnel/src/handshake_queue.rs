@@ -101,6 +101,13 @@ impl HandshakeQueue {
         self.responses.is_empty() && self.lanes.iter().all(VecDeque::is_empty)
     }
 
+    /// Returns whether a peer's initiation or response is queued.
+    pub fn has_received(&self) -> bool {
+        let lanes = [Lane::KnownSource, Lane::UnknownSource];
+        !self.responses.is_empty()
+            || lanes.iter().any(|&lane| !self.lanes[lane as usize].is_empty())
+    }
+
     pub fn push_response(&mut self, response: QueuedResponse) {
         self.responses.push_back(response);
     }

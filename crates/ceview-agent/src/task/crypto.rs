@@ -9,7 +9,7 @@ use ceview_proto::IdentityKeyPair;
 use ceview_tunnel::PrivateKey;
 
 use super::{NodeTask, TurnContext};
-use crate::budget::{Grant, GrantFuture};
+use crate::budget::{Grant, GrantFuture, Priority};
 use crate::wakers::Source;
 
 /// No step starts after this much of a turn. A permit is idle while its holder waits to be
@@ -20,41 +20,46 @@ const MAX_POSTPONED_STEP_COUNT: usize = 16;
 
 pub(super) enum Budget {
     Idle,
-    Waiting(GrantFuture),
-    Running(Grant),
+    Waiting(Priority, GrantFuture),
+    Running(Priority, Grant),
 }
 
 impl NodeTask {
-    fn has_budgeted_work(&self) -> bool {
-        self.node.has_handshake_work() || self.node.client().get_key_request().is_some()
+    /// Returns the priority of the node's most urgent budgeted work, if it has any.
+    fn get_work_priority(&self) -> Option<Priority> {
+        if self.node.has_received_handshakes() || self.node.client().get_key_request().is_some() {
+            return Some(Priority::Respond);
+        }
+        self.node.has_handshake_work().then_some(Priority::Initiate)
     }
 
     /// Joins the budget's queue if there is work, and gives up its permit if there is none.
     pub(super) fn request_budget(&mut self) {
-        match (&self.budget, self.has_budgeted_work()) {
-            (Budget::Idle, false) | (Budget::Waiting(_), true) => {}
-            (Budget::Running(grant), true) if grant.remaining_step_count > 0 => {}
-            (_, false) => self.budget = Budget::Idle,
-            (_, true) => {
+        match (&self.budget, self.get_work_priority()) {
+            (_, None) => self.budget = Budget::Idle,
+            (Budget::Waiting(queued, _), Some(priority)) if priority == *queued => {}
+            (Budget::Running(granted, grant), Some(priority))
+                if priority >= *granted && grant.remaining_step_count > 0 => {}
+            (_, Some(priority)) => {
                 let peer_count = self.node.client().view().map_or(0, |view| view.peers.len());
-                self.budget =
-                    Budget::Waiting(Box::pin(self.host.budget.clone().acquire_grant(peer_count)));
+                let grant = self.host.budget.clone().acquire_grant(priority, peer_count);
+                self.budget = Budget::Waiting(priority, Box::pin(grant));
                 self.poll_budget();
             }
         }
     }
 
     fn poll_budget(&mut self) {
-        if let Budget::Waiting(future) = &mut self.budget
+        if let Budget::Waiting(priority, future) = &mut self.budget
             && let Poll::Ready(grant) =
                 future.as_mut().poll(&mut self.wakers.get_context(Source::Budget))
         {
-            self.budget = Budget::Running(grant);
+            self.budget = Budget::Running(*priority, grant);
         }
     }
 
     pub(super) fn run_budgeted_steps(&mut self, turn: &mut TurnContext<'_>, is_budget_ready: bool) {
-        if !matches!(self.budget, Budget::Running(_)) {
+        if !matches!(self.budget, Budget::Running(..)) {
             // A new grant starts with a yield, for the reason that `budget` gives.
             if is_budget_ready {
                 self.poll_budget();
@@ -68,8 +73,9 @@ impl NodeTask {
         }
         self.postponed_step_count = 0;
         let slice_end = Instant::now() + TIME_SLICE;
-        while self.has_budgeted_work()
-            && let Budget::Running(grant) = &mut self.budget
+        while let Some(priority) = self.get_work_priority()
+            && let Budget::Running(granted, grant) = &mut self.budget
+            && priority >= *granted
             && grant.remaining_step_count > 0
             && Instant::now() < slice_end
         {

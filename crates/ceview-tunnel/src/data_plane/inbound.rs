@@ -41,6 +41,11 @@ impl DataPlane {
         !self.transport.handshakes.is_empty() || self.transport.relays.has_key_work()
     }
 
+    /// Returns whether some of the handshake work continues a handshake that is under way.
+    pub fn has_received_handshakes(&self) -> bool {
+        self.transport.handshakes.has_received()
+    }
+
     /// Runs one queued handshake operation, which takes up to about 0.4 ms. No other method but
     /// [`Self::set_private_keys`] does elliptic-curve arithmetic.
     pub fn step_handshake(&mut self, context: &mut Context<'_>) {
