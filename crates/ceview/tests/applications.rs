@@ -187,6 +187,22 @@ fn udp_flows_lose_no_datagram_in_all_three_changes() {
 }
 
 #[test]
+fn name_that_waits_for_a_controller_delays_no_other_target_of_a_udp_association() {
+    let mesh = Mesh::start(&["udp:7"]);
+    let (_control, relay) = request_socks(mesh.socks, SOCKS_UDP_ASSOCIATE, "0.0.0.0", 0).unwrap();
+    let socket = connect_udp(relay);
+    let encode = |host| [&[0; 3][..], &encode_socks_address(host, 7), b"pallet"].concat();
+    let exchange = || assert!(exchange_datagram(&socket, &encode("server")).ends_with(b"pallet"));
+    let controller_pid = mesh.cluster.get_controller_pid(0);
+    let max_gap = measure_max_gap(exchange, || {
+        send_signal(controller_pid, Signal::STOP);
+        socket.send(&encode("unpeered")).unwrap();
+    });
+    send_signal(controller_pid, Signal::CONT);
+    assert!(max_gap < MAX_GAP, "max_gap={max_gap:?}");
+}
+
+#[test]
 fn revoked_connection_stops_in_both_directions() {
     let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
     let allowed = connect_through_socks(mesh.socks, "server", 7).unwrap();

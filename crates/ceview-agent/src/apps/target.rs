@@ -26,7 +26,7 @@ pub fn parse_target(host: &str) -> io::Result<PeerTarget> {
 }
 
 /// `HOST:PORT`, where an IPv6 address is written in brackets.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct HostPort {
     pub host: Arc<str>,
     pub port: u16,

@@ -2,6 +2,7 @@
 //!
 //! Each client gets a session with its own socket toward the target, so replies find their way back.
 
+use std::fmt::Display;
 use std::hash::Hash;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -17,12 +18,12 @@ use super::Sockets;
 use super::server::receive_datagram;
 use super::target::HostPort;
 
-const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Datagrams of further clients are dropped until a session ends.
 const MAX_SESSION_COUNT: usize = 16_384;
 const SESSION_QUEUE_LENGTH: usize = 512;
 
-type Payloads = mpsc::Receiver<Vec<u8>>;
+pub(super) type Payloads = mpsc::Receiver<Vec<u8>>;
 
 /// Carries local datagrams to `target` in the mesh.
 pub(super) async fn forward_port(listener: UdpSocket, sockets: Sockets, target: HostPort) {
@@ -80,12 +81,12 @@ async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
 }
 
 /// Passes each datagram from `receive` to the session of its client, which it starts if needed.
-async fn run_sessions<Client, Receive, Session>(
-    target: &HostPort,
+pub(super) async fn run_sessions<Client, Receive, Session>(
+    target: impl Display,
     receive: impl Fn() -> Receive,
     start_session: impl Fn(Client, Payloads) -> Session,
 ) where
-    Client: Copy + Eq + Hash + Send + 'static,
+    Client: Clone + Eq + Hash + Send + 'static,
     Receive: Future<Output = io::Result<(Vec<u8>, Client)>>,
     Session: Future<Output = io::Result<()>> + Send + 'static,
 {
@@ -113,9 +114,9 @@ async fn run_sessions<Client, Receive, Session>(
                 continue;
             }
             let (sender, payloads) = mpsc::channel(SESSION_QUEUE_LENGTH);
-            let session = start_session(client, payloads);
-            sessions.spawn(async move { (client, session.await) });
-            senders.insert(client, sender);
+            let (key, session) = (client.clone(), start_session(client.clone(), payloads));
+            sessions.spawn(async move { (key, session.await) });
+            senders.insert(client.clone(), sender);
         }
         let _ = senders[&client].try_send(payload);
     }

@@ -4,16 +4,19 @@ pub(super) mod wire;
 
 use std::io;
 use std::net::{SocketAddr, SocketAddrV4};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
+use tokio::time::timeout;
 
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
 use super::credentials::Credentials;
 use super::server::{limit_request_time, receive_datagram};
 use super::splice::{connect_target, splice_streams};
+use super::target::HostPort;
+use super::udp_forward::{Payloads, SESSION_IDLE_TIMEOUT, run_sessions};
 
 pub(super) async fn serve_client(
     mut client: TcpStream,
@@ -44,7 +47,7 @@ async fn serve_association(
 ) -> io::Result<()> {
     let relay = UdpSocket::bind((control.local_addr()?.ip(), 0)).await?;
     let mesh = match sockets.bind_udp(0) {
-        Ok(mesh) => mesh,
+        Ok(mesh) => Arc::new(mesh),
         Err(error) => return wire::write_failure(&mut control, ReplyCode::from(&error)).await,
     };
     wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
@@ -52,7 +55,7 @@ async fn serve_association(
     let association =
         Association { relay, mesh, sockets, expected_client, client: OnceLock::new() };
     tokio::select! {
-        result = association.relay_requests() => result,
+        () = association.relay_requests() => Ok(()),
         result = association.relay_replies() => result,
         _ = async { while control.read_u8().await.is_ok() {} } => Ok(()),
     }
@@ -60,7 +63,7 @@ async fn serve_association(
 
 struct Association {
     relay: UdpSocket,
-    mesh: ceview_stack::UdpSocket,
+    mesh: Arc<ceview_stack::UdpSocket>,
     sockets: Sockets,
     /// Only the authenticated host may use the relay. Port 0 stands for any port.
     expected_client: SocketAddr,
@@ -69,23 +72,22 @@ struct Association {
 }
 
 impl Association {
-    async fn relay_requests(&self) -> io::Result<()> {
+    /// Each target has its own queue, because resolving a name can wait for a controller, and that
+    /// must not delay the datagrams for other targets (P3).
+    async fn relay_requests(&self) {
+        let start_session = |target, payloads| {
+            send_datagrams(self.sockets.clone(), self.mesh.clone(), target, payloads)
+        };
+        run_sessions("SOCKS5 association", || self.receive_request(), start_session).await;
+    }
+
+    async fn receive_request(&self) -> io::Result<(Vec<u8>, HostPort)> {
         loop {
             let (datagram, source) = receive_datagram(&self.relay).await?;
             if self.accepts_source(source)
                 && let Some((target, payload)) = wire::decode_datagram(&datagram).await
             {
-                // An address goes straight to the data plane, which keeps a flow to a retired one.
-                let address = match target.host.parse() {
-                    Ok(address) => Ok(address),
-                    Err(_) => self.sockets.resolve(&target.host).await,
-                };
-                let send = async {
-                    self.mesh.send_to(payload, SocketAddrV4::new(address?, target.port)).await
-                };
-                if let Err(error) = send.await {
-                    tracing::debug!(%target, reason = %error, "datagram refused");
-                }
+                return Ok((payload.to_vec(), target));
             }
         }
     }
@@ -106,4 +108,24 @@ impl Association {
             }
         }
     }
+}
+
+/// Sends until the idle timeout, or until `target` fails to resolve, which drops its queue.
+async fn send_datagrams(
+    sockets: Sockets,
+    mesh: Arc<ceview_stack::UdpSocket>,
+    target: HostPort,
+    mut payloads: Payloads,
+) -> io::Result<()> {
+    while let Ok(Some(payload)) = timeout(SESSION_IDLE_TIMEOUT, payloads.recv()).await {
+        // An address goes straight to the data plane, which keeps a flow to a retired one.
+        let address = match target.host.parse() {
+            Ok(address) => address,
+            Err(_) => sockets.resolve(&target.host).await?,
+        };
+        if let Err(error) = mesh.send_to(&payload, SocketAddrV4::new(address, target.port)).await {
+            tracing::debug!(%target, reason = %error, "datagram refused");
+        }
+    }
+    Ok(())
 }
