@@ -42,7 +42,7 @@ export interface Change {
   saved_unix_ms: number;
   enforced_unix_ms: number | null;
   ended_unix_ms: number | null;
-  deadline_unix_ms: number;
+  deadline_unix_ms: number | null;
 }
 
 export interface ChangeDetail extends Change {

@@ -53,7 +53,8 @@ pub struct Change {
     pub started_unix_ms: Option<u64>,
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
-    pub deadline_unix_ms: u64,
+    /// An estimate, which time without a controller majority postpones. Null once the change has ended.
+    pub deadline_unix_ms: Option<u64>,
 }
 
 /// A change and what it waits for. The lists are empty once it has ended.

@@ -70,7 +70,10 @@ function renderDetail(change) {
     ["Saved", formatTimestamp(change.saved_unix_ms)],
     ["Enforced after", formatTimeSinceSaved(change, change.enforced_unix_ms)],
     ["Ended after", formatTimeSinceSaved(change, change.ended_unix_ms)],
-    ["Deadline", formatTimestamp(change.deadline_unix_ms)],
+    [
+      "Deadline",
+      change.deadline_unix_ms === null ? null : formatTimestamp(change.deadline_unix_ms),
+    ],
     ["Affected nodes", formatCount(change.audience_count)],
     [
       "Policy",

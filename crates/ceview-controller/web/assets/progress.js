@@ -27,7 +27,7 @@ export function renderProgress(change, tagLimit) {
   const aside = [
     `saved by ${change.actor} `,
     renderTime(change.saved_unix_ms),
-    change.ended_unix_ms === null && [" · deadline ", renderTime(change.deadline_unix_ms)],
+    change.deadline_unix_ms !== null && [" · deadline ", renderTime(change.deadline_unix_ms)],
   ];
   const content = [
     renderPipeline(change.steps),

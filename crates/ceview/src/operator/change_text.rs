@@ -43,7 +43,6 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
     let change = &detail.change;
     let after_saving =
         |unix_ms| format_latency(change, unix_ms).map(|it| format!("{it} after saving"));
-    let is_open = change.state < ChangeState::Complete;
     let fields = format_fields([
         ("kind", Some(change.kind.to_string())),
         ("state", Some(format_state(change))),
@@ -52,7 +51,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         ("affects", change.generation.map(|_| format_quantity(change.audience_count, "node"))),
         ("enforced", after_saving(change.enforced_unix_ms)),
         ("ended", after_saving(change.ended_unix_ms)),
-        ("deadline", is_open.then(|| format_time(change.deadline_unix_ms))),
+        ("deadline", change.deadline_unix_ms.map(format_time)),
     ]);
     let sections = [
         format!("Change {}: {}\n{}", change.id, change.description, indent(&fields)),

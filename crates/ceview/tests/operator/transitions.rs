@@ -26,6 +26,7 @@ fn literals_follow_a_renumber_with_comments_kept() {
 
     let change = cluster.get_json("renumber 100.64.0.0/10 --map planned.csv --wait complete");
     assert_eq!([&change["kind"], &change["state"]], ["renumber", "complete"]);
+    assert_eq!(change.get("deadline_unix_ms"), Some(&serde_json::Value::Null));
     let translated = LITERAL_POLICY.replace("10.10.", "100.64.");
     assert_eq!(cluster.succeed("policy get"), translated);
     assert_eq!(cluster.get_json("node show server")["addresses"], json!(["100.64.1.5"]));
