@@ -115,7 +115,11 @@ class Cluster:
     def run_command(self, line: str) -> bytes:
         command = [str(self.binary), *line.split()]
         result = subprocess.run(
-            command, cwd=self.directory, env=self.environment, capture_output=True, timeout=WAIT_TIMEOUT_SECONDS
+            command,
+            cwd=self.directory,
+            env=self.environment,
+            capture_output=True,
+            timeout=WAIT_TIMEOUT_SECONDS,
         )
         if result.returncode != 0:
             sys.exit(f"ceview {line}: {result.stderr.decode()}")
@@ -140,9 +144,19 @@ class Cluster:
 
     def start_agent(self, name: str, node_count: int, index: int) -> subprocess.Popen[bytes]:
         """Each agent has its own loopback address, because one address has too few ports."""
-        token, address = self.run_command("token create --reusable").decode().strip(), f"127.78.0.{index + 1}"
+        token, address = (
+            self.run_command("token create --reusable").decode().strip(),
+            f"127.78.0.{index + 1}",
+        )
         line = f"agent --data-dir {name} --name {name} --nodes {node_count} --token {token}"
-        command = [str(self.binary), *line.split(), "--listen", f"{address}:0", "--control-source", address]
+        command = [
+            str(self.binary),
+            *line.split(),
+            "--listen",
+            f"{address}:0",
+            "--control-source",
+            address,
+        ]
         agent = subprocess.Popen(command, cwd=self.directory, stderr=subprocess.DEVNULL)
         self.cleanup.callback(agent.wait)
         self.cleanup.callback(agent.kill)
@@ -170,7 +184,9 @@ def render_inventory(agents: dict[str, int]) -> str:
         site = index % SITE_COUNT
         role = "server" if index < len(names) * SITE_SERVER_SHARE else "scanner"
         role = "gateway" if name.startswith("gateway") else role
-        rows.append(f"{name},10.10.{site}.{index // SITE_COUNT + 1},tag:{role} tag:site-{site}-{role}")
+        rows.append(
+            f"{name},10.10.{site}.{index // SITE_COUNT + 1},tag:{role} tag:site-{site}-{role}"
+        )
     return "\n".join(rows) + "\n"
 
 
@@ -179,7 +195,11 @@ def render_policy(rule_count: int, shared_port: int) -> str:
     grants = [{"src": ["*"], "dst": ["*"], "ip": [f"udp:{shared_port}"]}]
     for index in range(rule_count - 1):
         site, service = index % SITE_COUNT, index // SITE_COUNT
-        sources = [f"10.10.{site}.0/24", f"tag:site-{site}-gateway", *[f"tag:site-{site}-scanner"] * 8]
+        sources = [
+            f"10.10.{site}.0/24",
+            f"tag:site-{site}-gateway",
+            *[f"tag:site-{site}-scanner"] * 8,
+        ]
         source, destination = sources[service % len(sources)], f"tag:site-{site}-server"
         grants.append({"src": [source], "dst": [destination], "ip": [f"tcp:{1000 + 2 * service}"]})
     return '{"grants": [\n' + "".join(f"  {json.dumps(grant)},\n" for grant in grants) + "]}\n"
@@ -191,11 +211,19 @@ def measure_ms(action: Callable[[], object]) -> float:
     return (time.perf_counter() - start) * 1000
 
 
-def measure_reads(cluster: Cluster, change: int, commands: list[str], run_count: int) -> dict[str, list[float]]:
+def measure_reads(
+    cluster: Cluster, change: int, commands: list[str], run_count: int
+) -> dict[str, list[float]]:
     """Dry runs come first, so that in a rotation they meet its handshakes and acknowledgements."""
     actions: dict[str, Callable[[], object]]
-    actions = {line: partial(cluster.run_command, line.format(change=change)) for line in reversed(commands)}
-    actions |= {f"GET {path}": partial(cluster.fetch_path, path.format(change=change)) for path in READ_PATHS}
+    actions = {
+        line: partial(cluster.run_command, line.format(change=change))
+        for line in reversed(commands)
+    }
+    actions |= {
+        f"GET {path}": partial(cluster.fetch_path, path.format(change=change))
+        for path in READ_PATHS
+    }
     samples: dict[str, list[float]] = {name: [] for name in actions}
     for _, (name, action) in itertools.product(range(run_count), actions.items()):
         samples[name].append(measure_ms(action))
@@ -221,7 +249,10 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
         writes.setdefault(line, []).append(measure_ms(partial(cluster.run_command, line)))
 
     time_write("inventory import inventory.csv")
-    processes = {name: cluster.start_agent(name, size, index) for index, (name, size) in enumerate(agents.items())}
+    processes = {
+        name: cluster.start_agent(name, size, index)
+        for index, (name, size) in enumerate(agents.items())
+    }
     cluster.wait_for_live_count(node_count)
     time_write("policy apply policy.hujson --wait complete")
     for _, line in itertools.product(range(run_count), WRITE_COMMANDS):
@@ -229,7 +260,10 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
     processes["gateway"].kill()
     cluster.wait_for_live_count(node_count - agents["gateway"])
     overview = cluster.read_json("overview")
-    print(f"nodes={overview['node_counts']} rules={overview['rule_count']} peerings={overview['peering_count']}")
+    print(
+        f"nodes={overview['node_counts']} rules={overview['rule_count']} "
+        f"peerings={overview['peering_count']}"
+    )
 
     idle = measure_reads(cluster, 1, [*READ_COMMANDS, "key rotate --all --dry-run"], run_count)
     print_table("idle", idle)
@@ -248,8 +282,12 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--binary", type=Path, default=Path(__file__).parent.parent / "target/release/ceview")
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument(
+        "--binary", type=Path, default=Path(__file__).parent.parent / "target/release/ceview"
+    )
     parser.add_argument("--nodes", type=int, default=40_000, help="from 400 to 50,000")
     parser.add_argument("--rules", type=int, default=20_000)
     parser.add_argument("--runs", type=int, default=3)

@@ -47,7 +47,9 @@ class Namespace:
 
     def run_command(self, *arguments: object, stdin: str | None = None) -> str:
         command = self.build_command(arguments)
-        result = subprocess.run(command, cwd=self.directory, input=stdin, text=True, capture_output=True)
+        result = subprocess.run(
+            command, cwd=self.directory, input=stdin, text=True, capture_output=True
+        )
         if result.returncode != 0:
             raise RuntimeError(f"{command} failed: {result.stderr or result.stdout}")
         return result.stdout.strip()
@@ -64,7 +66,9 @@ class Namespace:
 
     def start_process(self, *arguments: object) -> int:
         with open(self.directory / f"{self.role}.log", "a") as log:
-            process = subprocess.Popen(self.build_command(arguments), cwd=self.directory, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                self.build_command(arguments), cwd=self.directory, stdout=log, stderr=log
+            )
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.terminate)
         return process.pid
@@ -90,10 +94,20 @@ def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: boo
     config = ["--config", "operator.toml"]
     listeners = {"--node-listen": 7001, "--peer-listen": 7002, "--api-listen": 7003}
     addresses = [f"{flag}={SERVER_UNDERLAY}:{port}" for flag, port in listeners.items()]
-    server.run_command(binary, "controller", "init", "--data-dir=controller", "--range=10.10.0.0/16", *config, *addresses)
+    server.run_command(
+        binary,
+        "controller",
+        "init",
+        "--data-dir=controller",
+        "--range=10.10.0.0/16",
+        *config,
+        *addresses,
+    )
     server.start_process(binary, "controller", "run", "--data-dir=controller")
     token = server.run_command(binary, "token", "create", "--reusable", "--tag=tag:bench", *config)
-    (server.directory / "policy.json").write_text('{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}')
+    (server.directory / "policy.json").write_text(
+        '{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}'
+    )
     server.run_command(binary, "policy", "apply", "policy.json", *config)
     ports = (IPERF_PORT, ECHO_PORT)
     options = {
@@ -103,7 +117,9 @@ def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: boo
     for side in (server, client):
         identity = [f"--data-dir={side.role}", f"--name={side.role}", f"--token={token}"]
         services = ["--tun", "--tun-route=10.10.0.0/16"] if is_tun else options[side]
-        pid = side.start_process(binary, "agent", *identity, f"--listen={side.underlay}:{TUNNEL_PORT}", *services)
+        pid = side.start_process(
+            binary, "agent", *identity, f"--listen={side.underlay}:{TUNNEL_PORT}", *services
+        )
     node = json.loads(server.retry_command(binary, "node", "show", "server", "--json", *config))
     return Tunnel(node["addresses"][0] if is_tun else "127.0.0.1", pid)
 
@@ -132,8 +148,21 @@ def start_wireguard_go(server: Namespace, client: Namespace) -> Tunnel:
         (side.directory / f"{side.role}.key").write_text(keys[side])
         pid = side.start_process("wireguard-go", "--foreground", interface)
         side.retry_command(
-            *("wg", "set", interface, "private-key", f"{side.role}.key", "listen-port", TUNNEL_PORT),
-            *("peer", side.run_command("wg", "pubkey", stdin=keys[peer]), "allowed-ips", "10.30.0.0/24"),
+            *(
+                "wg",
+                "set",
+                interface,
+                "private-key",
+                f"{side.role}.key",
+                "listen-port",
+                TUNNEL_PORT,
+            ),
+            *(
+                "peer",
+                side.run_command("wg", "pubkey", stdin=keys[peer]),
+                "allowed-ips",
+                "10.30.0.0/24",
+            ),
             *("endpoint", f"{peer.underlay}:{TUNNEL_PORT}"),
         )
         side.run_command("ip", "address", "add", f"10.30.0.{index}/24", "dev", interface)
@@ -167,7 +196,7 @@ def exchange_byte(connection: socket.socket) -> None:
 
 
 def hold_connections(address: str, connection_count: int) -> None:
-    """Opens and uses each connection, prints the seconds that took, and waits for stdin to close."""
+    """Opens and uses each connection, prints the elapsed seconds, and waits for EOF on stdin."""
     started_at = time.monotonic()
     connections = []
     for _ in range(connection_count):
@@ -195,12 +224,16 @@ def read_memory_mb(pid: int) -> tuple[float, float]:
     return resident * page_mb, (resident - shared) * page_mb
 
 
-def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], arguments: argparse.Namespace) -> Sample:
+def measure_tunnel(
+    start_tunnel: Callable[[Namespace, Namespace], Tunnel], arguments: argparse.Namespace
+) -> Sample:
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         server = Namespace("server", SERVER_UNDERLAY, directory, cleanup)
         client = Namespace("client", CLIENT_UNDERLAY, directory, cleanup)
-        server.run_command("ip", "link", "add", "veth0", "type", "veth", "peer", "veth0", "netns", client.name)
+        server.run_command(
+            "ip", "link", "add", "veth0", "type", "veth", "peer", "veth0", "netns", client.name
+        )
         for side in (server, client):
             side.run_command("ip", "address", "add", f"{side.underlay}/24", "dev", "veth0")
             side.run_command("ip", "link", "set", "veth0", "mtu", 1500, "up")
@@ -210,16 +243,33 @@ def measure_tunnel(start_tunnel: Callable[[Namespace, Namespace], Tunnel], argum
         tunnel = start_tunnel(server, client)
         latency_us = float(client.retry_command(*script, "--measure-latency", tunnel.address))
         if arguments.connections:
-            command = client.build_command((*script, "--connections", arguments.connections, "--hold", tunnel.address))
-            holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            command = client.build_command(
+                (*script, "--connections", arguments.connections, "--hold", tunnel.address)
+            )
+            holder = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            )
             cleanup.enter_context(holder)
             opening_seconds = float(holder.stdout.readline() if holder.stdout else "")
-            print(f"opened {arguments.connections} connections in {opening_seconds} s", file=sys.stderr)
+            print(
+                f"opened {arguments.connections} connections in {opening_seconds} s",
+                file=sys.stderr,
+            )
         time.sleep(IDLE_SECONDS)
         memory_mb = read_memory_mb(tunnel.client_pid)
-        iperf = ("iperf3", "--client", tunnel.address, "--port", IPERF_PORT, "--time", arguments.seconds)
+        iperf = (
+            "iperf3",
+            "--client",
+            tunnel.address,
+            "--port",
+            IPERF_PORT,
+            "--time",
+            arguments.seconds,
+        )
         report = json.loads(client.run_command(*iperf, "--json"))
-        return Sample(report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, *memory_mb)
+        return Sample(
+            report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, *memory_mb
+        )
 
 
 def print_table(samples: dict[str, list[Sample]]) -> None:
@@ -228,22 +278,34 @@ def print_table(samples: dict[str, list[Sample]]) -> None:
     for name, rounds in samples.items():
         rates = ", ".join(f"{sample.gigabits_per_second:.2f}" for sample in rounds)
         latencies = ", ".join(f"{sample.median_latency_us:.0f}" for sample in rounds)
-        memory = ", ".join(f"{sample.idle_resident_mb:.1f} ({sample.idle_anonymous_mb:.1f})" for sample in rounds)
+        memory = ", ".join(
+            f"{sample.idle_resident_mb:.1f} ({sample.idle_anonymous_mb:.1f})" for sample in rounds
+        )
         print(f"| {name} | {rates} | {latencies} | {memory} |")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--binary", type=Path, default=Path(__file__).parent / "../target/release/ceview")
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument(
+        "--binary", type=Path, default=Path(__file__).parent / "../target/release/ceview"
+    )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5, help="the duration of each transfer")
-    parser.add_argument("--connections", type=int, default=0, help="idle connections to hold open meanwhile")
+    parser.add_argument(
+        "--connections", type=int, default=0, help="idle connections to hold open meanwhile"
+    )
     parser.add_argument("--hold", help=argparse.SUPPRESS)
     parser.add_argument("--serve-echo", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--measure-latency", help=argparse.SUPPRESS)
     starters: dict[str, Callable[[Namespace, Namespace], Tunnel]] = {
-        "ceview": lambda server, client: start_ceview(server, client, arguments.binary.resolve(), is_tun=False),
-        "ceview-tun": lambda server, client: start_ceview(server, client, arguments.binary.resolve(), is_tun=True),
+        "ceview": lambda server, client: start_ceview(
+            server, client, arguments.binary.resolve(), is_tun=False
+        ),
+        "ceview-tun": lambda server, client: start_ceview(
+            server, client, arguments.binary.resolve(), is_tun=True
+        ),
         "nebula": start_nebula,
         "wireguard-go": start_wireguard_go,
     }

@@ -1,0 +1,199 @@
+"""Judges the replies of the operator commands and of `ceview status`."""
+
+from collections.abc import Iterator
+from ipaddress import ip_address, ip_network
+from itertools import pairwise
+from typing import Any
+
+from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, STABLE_PAIRS
+from .history import Violation
+from .timeline import Timeline
+from .workload import FINAL_STATES
+
+STATES = ("queued", "running", "enforced", *FINAL_STATES)
+# With healthy controllers, a node is live and current this long after its fault ends.
+RECOVERY_TIMEOUT_SECONDS = 10
+
+
+def check_durability(timeline: Timeline) -> Iterator[Violation]:
+    """P1 and R1: each later read has every saved change once, in order, and nothing else."""
+    history, listings = timeline.history, timeline.observations["changes"]
+    for call in history.calls:
+        if call.exit_status not in (0, 1):
+            yield Violation("P1", f"no definite answer to {call.arguments}: {call.error}")
+    saved = [request for request in history.submissions if request.change_id is not None]
+    for listing in listings:
+        kinds = {change["id"]: change["kind"] for change in listing.value}
+        for request in saved:
+            if request.end < listing.start and kinds.get(request.change_id) != request.kind:
+                yield Violation("P1", f"change {request.change_id}: lost at {listing.start:.2f} s")
+    for before, after in pairwise(listings):
+        if len(after.value) < len(before.value):
+            yield Violation("P1", f"change list: lost a change at {after.start:.2f} s")
+        for old, new in zip(before.value, after.value, strict=False):
+            if old != new and (
+                old["state"] in FINAL_STATES
+                or STATES.index(old["state"]) > STATES.index(new["state"])
+                or any(old[key] != new[key] for key in ("id", "description", "saved_unix_ms"))
+            ):
+                yield Violation("P1", f"change {old['id']}: went from {old} to {new}")
+    saved_ids = [request.change_id for request in saved]
+    for change in timeline.changes.values():
+        # A replacement token revokes the old node by itself.
+        if change["kind"] != "revocation" and saved_ids.count(change["id"]) != 1:
+            yield Violation("P1", f"change {change['id']}: not the result of exactly one request")
+    generations = [version.generation for version in timeline.versions]
+    if generations != sorted(generations):
+        yield Violation("P1", f"rule changes started out of order, at generations {generations}")
+    for read in timeline.observations["policy"]:
+        newest = [request for request in saved if request.marker and request.end < read.start][-1]
+        if read.value["id"] != newest.change_id or not read.value["text"].startswith(newest.marker):
+            yield Violation("P1", f"policy get: missed change {newest.change_id}")
+
+
+def check_generations(timeline: Timeline) -> Iterator[Violation]:
+    """P5, R4 and R19: a node never forwards below a generation that was reported for it."""
+    for node in NODES:
+        for _, start, _, status in timeline.observations[node]:
+            reported = timeline.get_reported_generation(node, start)
+            expected = max(reported, status["persisted_generation"])
+            if status["stop_reason"] is None and status["generation"] < expected:
+                message = f"forwards at {start:.2f} s on {status['generation']}, below {expected}"
+                yield Violation("P5", f"{node}: {message}")
+
+
+def check_atomicity(timeline: Timeline) -> Iterator[Violation]:
+    """P6 and R7: a node has the tags of its generation, and no address has two owners."""
+    for node in NODES:
+        for _, start, _, status in timeline.observations[node]:
+            version = [v for v in timeline.versions if v.generation <= status["generation"]][-1]
+            if status["stop_reason"] is None and set(status["tags"]) != set(version.tags[node]):
+                message = f"tags {status['tags']} at {start:.2f} s, expected {version.tags[node]}"
+                yield Violation("P6", f"{node}: {message}")
+    for listing in timeline.observations["nodes"]:
+        addresses = [address for row in listing.value for address in row["addresses"]]
+        if len(addresses) != len(set(addresses)):
+            yield Violation("P6", f"node list: an address has two owners at {listing.start:.2f} s")
+
+
+def check_retirement(timeline: Timeline) -> Iterator[Violation]:
+    """P4, R12 and R15: a node that is down, and not cut off, keeps its peers' values valid."""
+    for fault in timeline.history.faults:
+        if fault.target not in NODES or fault.kind in ("revoke", "replace"):
+            continue
+        listings = [
+            {row["name"]: row for row in listing.value}
+            for listing in timeline.observations["nodes"]
+            if fault.start + 0.1 < listing.start and listing.end < fault.end
+        ]
+        listings = [rows for rows in listings if rows[fault.target]["state"] in ("live", "offline")]
+        for peer in (peer for node, peer in STABLE_PAIRS if node == fault.target and listings):
+            if timeline.is_impaired((peer,), fault.start, fault.end):
+                continue
+            for key in ("addresses", "public_keys"):
+                first, last = listings[0][peer][key], listings[-1][peer][key]
+                if len(first) == 1 and first[0] not in last:
+                    message = f"retired {first[0]} while {fault.target} was down and not cut off"
+                    yield Violation("P4", f"{peer}: {message}, before {fault.end:.2f} s")
+
+
+def check_cut_offs(timeline: Timeline) -> Iterator[Violation]:
+    """P4 and R18: a cut-off needs a fault, and an expired deadline, an expired lease or a loss."""
+    deadlines = [
+        (request.start + float(argument[len("--deadline=") : -1]), request.change_id)
+        for request in timeline.history.submissions
+        for argument in request.arguments
+        if argument.startswith("--deadline=") and request.change_id is not None
+    ]
+    for node in NODES:
+        for (before, old), (after, new) in pairwise(timeline.iterate_rows(node)):
+            if old["state"] == "cut_off" or new["state"] != "cut_off":
+                continue
+            has_deadline = any(
+                deadline < after.end and timeline.ended.get(change_id, after.end) > before.start
+                for deadline, change_id in deadlines
+            )
+            if not any(
+                fault.start < after.end
+                and before.start < fault.end
+                and (
+                    has_deadline
+                    or node == SHORT_LEASE_NODE
+                    or fault.kind in ("old_disk", "confirm_down")
+                )
+                for fault in timeline.impairments[node]
+            ):
+                yield Violation("P4", f"{node}: cut off without a cause at {after.end:.2f} s")
+
+
+def check_recovery(timeline: Timeline) -> Iterator[Violation]:
+    """R18 and R19: a node that returns becomes live and current by itself."""
+    for node in NODES:
+        faults = [fault for fault in timeline.history.faults if fault.target == node]
+        for impairment in timeline.impairments[node]:
+            end = min(impairment.end, timeline.history.end)
+            for start in range(int(impairment.start), int(end) - RECOVERY_TIMEOUT_SECONDS):
+                window_end = start + RECOVERY_TIMEOUT_SECONDS
+                is_faulty = any(f.start < window_end and start < f.end for f in faults)
+                if not is_faulty and not timeline.has_outage(start, window_end):
+                    yield Violation("R18", f"{node}: not current from {start} s to {end:.2f} s")
+                    break
+
+
+def check_convergence(timeline: Timeline) -> Iterator[Violation]:
+    """P6 and R2: at the end, every change is applied whole, and all nodes agree with the API."""
+    for change in timeline.changes.values():
+        if change["state"] not in FINAL_STATES:
+            yield Violation("P6", f"change {change['id']}: still {change['state']} at the end")
+    rows = {row["name"]: row for row in timeline.observations["nodes"][-1].value}
+    for node in NODES:
+        row, status = rows[node], timeline.observations[node][-1].value
+        if row["state"] != "live" or len(row["addresses"]) != 1 or len(row["public_keys"]) != 1:
+            yield Violation("P6", f"{node}: ended as {row}")
+        for view in (status, *status["peers"]):
+            if any(view[key] != rows[view["name"]][key] for key in ("addresses", "public_keys")):
+                yield Violation("P6", f"{node}: ended with another view of {view['name']}")
+
+
+def check_effects(timeline: Timeline) -> Iterator[Violation]:
+    """P6: a complete renumber or rotation leaves no old value on a member that it selected."""
+    listings = timeline.observations["nodes"]
+    for request in timeline.history.submissions:
+        change = timeline.changes.get(request.change_id or 0)
+        if change is None or change["state"] != "complete":
+            continue
+        before = [listing for listing in listings if listing.end < request.start][-1]
+        after = next((rows for rows in listings if rows.start > timeline.ended[change["id"]]), None)
+        old_rows = {row["name"]: row for row in before.value}
+        for row in after.value if after else []:
+            if row["state"] in ("live", "offline") and _has_old_value(
+                request.arguments, old_rows[row["name"]], row
+            ):
+                yield Violation("P6", f"{row['name']}: missed by complete change {change['id']}")
+
+
+def _has_old_value(arguments: list[str], before: Any, after: Any) -> bool:
+    if arguments[0] == "renumber":
+        # Ranges ascend, and a later renumber may already have started.
+        lowest = ip_network(arguments[1]).network_address
+        return any(int(ip_address(address)) < int(lowest) for address in after["addresses"])
+    selections = ["--all", f"--node={after['name']}", *(f"--tag={t[4:]}" for t in after["tags"])]
+    return (
+        arguments[0] == "key"
+        and arguments[2] in selections
+        and before["public_keys"][0] in after["public_keys"]
+    )
+
+
+def check_load(timeline: Timeline) -> Iterator[Violation]:
+    """A run that did not exercise the promises does not pass."""
+    completed = {c["kind"] for c in timeline.changes.values() if c["state"] in FINAL_STATES}
+    protocols = {FLOWS[delivery.flow_index].protocol for delivery in timeline.history.deliveries}
+    for name, is_present in {
+        "each kind of change": completed >= {"policy", "renumber", "key_rotation"},
+        "TCP and UDP deliveries": protocols == {"tcp", "udp"},
+        "forbidden probes": timeline.history.forbidden_sent_count > 0,
+        "faults": bool(timeline.history.faults),
+    }.items():
+        if not is_present:
+            yield Violation("run", f"the history lacks {name}")

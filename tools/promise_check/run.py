@@ -1,0 +1,112 @@
+"""One run: set-up, traffic under changes and faults, then a phase in which all must converge."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from .cluster import Cluster, RunError
+from .faults import Faults, save_copies
+from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_SECONDS
+from .history import History, Stall, Violation, get_time
+from .traffic import Traffic
+from .workload import FINAL_STATES, Workload
+
+CONVERGENCE_TIMEOUT_SECONDS = 40
+COOLDOWN_SECONDS = 8
+
+
+async def record_run(binary: Path, directory: Path, seed: int, duration: float) -> History:
+    history = History()
+    cluster = Cluster(binary, directory, history)
+    try:
+        await _start_cluster(cluster)
+        async with asyncio.TaskGroup() as tasks:
+            background = tasks.create_task(_run_background_jobs(cluster, seed))
+            await _apply_changes_and_faults(cluster, seed, get_time() + duration)
+            await _wait_until_converged(cluster)
+            await asyncio.sleep(COOLDOWN_SECONDS)
+            history.end = get_time()
+            background.cancel()
+        await cluster.record_call("events", "--limit=10000")
+    except* RunError as errors:
+        history.end = get_time()
+        history.violations += [Violation("run", repr(error)) for error in errors.exceptions]
+    finally:
+        await asyncio.gather(*(process.stop() for process in cluster.list_processes()))
+    return history
+
+
+async def _start_cluster(cluster: Cluster) -> None:
+    await cluster.start_controllers()
+    await cluster.require_call(
+        *("settings", "set", f"grace={GRACE_SECONDS}s"),
+        f"offline_deadline_by_tag.tag:short-lease={SHORT_LEASE_SECONDS}s",
+    )
+    for node in NODES:
+        await cluster.enroll_agent(node)
+    await save_copies(cluster)
+    while await cluster.observe("nodes", "node", "list") is None:
+        await cluster.require_call("controller", "status", "--wait")
+
+
+async def _repeat_action(
+    action: Callable[[], Awaitable[object]], interval: float = 0, end: float = float("inf")
+) -> None:
+    while get_time() < end:
+        await action()
+        await asyncio.sleep(interval)
+
+
+async def _run_background_jobs(cluster: Cluster, seed: int) -> None:
+    """Sends traffic and reads the cluster's state until it is cancelled."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(Traffic(cluster, Random(f"{seed} traffic")).run())
+        for action, interval in [
+            (partial(cluster.observe, "changes", "change", "list", "--limit=10000"), 0.1),
+            (partial(cluster.observe, "nodes", "node", "list"), 0.2),
+            *((partial(cluster.observe_status, node), 0.5) for node in NODES),
+            (partial(_monitor_processes, cluster), 0),
+        ]:
+            tasks.create_task(_repeat_action(action, interval))
+
+
+async def _monitor_processes(cluster: Cluster) -> None:
+    start = get_time()
+    await asyncio.sleep(0.05)
+    if get_time() - start > 0.3:
+        cluster.history.stalls.append(Stall(start, get_time()))
+    for process in cluster.list_processes():
+        if process.is_expected_to_run and not process.is_running():
+            raise RunError(f"{process.data_directory.name} exited by itself at {start:.2f} s")
+
+
+async def _apply_changes_and_faults(cluster: Cluster, seed: int, end: float) -> None:
+    workload, faults = Workload(cluster, seed), Faults(cluster)
+    await workload.change_rules()
+    async with asyncio.TaskGroup() as tasks:
+        for action in (
+            workload.change_rules,
+            workload.rotate_keys,
+            workload.renumber_nodes,
+            partial(faults.inject_controller_fault, Random(f"{seed} controllers")),
+            partial(faults.inject_agent_fault, Random(f"{seed} agents 1")),
+            partial(faults.inject_agent_fault, Random(f"{seed} agents 2")),
+        ):
+            tasks.create_task(_repeat_action(action, end=end))
+
+
+async def _wait_until_converged(cluster: Cluster) -> None:
+    """Returns at the timeout too: the checker then names what is unfinished."""
+    await cluster.require_call("controller", "status", "--wait")
+    deadline = get_time() + CONVERGENCE_TIMEOUT_SECONDS
+    while get_time() < deadline:
+        await asyncio.sleep(1)
+        if all(row["state"] in FINAL_STATES for row in cluster.latest["changes"]) and all(
+            row["state"] == "live" for row in cluster.latest["nodes"]
+        ):
+            return
+    for row in cluster.latest["changes"]:
+        if row["state"] not in FINAL_STATES:
+            await cluster.record_call("change", "show", str(row["id"]))

@@ -1,0 +1,76 @@
+"""Shows that each check can fail: it must reject a falsified copy of a history that passed."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from . import control_checks, traffic_checks
+from .fleet import FLOWS, FORBIDDEN_PORT, SHORT_LEASE_NODE, STABLE_PORT, Flow
+from .history import Delivery, Dial, Fault, History, Reset, Violation
+from .timeline import Timeline
+
+Check = Callable[[Timeline], Iterator[Violation]]
+STABLE_FLOW = FLOWS.index(Flow("n0", "n1", STABLE_PORT, "udp"))
+FORBIDDEN_FLOW = FLOWS.index(Flow("n0", "n1", FORBIDDEN_PORT, "udp"))
+
+
+def _edit_last_read(history: History, subject: str, edit: Callable[[Any], Any]) -> History:
+    observations = list(history.observations)
+    index = max(i for i, other in enumerate(observations) if other.subject == subject)
+    observations[index] = observations[index]._replace(value=edit(observations[index].value))
+    return replace(history, observations=observations)
+
+
+def _edit_last_rows(history: History, subject: str, **values: object) -> History:
+    return _edit_last_read(history, subject, lambda rows: [row | values for row in rows])
+
+
+def _falsify_reads(history: History) -> Iterator[tuple[Check, str, History]]:
+    checks, end = control_checks, history.end
+    yield checks.check_durability, "P1", _edit_last_read(history, "changes", lambda rows: rows[:-1])
+    yield checks.check_durability, "P1", _edit_last_rows(history, "changes", state="running")
+    yield checks.check_durability, "P1", replace(history, submissions=history.submissions * 2)
+    stale, untagged = {"generation": 1}, {"tags": list[str]()}
+    yield checks.check_generations, "P5", _edit_last_read(history, "n0", lambda s: s | stale)
+    yield checks.check_atomicity, "P6", _edit_last_read(history, "n0", lambda s: s | untagged)
+    yield checks.check_cut_offs, "P4", _edit_last_rows(history, "nodes", state="cut_off")
+    yield checks.check_convergence, "P6", _edit_last_rows(history, "nodes", public_keys=["old"])
+    yield checks.check_load, "run", replace(history, forbidden_sent_count=0)
+    paused = replace(history, faults=[Fault("n1", "pause", 0, end + 1)])
+    yield checks.check_retirement, "P4", paused
+    # Every `node list` shows the first addresses and keys, and no node has caught up.
+    first = next(read.value for read in history.observations if read.subject == "nodes")
+    reads = [
+        read._replace(value=[row | {"lag": 1} for row in first]) if read[0] == "nodes" else read
+        for read in history.observations
+    ]
+    frozen = replace(history, observations=reads, faults=[Fault("n1", "pause", 0, 1)])
+    yield checks.check_effects, "P6", frozen
+    yield checks.check_recovery, "R18", frozen
+
+
+def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
+    checks, end, deliveries = traffic_checks, history.end, history.deliveries
+    leak = [Delivery(FORBIDDEN_FLOW, end - 1, end, is_reply=False)]
+    yield checks.check_isolation, "P2", replace(history, deliveries=leak)
+    gap = [delivery for delivery in deliveries if not end - 4 < delivery.received < end - 1.9]
+    yield checks.check_continuity, "P3", replace(history, deliveries=gap)
+    silent = [delivery for delivery in deliveries if delivery.flow_index != STABLE_FLOW]
+    yield checks.check_continuity, "P3", replace(history, deliveries=silent, faults=[])
+    yield checks.check_resets, "P3", replace(history, resets=[Reset(STABLE_FLOW, end - 1, end)])
+    faults = [Fault("controllers", "kill 3", 0, end), Fault(SHORT_LEASE_NODE, "kill", 1, 2)]
+    yield checks.check_stopped_nodes, "R17", replace(history, faults=faults)
+    yield checks.check_stopped_nodes, "R19", replace(history, faults=faults)
+    current = Timeline(history).observations["n1"][-1].value["addresses"][0]
+    dial = Dial("n0", "n1", current, end - 3, end - 2, None, "")
+    yield checks.check_dials, "P4", replace(history, dials=[dial])
+    yield checks.check_dials, "P2", replace(history, dials=[dial._replace(responder="n2")])
+    retired = next(iter(checks.find_retirements(Timeline(history))))
+    dial = dial._replace(address=retired, responder="n1")
+    yield checks.check_dials, "R16", replace(history, dials=[dial])
+
+
+def find_undetected_falsifications(history: History) -> Iterator[Violation]:
+    for check, promise, falsified in (*_falsify_reads(history), *_falsify_traffic(history)):
+        if not any(violation.promise == promise for violation in check(Timeline(falsified))):
+            yield Violation("self-test", f"{check.__name__} missed a violation of {promise}")

@@ -1,0 +1,135 @@
+"""Bounds, derived from a history, on which rules were in force and which nodes were impaired."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+from typing import Any, NamedTuple
+
+from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, get_fixed_tags, is_allowed
+from .history import Fault, History, Observation
+from .workload import FINAL_STATES
+
+# Until this long after a controller fault, first contact and lease renewals may still fail.
+FAILOVER_SECONDS = 6
+
+
+class Version(NamedTuple):
+    """A rule set with its tags. It started after `earliest_start`, and no older one is in force
+    after `exclusive_from`."""
+
+    generation: float
+    earliest_start: float
+    exclusive_from: float
+    tags: dict[str, list[str]]
+    verdicts: list[bool]
+
+
+class Timeline:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        # Each subject has one reader, so its observations are in order.
+        self.observations: dict[str, list[Observation]] = defaultdict(list)
+        for observation in history.observations:
+            self.observations[observation.subject].append(observation)
+        self.changes: dict[int, Any] = {}
+        self.started: dict[int, float] = {}
+        self.ended: dict[int, float] = {}
+        self._last_queued: dict[int, float] = {}
+        self._index_changes()
+        self.versions = self._build_versions()
+        self._reports = {node: self._list_reported_generations(node) for node in NODES}
+        self.outages = [fault for fault in history.faults if fault.target not in NODES]
+        self.impairments = {node: self._list_impairments(node) for node in NODES}
+
+    def _index_changes(self) -> None:
+        for observation in self.observations["changes"]:
+            for change in observation.value:
+                self.changes[change["id"]] = change
+                if change["state"] == "queued":
+                    self._last_queued[change["id"]] = observation.start
+                elif change["generation"] is not None:
+                    self.started.setdefault(change["id"], observation.end)
+                if change["state"] in FINAL_STATES:
+                    self.ended.setdefault(change["id"], observation.end)
+
+    def _build_versions(self) -> list[Version]:
+        tags = {node: get_fixed_tags(node) for node in NODES}
+        versions = [Version(0, -inf, -inf, tags, [False] * len(FLOWS))]
+        requests = [request for request in self.history.submissions if request.kind == "policy"]
+        for request in requests:
+            change = self.changes.get(request.change_id or 0)
+            if change is None or change["state"] == "aborted":
+                continue
+            # R9: a change starts when its predecessor is exclusive, unless --overlap released it.
+            started = self.started.get(change["id"], inf)
+            if not any(
+                "--overlap" in other.arguments and request.start <= other.start < started
+                for other in requests
+            ):
+                exclusive_from = min(started, versions[-1].exclusive_from)
+                versions[-1] = versions[-1]._replace(exclusive_from=exclusive_from)
+            tags = tags | request.retags
+            version = Version(
+                change["generation"] or inf,
+                max(request.start, self._last_queued.get(change["id"], 0)),
+                self.ended.get(change["id"], inf),
+                tags,
+                [is_allowed(flow, request.rules, tags) for flow in FLOWS],
+            )
+            versions.append(version)
+        return versions
+
+    def iterate_rows(self, node: str) -> Iterator[tuple[Observation, Any]]:
+        """Yields the row of `node` in each `node list`."""
+        for observation in self.observations["nodes"]:
+            yield from ((observation, row) for row in observation.value if row["name"] == node)
+
+    def _list_reported_generations(self, node: str) -> list[tuple[float, int]]:
+        """Returns the running maximum of what the API and the agent reported, by time."""
+        reports = [(listing.end, row["generation"]) for listing, row in self.iterate_rows(node)]
+        reports += [(status.end, status.value["generation"]) for status in self.observations[node]]
+        maxima = [(-inf, 0)]
+        for time, generation in sorted(reports):
+            maxima.append((time, max(generation, maxima[-1][1])))
+        return maxima
+
+    def get_reported_generation(self, node: str, time: float) -> int:
+        reports = self._reports[node]
+        return reports[bisect_right(reports, (time, inf)) - 1][1]
+
+    def list_versions(self, start: float, end: float) -> list[Version]:
+        """Returns the versions that may have been in force at some time from `start` to `end`."""
+        oldest = max(
+            i for i, version in enumerate(self.versions) if version.exclusive_from <= start
+        )
+        return [version for version in self.versions[oldest:] if version.earliest_start <= end]
+
+    def is_always_allowed(self, flow_index: int, start: float, end: float) -> bool:
+        return all(version.verdicts[flow_index] for version in self.list_versions(start, end))
+
+    def _list_impairments(self, node: str) -> list[Fault]:
+        """Extends each fault of `node` until it has recovered, which check_recovery bounds."""
+        faults = [fault for fault in self.history.faults if fault.target == node]
+        if node == SHORT_LEASE_NODE:
+            faults += self.outages
+        return [fault._replace(end=self.find_recovery(node, fault.end)) for fault in faults]
+
+    def find_recovery(self, node: str, time: float) -> float:
+        """Returns when, after `time`, the API and then the agent first called `node` current."""
+        for listing, row in self.iterate_rows(node):
+            if listing.start > time and row["state"] == "live" and row["lag"] == 0:
+                for status in self.observations[node]:
+                    if status.start > listing.end and status.value["stop_reason"] is None:
+                        return status.end
+        return inf
+
+    def is_impaired(self, nodes: tuple[str, ...], start: float, end: float) -> bool:
+        return any(has_overlap(self.impairments[node], start, end) for node in nodes)
+
+    def has_outage(self, start: float, end: float) -> bool:
+        return has_overlap(self.outages, start - FAILOVER_SECONDS, end)
+
+
+def has_overlap(faults: list[Fault], start: float, end: float) -> bool:
+    return any(fault.start <= end and start <= fault.end for fault in faults)

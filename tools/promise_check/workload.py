@@ -1,0 +1,143 @@
+"""Three concurrent operators, who submit rule changes, rotations and renumbers at random."""
+
+import asyncio
+import json
+from collections.abc import Sequence
+from random import Random
+
+from .cluster import Cluster
+from .fleet import (
+    FORBIDDEN_PORT,
+    NODES,
+    STABLE_RULES,
+    VARIABLE_PORTS,
+    VARIABLE_TAGS,
+    Rule,
+    get_fixed_tags,
+)
+from .history import Submission, Violation
+
+FINAL_STATES = ("complete", "aborted")
+
+
+async def submit_change(
+    cluster: Cluster,
+    kind: str,
+    arguments: list[str],
+    rules: Sequence[Rule] = (),
+    retags: dict[str, list[str]] | None = None,
+    marker: str = "",
+) -> int | None:
+    """Returns the change's ID, or None if it was not reported as saved."""
+    call = await cluster.record_call(*arguments, "--wait=saved")
+    change_id: int | None = call.output["id"] if call.exit_status == 0 else None
+    cluster.history.submissions.append(
+        Submission(
+            kind, call.start, call.end, change_id, arguments, list(rules), retags or {}, marker
+        )
+    )
+    return change_id
+
+
+class Workload:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster = cluster
+        self._rule_random = Random(f"{seed} rules")
+        self._rotation_random = Random(f"{seed} rotations")
+        self._renumber_random = Random(f"{seed} renumbers")
+        self._rules: list[Rule] = []
+        self._policy_count = 0
+        self._range_count = 0
+
+    async def change_rules(self) -> None:
+        """Submits one rule change: an edit of the rules, of the tags, or of both."""
+        random = self._rule_random
+        rules = [rule for rule in self._rules if random.random() < 0.75]
+        selectors = ["*", *VARIABLE_TAGS * 3, "tag:edge", *NODES]
+        while len(rules) < 6:
+            source, destination = random.choices(selectors, k=2)
+            rules.append((source, destination, random.choice(VARIABLE_PORTS)))
+        retags = {
+            node: [*get_fixed_tags(node), *random.sample(VARIABLE_TAGS, random.randrange(3))]
+            for node in random.sample(NODES, random.randrange(4))
+        }
+        options = draw_deadline(random, 0.2) + ["--overlap"] * (random.random() < 0.1)
+        if self._rules and random.random() < 0.1:
+            await self._submit_stale_policy()
+        change_id = await self._submit_policy(rules, retags, options)
+        if change_id is not None:
+            self._rules = rules
+            await self._cluster.observe("policy", "policy", "get")
+            if random.random() < 0.1:
+                await self._abort_change(change_id)
+        await asyncio.sleep(random.choice([0, 0, 0.3, 1, 3]))
+
+    async def _submit_stale_policy(self) -> None:
+        if await self._submit_policy([("*", "*", FORBIDDEN_PORT)], {}, ["--if-match=0"]):
+            self._cluster.history.violations.append(Violation("P1", "--if-match=0 was accepted"))
+
+    async def _submit_policy(
+        self, rules: list[Rule], retags: dict[str, list[str]], options: list[str]
+    ) -> int | None:
+        self._policy_count += 1
+        marker, rules = f"// submission {self._policy_count}\n", [*STABLE_RULES, *rules]
+        grants = [
+            {
+                "src": [self._render_selector(source)],
+                "dst": [self._render_selector(destination)],
+                "ip": [f"tcp:{port}", f"udp:{port}"],
+            }
+            for source, destination, port in rules
+        ]
+        path = self._cluster.directory / "policy.hujson"
+        path.write_text(marker + json.dumps({"grants": grants}, indent=1))
+        arguments = ["policy", "apply", str(path), *options]
+        if retags:
+            inventory = path.with_name("inventory.csv")
+            rows = [f"{node},{' '.join(tags)}\n" for node, tags in retags.items()]
+            inventory.write_text("".join(["name,tags\n", *rows]))
+            arguments += ["--inventory", str(inventory)]
+        return await submit_change(self._cluster, "policy", arguments, rules, retags, marker)
+
+    def _render_selector(self, selector: str) -> str:
+        """Writes every second node as an address literal, which a renumber must follow (R10)."""
+        for row in self._cluster.latest["nodes"]:
+            if row["name"] == selector and selector in NODES[::2] and row["addresses"]:
+                return str(row["addresses"][0])
+        return selector
+
+    async def rotate_keys(self) -> None:
+        random = self._rotation_random
+        selection = random.choice(
+            ["--all", "--all", "--tag=edge", f"--node={random.choice(NODES)}"]
+        )
+        arguments = ["key", "rotate", selection, *draw_deadline(random, 0.5)]
+        change_id = await submit_change(self._cluster, "key_rotation", arguments)
+        if change_id is not None and random.random() < 0.2:
+            await self._abort_change(change_id)
+        await asyncio.sleep(random.choice([0.2, 2, 5, 8]))
+
+    async def renumber_nodes(self) -> None:
+        """Each request names an unused range, so an address only ever has one owner."""
+        random = self._renumber_random
+        self._range_count += 1
+        block, is_manual = divmod(self._range_count, 256), random.random() < 0.25
+        network = f"100.{64 + block[0]}.{block[1]}.0/{random.choice([24, 27])}"
+        arguments = ["renumber", network, *draw_deadline(random, 0.5)]
+        arguments += ["--manual-retire"] * is_manual
+        change_id = await submit_change(self._cluster, "renumber", arguments)
+        await asyncio.sleep(random.choice([0, 0.5, 2]))
+        if change_id is not None and random.random() < 0.3:
+            await self._abort_change(change_id)
+        elif change_id is not None and is_manual:
+            await self._cluster.require_call(
+                "change", "approve-retire", str(change_id), "--wait=saved"
+            )
+        await asyncio.sleep(random.choice([1, 3, 5]))
+
+    async def _abort_change(self, change_id: int) -> None:
+        await self._cluster.record_call("change", "abort", str(change_id), "--wait=saved")
+
+
+def draw_deadline(random: Random, probability: float) -> list[str]:
+    return [f"--deadline={random.randint(1, 3)}s"] * (random.random() < probability)
