@@ -13,10 +13,10 @@ use super::target::{HostPort, parse_port, parse_target};
 #[command(next_help_heading = "Applications")]
 pub struct AppArgs {
     /// Serve SOCKS5 (CONNECT and UDP ASSOCIATE) into the mesh, for example on 127.0.0.1:1080
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub(super) socks5: Option<SocketAddr>,
     /// Serve HTTP CONNECT into the mesh
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub(super) http_proxy: Option<SocketAddr>,
     /// A file with the USER:PASSWORD that both proxies require; needed beyond loopback
     #[arg(long, value_name = "FILE")]
@@ -28,7 +28,7 @@ pub struct AppArgs {
     #[arg(long, value_name = "tcp|udp:[IP:]PORT=NODE:PORT")]
     pub(super) forward: Vec<Forward>,
     /// Answer DNS queries for NAME and NAME.ceview.internal, on UDP and TCP
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen_address)]
     pub(super) dns: Option<SocketAddr>,
     /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
     // Off by default because it needs privileges and edits the machine's routes. Turn it on for
@@ -70,6 +70,15 @@ pub(super) struct Forward {
     pub target: HostPort,
 }
 
+/// Parses `IP:PORT` or `localhost:PORT`.
+pub fn parse_listen_address(text: &str) -> Result<SocketAddr, String> {
+    match text.strip_prefix("localhost:") {
+        Some(port) => format!("{}:{port}", Ipv4Addr::LOCALHOST).parse(),
+        None => text.parse(),
+    }
+    .map_err(|_| format!("{text:?} is not IP:PORT, such as 127.0.0.1:1080"))
+}
+
 /// Splits `TRANSPORT:LISTEN=HOST:PORT`.
 fn split_mapping(text: &str) -> Result<(Transport, &str, HostPort), String> {
     let (source, target) = text.split_once('=').ok_or("expected \"=HOST:PORT\" at the end")?;
@@ -98,7 +107,7 @@ impl FromStr for Forward {
         let (transport, listen, target) = split_mapping(text)?;
         parse_target(&target.host).map_err(|error| error.to_string())?;
         let listen = match listen.contains(':') {
-            true => listen.parse().map_err(|_| format!("{listen:?} is not IP:PORT"))?,
+            true => parse_listen_address(listen)?,
             false => (Ipv4Addr::LOCALHOST, parse_port(listen)?).into(),
         };
         Ok(Self { transport, listen, target })
@@ -130,6 +139,12 @@ mod tests {
             let actual = text.parse::<Expose>().map(|expose| expose.to_string());
             assert_eq!(actual.as_deref().map_err(String::as_str), expected, "text={text}");
         }
+    }
+
+    #[test]
+    fn a_listen_address_accepts_localhost_and_needs_a_host() {
+        assert_eq!(parse_listen_address("localhost:1080"), parse_listen_address("127.0.0.1:1080"));
+        assert!(parse_listen_address(":1080").unwrap_err().contains("is not IP:PORT"));
     }
 
     #[test]

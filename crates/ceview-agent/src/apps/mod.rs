@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-pub use arguments::AppArgs;
+pub use arguments::{AppArgs, parse_listen_address};
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;

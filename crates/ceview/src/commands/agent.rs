@@ -37,6 +37,7 @@ pub struct Arguments {
     name: String,
     /// The tunnel's UDP address; port 0 reuses the last port if it is free
     #[arg(long, default_value = "0.0.0.0:0", value_name = "ADDR")]
+    #[arg(value_parser = ceview_agent::apps::parse_listen_address)]
     listen: SocketAddr,
     /// An address at which peers reach --listen, such as a forwarded port; repeatable
     #[arg(long, value_name = "ADDR", conflicts_with = "node_count")]
