@@ -242,9 +242,14 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
     }
     let has_tags = granted.tags.iter().all(|tag| reserved.tags.contains(tag));
     if !has_tags || granted.user.is_some() && granted.user.as_ref() != reserved.effective_user() {
+        // The reservation's attributes stay private, because the token does not grant them.
+        let user =
+            granted.user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
         return Err(Refusal::conflict(format!(
-            "{name} is reserved with other tags or another user than the token's"
-        )));
+            "{name} is reserved with other tags or another user than the token's [{}]{user}",
+            granted.tags.join(" ")
+        ))
+        .with_help(format!("create a token with a tag that `ceview node show {name}` lists")));
     }
     Ok(node.id())
 }

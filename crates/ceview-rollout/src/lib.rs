@@ -50,5 +50,5 @@ pub use observer::{Notice, Observer};
 pub use progress::{Hold, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};
 pub use session::{Session, SessionEnd, SessionOutput};
-pub use settings::Settings;
+pub use settings::{Settings, format_duration};
 pub use tokens::{Token, TokenHash, TokenScope};

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{Mesh, Refusal};
 
 const MIN_LEASE: Duration = Duration::from_secs(1);
-const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+const DAY_SECONDS: u64 = 24 * 3600;
+const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * DAY_SECONDS);
 
 /// Mesh-wide settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ impl Default for Settings {
 impl Settings {
     /// Lists each setting under the name that operators know it by.
     fn list_values(&self) -> Vec<(&'static str, String)> {
-        let format = |duration| format_duration(duration).to_string();
+        let format = format_duration;
         let by_tag = self.offline_deadline_by_tag.iter();
         let by_tag: Vec<_> = by_tag.map(|(tag, &it)| format!("{tag}={}", format(it))).collect();
         let start_tags: Vec<_> = self.offline_start_tags.iter().map(SmolStr::as_str).collect();
@@ -126,4 +126,27 @@ fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
     }
     let mut tags = settings.offline_deadline_by_tag.keys().chain(&settings.offline_start_tags);
     tags.try_for_each(|tag| ceview_policy::validate_tag(tag).map_err(Refusal::invalid))
+}
+
+/// Uses days as the largest unit. `humantime` writes 90 days as `2months 29days 2h 52m 48s`.
+pub fn format_duration(duration: Duration) -> String {
+    let day_count = duration.as_secs() / DAY_SECONDS;
+    let remainder = duration - Duration::from_secs(day_count * DAY_SECONDS);
+    match (day_count, humantime::format_duration(remainder)) {
+        (0, text) => text.to_string(),
+        _ if remainder.is_zero() => format!("{day_count}d"),
+        (_, text) => format!("{day_count}d {text}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_are_written_without_months() {
+        for text in ["0s", "500ms", "6h", "90d", "400d 1h 30m"] {
+            assert_eq!(format_duration(humantime::parse_duration(text).unwrap()), text);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! `ceview settings`.
 
 use ceview_api::Operation;
+use ceview_rollout::format_duration;
 use serde_json::{Map, Value};
 
 use crate::exit::Failure;
@@ -90,7 +91,9 @@ fn build_patch(assignments: &[(String, String)]) -> Value {
 fn format_value(value: &Value) -> String {
     let items: Vec<_> = match value {
         Value::Null => Vec::new(),
-        Value::String(text) => vec![text.clone()],
+        Value::String(text) => {
+            vec![humantime::parse_duration(text).map_or_else(|_| text.clone(), format_duration)]
+        }
         Value::Array(items) => items.iter().map(format_value).collect(),
         Value::Object(entries) => {
             entries.iter().map(|(key, it)| format!("{key}={}", format_value(it))).collect()
