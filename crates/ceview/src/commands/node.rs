@@ -1,15 +1,25 @@
 //! `ceview node`.
 
-use ceview_api::{Node, NodeDetail, NodeFilter, NodeState, Operation, TagRequest};
+use std::time::{Duration, Instant};
+
+use ceview_api::{
+    ClientError, Node, NodeDetail, NodeFilter, NodeState, Operation, Problem, ProblemCode,
+    TagRequest,
+};
 
 use crate::operator::format::{
     format_count, format_fields, format_list, format_table, format_time, indent,
 };
-use crate::operator::submit::{RuleChangeArguments, SubmitArguments, submit_action, submit_change};
+use crate::operator::submit::{
+    DryRunArguments, RuleChangeArguments, SubmitArguments, submit_action, submit_change,
+};
 use crate::options::{GlobalOptions, parse_keyword};
-use crate::output::print_result;
+use crate::output::{note, print_result};
 
 const SHOWN_PEER_COUNT: usize = 10;
+/// Longer than the heartbeat timeout of a node that is not metered.
+const OFFLINE_WAIT: Duration = Duration::from_secs(15);
+const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -100,16 +110,40 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             let request = TagRequest { set, add, remove, user, options: change.to_options() };
             submit_change(options, &Operation::TagNode(name, request), change.submit)
         }
-        Arguments::ConfirmDown { name, submit } => {
-            let confirmation = format!("{name} is cut off, and no change waits for it");
-            submit_action(options, &Operation::ConfirmDown(name), submit.preview, confirmation)
-        }
+        Arguments::ConfirmDown { name, submit } => confirm_down(options, &name, submit.preview),
         Arguments::Revoke { name, submit } => {
             submit_change(options, &Operation::RevokeNode(name), submit)
         }
         Arguments::Remove { name, submit } => {
             submit_change(options, &Operation::RemoveNode(name), submit)
         }
+    }
+}
+
+/// Repeats the request while the node counts as live, which a machine that was just switched off
+/// does until its heartbeat timeout.
+fn confirm_down(
+    options: &GlobalOptions,
+    name: &str,
+    preview: DryRunArguments,
+) -> anyhow::Result<()> {
+    let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(OFFLINE_WAIT));
+    let operation = Operation::ConfirmDown(name.into());
+    let mut has_announced_wait = false;
+    loop {
+        let confirmation = format!("{name} is cut off, and no change waits for it");
+        let result = submit_action(options, &operation, preview, confirmation);
+        let is_live = matches!(
+            result.as_ref().map_err(anyhow::Error::downcast_ref),
+            Err(Some(ClientError::Refused(Problem { code: ProblemCode::Conflict, .. })))
+        );
+        if !is_live || preview.dry_run || start.elapsed() >= timeout {
+            return result;
+        }
+        if !std::mem::replace(&mut has_announced_wait, true) {
+            note(&format!("{name} is live; waiting up to {timeout:?} for its heartbeat timeout"));
+        }
+        std::thread::sleep(OFFLINE_POLL_INTERVAL);
     }
 }
 
