@@ -1,6 +1,7 @@
 //! Creates data directories: for a new cluster, for a joining controller, and from a backup (R21).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -18,6 +19,8 @@ use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
 use crate::raft::types::{LogId, Member, Membership, StoredMembership};
 use crate::raft::{ControllerId, describe_cluster, to_unix_ms};
 use crate::state::SharedState;
+
+const FILE_NAMES: [&str; 3] = [CONFIG_FILE_NAME, LOG_FILE_NAME, SNAPSHOT_FILE_NAME];
 
 /// The state of a new cluster of one controller, not yet on disk.
 pub struct NewCluster {
@@ -78,10 +81,15 @@ impl NewCluster {
         Ok(new_cluster)
     }
 
-    /// Continues `saved` in a new recovery epoch, in which every node resyncs.
-    pub fn restore(config: ControllerConfig, saved: SavedState) -> Result<Self> {
+    /// Continues `saved` in a new recovery epoch, in which every node resyncs. The audit log
+    /// attributes the restore to `actor`.
+    pub fn restore(config: ControllerConfig, saved: SavedState, actor: &str) -> Result<Self> {
+        let ((term, index), generation) = (saved.get_log_position(), saved.mesh.head().generation);
+        let message =
+            format!("restore generation {generation} from log term {term}, index {index}");
         let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
         let new_cluster = Self::new(config, id, saved.cluster.authority, saved.mesh)?;
+        new_cluster.apply_as(actor, Action::Audit(message))?;
         new_cluster.apply(Action::StartRecoveryEpoch)?;
         Ok(new_cluster)
     }
@@ -132,13 +140,16 @@ impl NewCluster {
     }
 
     fn apply(&self, action: Action) -> Result<()> {
+        self.apply_as("controller", action)
+    }
+
+    fn apply_as(&self, actor: &str, action: Action) -> Result<()> {
         let stamp = Stamp {
             clock_id: self.cluster.cluster_id,
             monotonic_ms: 0,
             unix_ms: to_unix_ms(SystemTime::now()),
         };
-        let request =
-            Request { idempotency_key: rand::random(), actor: "controller".into(), action };
+        let request = Request { idempotency_key: rand::random(), actor: actor.into(), action };
         match self.state.apply(&Entry { stamp, command: Command::Operate(request.into()) }) {
             Reply::Operated(Err(refusal)) => Err(refusal.into()),
             _ => Ok(()),
@@ -150,7 +161,7 @@ impl NewCluster {
 pub fn prepare_data_directory(data_directory: &Path) -> Result<()> {
     ceview_proto::create_private_directory(data_directory)
         .with_context(|| format!("cannot create {data_directory:?}"))?;
-    for name in [CONFIG_FILE_NAME, LOG_FILE_NAME, SNAPSHOT_FILE_NAME] {
+    for name in FILE_NAMES {
         ensure!(
             !data_directory.join(name).try_exists()?,
             "{data_directory:?} already holds {name}; start that controller with `ceview controller run`, \
@@ -169,5 +180,19 @@ pub fn create_data_directory(
 ) -> Result<()> {
     prepare_data_directory(data_directory)?;
     Storage::create(data_directory, id, backup)?;
-    config.save(data_directory)
+    config.save(data_directory)?;
+    inherit_directory_owner(data_directory)
+}
+
+/// Lets a service read the files that root created in its directory. systemd changes their owner
+/// only if the directory's own is wrong.
+fn inherit_directory_owner(data_directory: &Path) -> Result<()> {
+    let directory = data_directory.metadata()?;
+    for path in FILE_NAMES.map(|name| data_directory.join(name)) {
+        if path.metadata()?.uid() == 0 && directory.uid() != 0 {
+            lchown(&path, Some(directory.uid()), Some(directory.gid()))
+                .with_context(|| format!("cannot give {path:?} to uid={}", directory.uid()))?;
+        }
+    }
+    Ok(())
 }

@@ -75,10 +75,16 @@ impl Mesh {
                 (None, format!("initialize the mesh with range {range}"))
             }
             Action::SetCluster(cluster) => {
+                let message = if cluster.controllers == self.cluster.controllers {
+                    let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
+                    format!("announce {anchors} to the nodes")
+                } else {
+                    format!("set the controllers to {}", cluster.controllers.join(", "))
+                };
                 if !self.set_cluster(cluster, observer) {
                     return Ok(None);
                 }
-                (None, format!("set the controllers to {}", cluster.controllers.join(", ")))
+                (None, message)
             }
             Action::StartRecoveryEpoch => {
                 self.start_recovery_epoch(observer);
@@ -92,6 +98,7 @@ impl Mesh {
                 (None, self.set_settings(settings)?)
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
+            Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
                 self.abort_change(*id, observer)?;
                 (Some(*id), format!("abort change {id}"))

@@ -174,6 +174,8 @@ pub enum Action {
     /// Makes this refusal the outcome of the request's idempotency key, unless it has one. An
     /// earlier attempt that is still on its way can then no longer take effect.
     Refuse(Refusal),
+    /// Only writes this message to the audit log, for a request about the controllers themselves.
+    Audit(String),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
-//! Builds the Debian package and checks its content, without installing it.
+//! Builds the Debian package and checks its content, without installing it, and checks that root can
+//! prepare the data directory of a service.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::process::Command;
 
 fn run_program(command: &mut Command) -> String {
@@ -44,4 +45,23 @@ fn package_has_valid_units_and_completions() {
     let script = r#"source "$0" && complete -p ceview"#;
     let completions = root.join("usr/share/bash-completion/completions/ceview");
     run_program(Command::new("bash").args(["-c", script]).arg(completions));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn files_that_root_creates_belong_to_the_owner_of_the_data_directory() {
+    const SERVICE_ID: u32 = 65534;
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    fs::create_dir(&data_directory).unwrap();
+    chown(&data_directory, Some(SERVICE_ID), Some(SERVICE_ID)).unwrap();
+    let arguments = "controller init --data-dir data --range 10.10.0.0/16 --host localhost --config operator.toml";
+    run_program(
+        Command::new(env!("CARGO_BIN_EXE_ceview"))
+            .args(arguments.split(' '))
+            .current_dir(&directory),
+    );
+    let entries = data_directory.read_dir().unwrap();
+    let owners: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().uid()).collect();
+    assert_eq!(owners, [SERVICE_ID; 3]);
 }

@@ -4,12 +4,15 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use ceview_api::controllers::{ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest};
+use ceview_rollout::{Action, Command, Request};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
 use super::error::ApiError;
 use super::extract::Path;
+use super::submission::derive_idempotency_key;
 use super::{Api, JsonResult, Routes};
+use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
 
 pub fn build_routes() -> Routes {
@@ -22,10 +25,15 @@ pub fn build_routes() -> Routes {
         .routes(routes!(create_backup))
 }
 
-/// An admin token that a majority has confirmed. These routes have no dry run, so a query is refused.
-struct Admin;
+/// A request with an admin token that a majority has confirmed. These routes have no dry run, so a
+/// query is refused.
+struct AdminRequest {
+    api: Api,
+    caller: Caller,
+    parts: Parts,
+}
 
-impl FromRequestParts<Api> for Admin {
+impl FromRequestParts<Api> for AdminRequest {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
@@ -35,8 +43,38 @@ impl FromRequestParts<Api> for Admin {
         if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
             return Err(ApiError::invalid(format!("this route takes no query, and got {query:?}")));
         }
-        tracing::info!(actor = %caller.name, path = parts.uri.path(), "controller request");
-        Ok(Self)
+        Ok(Self { api: api.clone(), caller, parts: parts.clone() })
+    }
+}
+
+impl AdminRequest {
+    /// Saves an audit entry, and only then runs `operation`. A refusal adds a second entry.
+    ///
+    /// The two are separate Raft entries. In the other order, a crash or the removal of this
+    /// controller would leave an operation that the log does not show.
+    async fn run_audited<T>(
+        &self,
+        description: &str,
+        operation: impl Future<Output = Result<T, AdminError>>,
+    ) -> Result<T, ApiError> {
+        self.write_audit_entry(format!("request to {description}")).await?;
+        let result = operation.await;
+        if let Err(AdminError::Refused(refusal)) = &result {
+            let message = format!("refused to {description}: {}", refusal.message);
+            self.write_audit_entry(message).await.ok();
+        }
+        Ok(result?)
+    }
+
+    /// A retry of the request adds no second entry with the same `message`.
+    async fn write_audit_entry(&self, message: String) -> Result<(), AdminError> {
+        let request = Request {
+            idempotency_key: derive_idempotency_key(&self.caller, &self.parts, message.as_bytes()),
+            actor: self.caller.name.clone(),
+            action: Action::Audit(message),
+        };
+        let result = self.api.replica.propose(Command::Operate(request.into())).await;
+        result.map(drop).map_err(|error| AdminError::NotSaved(error.to_string()))
     }
 }
 
@@ -64,53 +102,51 @@ async fn get_status(_: Caller, State(api): State<Api>) -> Json<ClusterStatus> {
 /// Add a controller under a new ID
 #[utoipa::path(post, path = "/v1/controllers", tag = "controllers", request_body = JoinRequest,
     responses((status = OK, body = JoinResponse)))]
-async fn add_controller(
-    _: Admin,
-    State(api): State<Api>,
-    body: bytes::Bytes,
-) -> JsonResult<JoinResponse> {
-    Ok(Json(JoinResponse { id: api.replica.add_controller(parse_body(&body)?).await?.0 }))
+async fn add_controller(admin: AdminRequest, body: bytes::Bytes) -> JsonResult<JoinResponse> {
+    let request: JoinRequest = parse_body(&body)?;
+    validate_addresses(&request.addresses).map_err(|error| ApiError::invalid(error.to_string()))?;
+    let role = if request.is_voting { "voting" } else { "non-voting" };
+    let description = format!("add a {role} controller at {}", request.addresses.peer_address);
+    let id = admin.run_audited(&description, admin.api.replica.add_controller(request)).await?;
+    Ok(Json(JoinResponse { id: id.0 }))
 }
 
 /// Remove a controller
 #[utoipa::path(post, path = "/v1/controllers/{id}/remove", tag = "controllers", params(("id" = u64, Path)),
     responses((status = OK)))]
-async fn remove_controller(
-    _: Admin,
-    State(api): State<Api>,
-    Path(id): Path<u64>,
-) -> JsonResult<()> {
-    Ok(Json(api.replica.remove_controller(ControllerId(id)).await?))
+async fn remove_controller(admin: AdminRequest, Path(id): Path<u64>) -> JsonResult<()> {
+    let operation = admin.api.replica.remove_controller(ControllerId(id));
+    admin.run_audited(&format!("remove controller {id}"), operation).await.map(Json)
 }
 
 /// Make a controller the leader
 #[utoipa::path(post, path = "/v1/controllers/{id}/lead", tag = "controllers", params(("id" = u64, Path)),
     responses((status = OK)))]
-async fn transfer_leadership(
-    _: Admin,
-    State(api): State<Api>,
-    Path(id): Path<u64>,
-) -> JsonResult<()> {
-    Ok(Json(api.replica.transfer_leadership(ControllerId(id)).await?))
+async fn transfer_leadership(admin: AdminRequest, Path(id): Path<u64>) -> JsonResult<()> {
+    let operation = admin.api.replica.transfer_leadership(ControllerId(id));
+    admin.run_audited(&format!("make controller {id} the leader"), operation).await.map(Json)
 }
 
 /// Replace the certificate authority and every controller's certificates
 #[utoipa::path(post, path = "/v1/authority/rotate", tag = "controllers", request_body = RotateAuthorityRequest,
     responses((status = OK)))]
-async fn rotate_authority(_: Admin, State(api): State<Api>, body: bytes::Bytes) -> JsonResult<()> {
-    Ok(Json(api.replica.rotate_authority(parse_body(&body)?).await?))
+async fn rotate_authority(admin: AdminRequest, body: bytes::Bytes) -> JsonResult<()> {
+    let operation = admin.api.replica.rotate_authority(parse_body(&body)?);
+    admin.run_audited("rotate the certificate authority", operation).await.map(Json)
 }
 
 /// Stop trusting the certificate authorities before the current one
 #[utoipa::path(post, path = "/v1/authority/retire", tag = "controllers", responses((status = OK)))]
-async fn retire_authorities(_: Admin, State(api): State<Api>) -> JsonResult<()> {
-    Ok(Json(api.replica.retire_authorities().await?))
+async fn retire_authorities(admin: AdminRequest) -> JsonResult<()> {
+    let operation = admin.api.replica.retire_authorities();
+    admin.run_audited("retire the earlier certificate authorities", operation).await.map(Json)
 }
 
 /// Download a backup, which holds the certificate authority's private key
 #[utoipa::path(get, path = "/v1/backup", tag = "controllers",
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn create_backup(_: Admin, State(api): State<Api>) -> Result<Vec<u8>, ApiError> {
-    let _permit = api.scan_permits.acquire().await;
-    Ok(api.replica.create_backup().await?)
+async fn create_backup(admin: AdminRequest) -> Result<Vec<u8>, ApiError> {
+    admin.write_audit_entry("request to download a backup".into()).await?;
+    let _permit = admin.api.scan_permits.acquire().await;
+    Ok(admin.api.replica.create_backup().await?)
 }

@@ -8,6 +8,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use ceview_api::{
     FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, Outcome, ProblemCode, WriteQuery,
 };
@@ -79,17 +80,13 @@ impl FromRequest<Api> for Submission {
         let (mut parts, body) = request.into_parts();
         let caller = Caller::from_request_parts(&mut parts, api).await?;
         let Query(WriteQuery { dry_run }) = Query::from_request_parts(&mut parts, api).await?;
-        let client_key = parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned();
         let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
-        let uri = parts.uri.clone();
         // The body is read first, because a client that is still sending misses the refusal.
-        let body = read_body(axum::extract::Request::from_parts(parts, body)).await?;
+        let body = read_body(axum::extract::Request::from_parts(parts.clone(), body)).await?;
         if !dry_run {
             caller.require_admin()?;
         }
-        let idempotency_key = client_key.map_or_else(rand::random, |key| {
-            hash_parts([&caller.token_hash.0, key.as_bytes(), uri.path().as_bytes(), &body])
-        });
+        let idempotency_key = derive_idempotency_key(&caller, &parts, &body);
         Ok(Self {
             api: api.clone(),
             caller,
@@ -113,9 +110,13 @@ async fn read_body(request: axum::extract::Request) -> Result<Bytes, ApiError> {
     }
 }
 
-fn hash_parts(parts: [&[u8]; 4]) -> u128 {
+/// Returns a key that only the retries of one request share. It is random if the client sent none.
+pub fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u128 {
+    let Some(client_key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else {
+        return rand::random();
+    };
     let mut hasher = blake3::Hasher::new();
-    for part in parts {
+    for part in [&caller.token_hash.0, client_key.as_bytes(), parts.uri.path().as_bytes(), body] {
         hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
     }
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))

@@ -204,10 +204,9 @@ impl Replica {
     }
 
     /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
+    /// The caller validates the addresses.
     pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
         let JoinRequest { addresses, is_voting, join_key } = request;
-        crate::config::validate_addresses(&addresses)
-            .map_err(|error| Refusal::invalid(error.to_string()))?;
         self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
             .await?;
         let cluster = self.machine.read_cluster();

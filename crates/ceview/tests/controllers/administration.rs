@@ -94,6 +94,56 @@ fn removal_keeps_a_majority_and_stops_the_removed_controller() {
 }
 
 #[test]
+fn requests_about_controllers_are_audited_with_the_operator_and_survive_a_restore() {
+    let mut cluster = Cluster::start(2);
+    cluster.run("token create --operator ada --write-config ada.toml");
+    cluster.create(2, "join --non-voting --config ada.toml");
+    cluster.assert_fails("controller remove 9 --config ada.toml", 1, "does not exist");
+    for command in ["remove 3", "transfer-leader 2", "rotate-ca", "status --wait", "retire-ca"] {
+        cluster.run(&format!("controller {command} --config ada.toml"));
+    }
+    cluster.run("controller backup backup --config ada.toml");
+    cluster.kill(&[0, 1]);
+    let restore = cluster.format_creation(3, "restore backup --accept-loss --config new.toml");
+    let output = cluster.build_command(&restore).env("SUDO_USER", "grace").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    cluster.spawn(3);
+
+    let client = Client::new(&Config::load(&cluster.get_path("new.toml")).unwrap()).unwrap();
+    let entries = cluster.runtime.block_on(client.list_audit(100)).unwrap();
+    let list_messages = |actor| {
+        let entries = entries.iter().rev().filter(|entry| entry.actor.as_deref() == Some(actor));
+        let mut messages: Vec<_> = entries.map(|entry| entry.message.as_str()).collect();
+        // A slow download is requested from a second controller, which audits it too.
+        messages.dedup();
+        messages
+    };
+    let expected = [
+        &format!("request to add a non-voting controller at {}:{PEER_PORT}", cluster.get_ip(2)),
+        "request to download a backup",
+        "request to remove controller 9",
+        "refused to remove controller 9: controller 9 does not exist",
+        "request to remove controller 3",
+        "request to make controller 2 the leader",
+        "request to rotate the certificate authority",
+        "request to retire the earlier certificate authorities",
+        "request to download a backup",
+    ];
+    assert_eq!(list_messages("ada"), expected);
+    assert!(list_messages("grace (local account)")[0].starts_with("restore generation "));
+}
+
+#[test]
+fn confirm_down_waits_for_the_heartbeat_timeout_and_spares_a_running_node() {
+    let cluster = Cluster::start(1);
+    let agent = Agent::enroll(&cluster);
+    cluster.assert_fails("node confirm-down truck --timeout 2s", 1, "so it cannot be down");
+    drop(agent);
+    cluster.run("node confirm-down truck --timeout 60s");
+    assert!(cluster.run("node list").contains("cut_off"));
+}
+
+#[test]
 fn a_non_voting_replica_serves_nodes_and_operators_and_counts_toward_no_majority() {
     let mut cluster = Cluster::start(1);
     cluster.create(1, "join --non-voting");

@@ -151,7 +151,15 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
             .with_help("stop every old controller, and repeat the command with --accept-loss")
             .into());
     }
-    save_new_cluster(&NewCluster::restore(config, saved)?, &arguments.controller.data_dir, options)
+    let cluster = NewCluster::restore(config, saved, &describe_local_account())?;
+    save_new_cluster(&cluster, &arguments.controller.data_dir, options)
+}
+
+/// Names the operator for the audit log. A restore has no cluster that could check a token.
+fn describe_local_account() -> String {
+    let name = ["SUDO_USER", "USER"].into_iter().find_map(|variable| std::env::var(variable).ok());
+    let name = name.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
+    format!("{} (local account)", name.escape_debug())
 }
 
 fn describe_loss(saved: &SavedState) -> String {
