@@ -7,4 +7,5 @@ mod peering;
 mod renumber;
 mod rotation;
 mod rule_change;
+mod stored_entries;
 mod stored_format;
