@@ -112,6 +112,13 @@ impl Mesh {
         let same_groups = |first: &Rule, second: &Rule| {
             (&first.source, &first.destination) == (&second.source, &second.destination)
         };
+        // An allow-all rule says nothing about who talks. Its peerings would join offline gateways
+        // that have never met, and such a pair would hold up the change that narrows it (R8).
+        let member_count = self.nodes.iter().filter(|node| node.is_member()).count();
+        let is_whole_mesh = |selector| {
+            count_members(selector) == member_count
+                && matches!(selector, Selector::Any | Selector::Tagged | Selector::Network(_))
+        };
         let mut candidates = Vec::new();
         for rule in rules.as_slice().chunk_by(same_groups).map(|chunk| &chunk[0]) {
             let (sources, destinations) =
@@ -119,6 +126,7 @@ impl Mesh {
             if (1..=self.settings.prepeer_small_group_size as usize)
                 .contains(&sources.min(destinations))
                 && sources.max(destinations) <= self.settings.prepeer_large_group_size as usize
+                && !(is_whole_mesh(&rule.source) && is_whole_mesh(&rule.destination))
             {
                 candidates.push((sources * destinations, rule));
             }

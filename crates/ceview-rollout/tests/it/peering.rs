@@ -62,3 +62,19 @@ fn a_dropped_peering_holds_a_rotation_until_its_drop_is_acked() {
     fleet.run_for(Duration::from_secs(1));
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
 }
+
+#[test]
+fn offline_nodes_that_never_met_do_not_hold_up_narrowing_an_allow_all_rule() {
+    for everyone in ["*", "10.10.0.0/16"] {
+        let mut fleet = Fleet::new(&["server-1", "scanner-1", "scanner-2"]);
+        fleet.apply_grants(&[(everyone, everyone, "*")]);
+        fleet.run_for(Duration::from_secs(1));
+        for name in ["scanner-1", "scanner-2"] {
+            fleet.request_peering(name, "server-1");
+            fleet.take_offline(name);
+        }
+        let id = fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22")]);
+        fleet.run_for(Duration::from_secs(1));
+        assert_eq!(fleet.get_state(id), ChangeState::Complete, "selector={everyone}");
+    }
+}
