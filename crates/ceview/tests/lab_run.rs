@@ -125,6 +125,16 @@ expectations = [{ name = "gone", nodes = "client-0", state = "offline", within =
 }
 
 #[test]
+fn killed_node_does_not_meet_an_expectation_of_live() {
+    let timeline = r#"
+controllers = 1
+faults = [{ name = "crash", kind = "kill", nodes = "client-0" }]
+expectations = [{ name = "alive", at = "crash.start", nodes = "all", state = "live", within = "0s" }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(1);
+    assert!(report["violations"].to_string().contains("but client-0 is "), "{report}");
+}
+
+#[test]
 fn no_process_survives_an_interrupted_or_killed_run() {
     let timeline =
         r#"faults = [{ name = "frozen", kind = "pause", controllers = 2, for = "50s" }]"#;

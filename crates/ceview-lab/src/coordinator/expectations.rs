@@ -10,7 +10,8 @@ use ceview_checker::Timestamp;
 use tokio::time::Instant;
 
 use super::Coordinator;
-use crate::scenario::Expectation;
+use crate::machine::messages::MachineRequest;
+use crate::scenario::{Expectation, FaultKind};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A read that has no answer for this long counts as refused.
@@ -61,11 +62,15 @@ impl Coordinator {
             return self.compare_change(name, expectation).await;
         }
         if let Some(selection) = &expectation.nodes {
+            let stopped_names = self.list_stopped_nodes().await?;
             let nodes = self.list_nodes().await?;
             let states: HashMap<_, _> =
                 nodes.iter().map(|node| (node.name.as_str(), node.state)).collect();
             return self.find_node_mismatch(selection, |name| {
                 let state = states.get(name).map_or("unknown".into(), ToString::to_string);
+                if state == "live" && stopped_names.contains(name) {
+                    return Some("is still listed as live, but does not forward".into());
+                }
                 (!expectation.state.contains(&state)).then(|| format!("is {state}"))
             });
         }
@@ -74,6 +79,17 @@ impl Coordinator {
             Err(ClientError::Unreachable(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The API lists a killed node as live until its heartbeat timeout, and then as offline while
+    /// it restarts. Only the node's host can tell that state from a finished restart.
+    async fn list_stopped_nodes(&self) -> Result<HashSet<&str>> {
+        let mut node_faults = self.plan.scenario.faults.iter().filter(|it| it.nodes.is_some());
+        if !node_faults.any(|fault| matches!(fault.kind, FaultKind::Kill | FaultKind::Stop)) {
+            return Ok(HashSet::new());
+        }
+        let nodes = self.machines.call_hosts(&MachineRequest::CountPending).await?.stopped_nodes;
+        Ok(nodes.into_iter().map(|node| self.plan.fleet.get_node(node).name.as_str()).collect())
     }
 
     async fn compare_change(&self, name: &str, expectation: &Expectation) -> Result<Mismatch> {

@@ -57,6 +57,8 @@ pub struct Tally {
     pub control_byte_counts: Vec<u64>,
     /// A measurement's name, once for each node that has not ended it.
     pub open_measurements: Vec<String>,
+    /// The nodes that are down or do not forward.
+    pub stopped_nodes: Vec<u32>,
 }
 
 impl std::iter::Sum for Tally {
@@ -66,6 +68,7 @@ impl std::iter::Sum for Tally {
             sum.unanswered_flow_count += tally.unanswered_flow_count;
             sum.control_byte_counts.extend(tally.control_byte_counts);
             sum.open_measurements.extend(tally.open_measurements);
+            sum.stopped_nodes.extend(tally.stopped_nodes);
             sum
         })
     }

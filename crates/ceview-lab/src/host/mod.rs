@@ -101,6 +101,8 @@ impl HostProcess {
                 let names =
                     self.nodes.values().flat_map(|node| node.recorder.list_open_measurements());
                 tally.open_measurements = names.map(|name| name.to_string()).collect();
+                let stopped = self.nodes.values().filter(|node| !node.is_forwarding());
+                tally.stopped_nodes = stopped.map(|node| node.setup.index).collect();
             }
             HostRequest::CountControlBytes => {
                 tally.control_byte_counts = self.count_control_bytes().await

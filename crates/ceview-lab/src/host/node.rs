@@ -104,6 +104,10 @@ impl LabNode {
         self.running.read().as_ref().map(|running| read(&running.handle))
     }
 
+    pub fn is_forwarding(&self) -> bool {
+        self.with_handle(|handle| handle.get_state().forwarding.is_ok()).unwrap_or(false)
+    }
+
     pub fn start_flows(
         self: &Arc<Self>,
         flows: Vec<OutgoingFlow>,
