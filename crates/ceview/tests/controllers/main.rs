@@ -4,3 +4,6 @@ mod administration;
 mod bad_input;
 mod cluster;
 mod faults;
+mod nodes;
+#[path = "../support/mod.rs"]
+mod support;
