@@ -50,10 +50,6 @@ impl Mailbox {
         });
     }
 
-    pub fn is_superseded(&self) -> bool {
-        self.0.lock().closed == Some(MailboxClosed::Superseded)
-    }
-
     /// Moves the queued notices into `notices`, which must be empty.
     pub fn take(&self, notices: &mut Vec<Notice>) -> Result<(), MailboxClosed> {
         let mut inner = self.0.lock();
@@ -63,9 +59,18 @@ impl Mailbox {
 
     /// Waits until [`Mailbox::take`] has a notice or an error to return.
     pub async fn wait_until_ready(&self) {
+        self.wait_until(|inner| inner.closed.is_some() || !inner.notices.is_empty()).await
+    }
+
+    /// Waits until the node has a newer connection to this controller.
+    pub async fn wait_until_superseded(&self) {
+        self.wait_until(|inner| inner.closed == Some(MailboxClosed::Superseded)).await
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&Inner) -> bool) {
         std::future::poll_fn(|context| {
             let mut inner = self.0.lock();
-            if inner.closed.is_some() || !inner.notices.is_empty() {
+            if condition(&inner) {
                 return Poll::Ready(());
             }
             inner.waker = Some(context.waker().clone());
@@ -82,5 +87,21 @@ impl Mailbox {
         if let Some(waker) = waker {
             waker.wake();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_newer_connection_ends_the_wait_of_a_closed_one() {
+        let mailbox = Mailbox::default();
+        mailbox.close(MailboxClosed::Disconnected);
+        assert!(mailbox.wait_until_superseded().now_or_never().is_none());
+        let supersede = async { mailbox.close(MailboxClosed::Superseded) };
+        tokio::join!(biased; mailbox.wait_until_superseded(), supersede);
     }
 }

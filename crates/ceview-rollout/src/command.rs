@@ -108,6 +108,13 @@ pub enum Report {
     OldAddressUses(Vec<OldAddressUse>),
 }
 
+impl Report {
+    /// The most items in one of a report's lists. A session splits a longer list.
+    pub const MAX_LIST_LENGTH: usize = 256;
+    /// Bounds the encoding of a node ID and a report from a session, whatever the node sent.
+    pub const MAX_ENCODED_BYTES: usize = 4096;
+}
+
 /// A node's two public keys, which are generated and retired together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublicKeys {

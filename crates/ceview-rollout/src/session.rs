@@ -3,8 +3,9 @@
 //! A session turns notices into messages and messages into reports. It never reads the mesh, so
 //! fan-out does not contend with the entry that is being applied.
 
-use ceview_model::control::{ControllerMessage, Hello, NodeMessage};
-use ceview_model::{Delta, Generation, Head, IdentityKey, NodeId, Update};
+use ceview_model::control::{ControllerMessage, Hello, NodeMessage, PeerTarget};
+use ceview_model::{Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Update};
+use smol_str::SmolStr;
 
 use crate::{Node, Notice, PublicKeys, ReplicaId, Report};
 
@@ -16,6 +17,15 @@ const MAX_NAME_LENGTH: usize = 255;
 pub struct SessionOutput {
     pub messages: Vec<ControllerMessage>,
     pub reports: Vec<Report>,
+}
+
+impl SessionOutput {
+    /// Splits `items` into reports of bounded size, so that no node can make a batch of reports
+    /// too large to commit.
+    fn push_list<T: Clone>(&mut self, items: &[T], build_report: impl Fn(Vec<T>) -> Report) {
+        let chunks = items.chunks(Report::MAX_LIST_LENGTH);
+        self.reports.extend(chunks.map(|chunk| build_report(chunk.to_vec())));
+    }
 }
 
 /// Why the caller has to close the connection.
@@ -132,9 +142,12 @@ impl Session {
                     Report::Ack { epoch, generation }
                 })
             }
-            NodeMessage::ConfirmKeys { epoch, generation, owners } => self
-                .is_current(epoch, generation)?
-                .then_some(Report::ConfirmKeys { generation, owners }),
+            NodeMessage::ConfirmKeys { epoch, generation, owners } => {
+                if self.is_current(epoch, generation)? {
+                    output.push_list(&owners, |owners| Report::ConfirmKeys { generation, owners });
+                }
+                None
+            }
             NodeMessage::RequestLease { request_id } => {
                 self.lease_request = Some((request_id, self.required_ack));
                 None
@@ -147,13 +160,10 @@ impl Session {
                 })
             }
             NodeMessage::Status(mut status) => {
-                status.error =
-                    status.error.map(|error| error.chars().take(MAX_ERROR_LENGTH).collect());
+                status.error = status.error.as_deref().map(sanitize_error);
                 Some(Report::Status(status))
             }
-            NodeMessage::RequestPeering(ceview_model::control::PeerTarget::Name(name))
-                if name.len() > MAX_NAME_LENGTH =>
-            {
+            NodeMessage::RequestPeering(PeerTarget::Name(name)) if name.len() > MAX_NAME_LENGTH => {
                 return Err(SessionEnd::ProtocolViolation(format!(
                     "a name has {} bytes",
                     name.len()
@@ -161,9 +171,19 @@ impl Session {
             }
             NodeMessage::RequestPeering(target) => Some(Report::RequestPeering(target)),
             NodeMessage::ReleaseLease { epoch } => Some(Report::ReleaseLease { epoch }),
-            NodeMessage::ReportIdle(peers) => Some(Report::Idle(peers)),
-            NodeMessage::ReportOldAddressUses(uses) => Some(Report::OldAddressUses(uses)),
-            NodeMessage::SetEndpoints(endpoints) => Some(Report::SetEndpoints(endpoints)),
+            NodeMessage::ReportIdle(peers) => {
+                output.push_list(&peers, Report::Idle);
+                None
+            }
+            NodeMessage::ReportOldAddressUses(uses) => {
+                output.push_list(&uses, Report::OldAddressUses);
+                None
+            }
+            NodeMessage::SetEndpoints(mut endpoints) => {
+                endpoints.direct.truncate(Endpoints::MAX_DIRECT_COUNT);
+                endpoints.direct.shrink_to_fit();
+                Some(Report::SetEndpoints(endpoints))
+            }
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));
             }
@@ -211,4 +231,10 @@ impl Session {
         }
         true
     }
+}
+
+/// Truncates `error` and replaces its control characters, because operators' terminals print it.
+fn sanitize_error(error: &str) -> SmolStr {
+    let characters = error.chars().take(MAX_ERROR_LENGTH);
+    characters.map(|character| if character.is_control() { ' ' } else { character }).collect()
 }

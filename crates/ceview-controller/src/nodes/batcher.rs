@@ -8,11 +8,13 @@ use ceview_rollout::{Command, Enrollment, Refusal, ReplicaId, Reply, Report};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::raft::Replica;
+use crate::raft::{MAX_COMMAND_BYTES, Replica};
 
 /// A full queue stops connections from reading, which pushes back on their nodes.
 const QUEUE_CAPACITY: usize = 65_536;
 const MAX_BATCH_COUNT: usize = 16_384;
+// A batch over the limit would be proposed for ever, and this replica would serve no node.
+const _: () = assert!(MAX_BATCH_COUNT * Report::MAX_ENCODED_BYTES < MAX_COMMAND_BYTES);
 /// Caps the log's entry rate during an ack storm, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// An empty batch at this interval keeps this replica's nodes live.

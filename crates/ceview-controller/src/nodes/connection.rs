@@ -7,7 +7,7 @@ use anyhow::{bail, ensure};
 use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_proto::{AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent};
 use ceview_rollout::{Notice, Report, Session, SessionOutput};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Server;
@@ -67,18 +67,13 @@ impl Connection {
         drop((stream, permit));
         mailbox.close(MailboxClosed::Disconnected);
 
-        // A closed connection does not show that the node is offline: it may be moving to another
-        // replica. Nor does silence while this replica turns nodes away.
-        let mut is_healthy = server.is_healthy.clone();
-        let mut remaining = offline_at - Instant::now();
-        while timeout(remaining, is_healthy.wait_for(|&is_healthy| !is_healthy)).await.is_ok() {
-            if is_healthy.wait_for(|&is_healthy| is_healthy).await.is_err() {
-                return;
+        // A node that reconnects in a loop must not leave a task behind each time.
+        tokio::select! {
+            biased;
+            () = mailbox.wait_until_superseded() => {}
+            Ok(()) = wait_until_offline(server, offline_at, heartbeat_timeout) => {
+                server.batcher.report(node_id, Report::Offline).await;
             }
-            remaining = heartbeat_timeout;
-        }
-        if !mailbox.is_superseded() {
-            server.batcher.report(node_id, Report::Offline).await;
         }
     }
 
@@ -166,4 +161,20 @@ impl Connection {
             server.batcher.report(self.session.node_id(), report).await;
         }
     }
+}
+
+/// A closed connection does not show that the node is offline: it may be moving to another
+/// replica. Nor does silence while this replica turns nodes away. Fails if the server stops.
+async fn wait_until_offline(
+    server: &Server,
+    offline_at: Instant,
+    heartbeat_timeout: Duration,
+) -> Result<(), watch::error::RecvError> {
+    let mut is_healthy = server.is_healthy.clone();
+    let mut remaining = offline_at - Instant::now();
+    while timeout(remaining, is_healthy.wait_for(|&is_healthy| !is_healthy)).await.is_ok() {
+        is_healthy.wait_for(|&is_healthy| is_healthy).await?;
+        remaining = heartbeat_timeout;
+    }
+    Ok(())
 }

@@ -31,7 +31,7 @@ pub(crate) mod types;
 
 pub(crate) use leader::to_unix_ms;
 pub use messages::AdminError;
-pub(crate) use messages::PEER_PROTOCOL;
+pub(crate) use messages::{MAX_COMMAND_BYTES, PEER_PROTOCOL};
 pub(crate) use planning::describe_cluster;
 pub(crate) use replica::ReplicaOptions;
 pub use replica::{ProposeError, Replica, Unavailable};

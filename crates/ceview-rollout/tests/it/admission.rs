@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use ceview_model::control::*;
-use ceview_model::{Generation, Head, HistoryHash, IdentityKey};
+use ceview_model::{Endpoints, Generation, Head, HistoryHash, IdentityKey, NodeId};
 use ceview_rollout::*;
 
 use crate::fleet::{Fleet, REPLICA};
@@ -110,4 +110,41 @@ fn the_clock_ignores_a_new_leader_and_time_without_a_quorum() {
         mesh.now().0
     });
     assert_eq!(times, [0, 400, 400, 400, 500, 1500]);
+}
+
+#[test]
+fn a_session_bounds_each_report_and_loses_no_item() {
+    let fleet = Fleet::new_site();
+    let head @ Head { epoch, generation, .. } = fleet.mesh.head();
+    let Admission::Accept(mut session, _) = admit(&fleet, "scanner-1", head) else {
+        panic!("not accepted")
+    };
+    let peers = vec![NodeId(u32::MAX); 100_000];
+    let old_use = OldAddressUse { peer: peers[0], protocol: u8::MAX, port: u16::MAX };
+    let direct = vec!["[::1]:65535".parse().unwrap(); 50_000];
+    let error = Some("\u{1b}[2J\u{10ffff}".repeat(50_000).into());
+    let mut output = SessionOutput::default();
+    for message in [
+        NodeMessage::ReportIdle(peers.clone()),
+        NodeMessage::ConfirmKeys { epoch, generation, owners: peers.clone() },
+        NodeMessage::ReportOldAddressUses(vec![old_use; peers.len()]),
+        NodeMessage::SetEndpoints(Box::new(Endpoints { direct, ..Endpoints::default() })),
+        NodeMessage::Status(NodeStatus { is_forwarding: true, error }),
+    ] {
+        session.handle_message(message, head, &mut output).unwrap();
+    }
+    let mut item_count = 0;
+    for report in &output.reports {
+        let byte_count = postcard::to_vec(&(peers[0], report)).unwrap().len();
+        assert!(byte_count <= Report::MAX_ENCODED_BYTES, "byte_count={byte_count}");
+        match report {
+            Report::Idle(items) | Report::ConfirmKeys { owners: items, .. } => {
+                item_count += items.len();
+            }
+            Report::OldAddressUses(items) => item_count += items.len(),
+            Report::Status(status) => assert!(status.error.as_ref().unwrap().starts_with(" [2J")),
+            _ => {}
+        }
+    }
+    assert_eq!(item_count, 3 * peers.len());
 }
