@@ -144,10 +144,8 @@ class Cluster:
 
     def start_agent(self, name: str, node_count: int, index: int) -> subprocess.Popen[bytes]:
         """Each agent has its own loopback address, because one address has too few ports."""
-        token, address = (
-            self.run_command("token create --reusable").decode().strip(),
-            f"127.78.0.{index + 1}",
-        )
+        token = self.run_command("token create --reusable --tag fleet").decode().strip()
+        address = f"127.78.0.{index + 1}"
         line = f"agent --data-dir {name} --name {name} --nodes {node_count} --token {token}"
         command = [
             str(self.binary),
@@ -184,9 +182,8 @@ def render_inventory(agents: dict[str, int]) -> str:
         site = index % SITE_COUNT
         role = "server" if index < len(names) * SITE_SERVER_SHARE else "scanner"
         role = "gateway" if name.startswith("gateway") else role
-        rows.append(
-            f"{name},10.10.{site}.{index // SITE_COUNT + 1},tag:{role} tag:site-{site}-{role}"
-        )
+        tags = f"tag:fleet tag:{role} tag:site-{site}-{role}"
+        rows.append(f"{name},10.10.{site}.{index // SITE_COUNT + 1},{tags}")
     return "\n".join(rows) + "\n"
 
 

@@ -14,6 +14,14 @@ use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, T
 
 const MAX_TAG_COUNT: usize = 64;
 
+/// The addresses and names by which saved policies select single nodes. A new node must not
+/// inherit the access that was written for an earlier owner, so only an operator can reuse them.
+#[derive(Default)]
+struct NamedNodes {
+    addresses: BTreeSet<Ipv4Addr>,
+    names: BTreeSet<SmolStr>,
+}
+
 /// Validates `identity` and returns its canonical form.
 pub(crate) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusal> {
     let mut identity =
@@ -44,7 +52,7 @@ impl Mesh {
         reservations: &[Reservation],
     ) -> Result<usize, Refusal> {
         let mut staged = self.clone();
-        let mut excluded = self.list_literal_addresses();
+        let mut excluded = self.list_named_nodes().addresses;
         excluded.extend(reservations.iter().filter_map(|reservation| reservation.address));
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
@@ -72,17 +80,21 @@ impl Mesh {
         Ok(added_count)
     }
 
-    /// Lists the single addresses that saved policies name. A new node must not inherit the
-    /// access that was written for an earlier owner, so allocation skips them.
-    fn list_literal_addresses(&self) -> BTreeSet<Ipv4Addr> {
+    fn list_named_nodes(&self) -> NamedNodes {
         let queued = self.policies.queue.iter().filter_map(|queued| queued.policy.as_ref());
         let rules =
             queued.chain([&self.policies.current]).flat_map(|policy| policy.rules.as_slice());
-        let get_address = |selector: &Selector| match selector {
-            Selector::Network(network) if network.prefix_len() == 32 => Some(network.addr()),
-            _ => None,
-        };
-        rules.flat_map(|rule| [&rule.source, &rule.destination]).filter_map(get_address).collect()
+        let mut named = NamedNodes::default();
+        for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
+            match selector {
+                Selector::Network(network) if network.prefix_len() == 32 => {
+                    named.addresses.insert(network.addr());
+                }
+                Selector::Node(name) => _ = named.names.insert(name.clone()),
+                _ => {}
+            }
+        }
+        named
     }
 
     /// Adds a reserved node with `requested` or a free address. During a renumber of the whole
@@ -145,7 +157,7 @@ impl Mesh {
         enrollments: &[Enrollment],
         observer: &mut dyn Observer,
     ) -> Vec<Result<NodeId, Refusal>> {
-        let excluded = self.list_literal_addresses();
+        let named = self.list_named_nodes();
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(&node_id) = self.nodes.by_identity_key.get(&enrollment.keys.identity) {
@@ -154,7 +166,7 @@ impl Mesh {
             if !self.nodes.are_keys_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
-            let node_id = self.claim_name(enrollment, &excluded, observer)?;
+            let node_id = self.claim_name(enrollment, &named, observer)?;
             self.activate(node_id, enrollment, observer);
             draft.record(&self.nodes[node_id].record);
             Ok(node_id)
@@ -171,7 +183,7 @@ impl Mesh {
     fn claim_name(
         &mut self,
         enrollment: &Enrollment,
-        excluded: &BTreeSet<Ipv4Addr>,
+        named: &NamedNodes,
         observer: &mut dyn Observer,
     ) -> Result<NodeId, Refusal> {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
@@ -184,7 +196,13 @@ impl Mesh {
                 let identity = normalize_identity(&identity)?;
                 match self.find_node(name) {
                     Ok(node) => validate_claim(node, &identity)?,
-                    Err(_) => self.reserve(identity, None, excluded)?,
+                    Err(_) if named.names.contains(&identity.name) => {
+                        let message = format!("the policy names {name}, a node that was removed");
+                        return Err(Refusal::conflict(message).with_help(
+                            "reserve the name with `ceview inventory import`, or edit the policy",
+                        ));
+                    }
+                    Err(_) => self.reserve(identity, None, &named.addresses)?,
                 }
             }
             TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
@@ -240,8 +258,14 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
                 "to replace it, use a token from `ceview token create --replace {name}`"
             )));
     }
-    let has_tags = granted.tags.iter().all(|tag| reserved.tags.contains(tag));
-    if !has_tags || granted.user.is_some() && granted.user.as_ref() != reserved.effective_user() {
+    // The empty set is a subset of any, and the weakest token must not claim every reservation.
+    let is_granted = if granted.tags.is_empty() {
+        reserved.tags.is_empty() && granted.user == reserved.user
+    } else {
+        granted.tags.iter().all(|tag| reserved.tags.contains(tag))
+            && (granted.user.is_none() || granted.user == reserved.user)
+    };
+    if !is_granted {
         // The reservation's attributes stay private, because the token does not grant them.
         let user =
             granted.user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();

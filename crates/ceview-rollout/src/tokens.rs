@@ -32,6 +32,7 @@ pub struct Token {
 pub enum TokenScope {
     /// Enrolls nodes with `tags` and `user`. A reserved name takes the reservation's attributes
     /// instead, and can be claimed if the reservation has all of `tags` and the same `user`, if any.
+    /// A token without tags claims only a reservation without tags that has the same `user`.
     Enroll {
         tags: Vec<SmolStr>,
         user: Option<SmolStr>,

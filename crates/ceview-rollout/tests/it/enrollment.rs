@@ -77,3 +77,38 @@ fn ephemeral_nodes_cycle_through_a_small_range_and_skip_addresses_that_rules_nam
     // Quarantine: an address returns only after all 251 others have been used.
     assert!(addresses.windows(252).all(|window| BTreeSet::from_iter(window).len() == 252));
 }
+
+#[test]
+fn a_token_without_tags_claims_no_tagged_or_owned_reservation() {
+    let mut fleet = Fleet::new(&[]);
+    let reserve_untagged = |name: &str, user: Option<&str>| Reservation {
+        identity: Identity { name: name.into(), tags: Vec::new(), user: user.map(Into::into) },
+        address: None,
+    };
+    let rows = vec![
+        reserve("server-1", "tag:server", "10.10.3.4"),
+        reserve_untagged("laptop", Some("ada@example.com")),
+        reserve_untagged("kiosk", None),
+    ];
+    fleet.operate(Action::ImportInventory(rows)).unwrap();
+    for (user, expected_name) in [(None, "kiosk"), (Some("ada@example.com".into()), "laptop")] {
+        let scope = TokenScope::Enroll { tags: Vec::new(), user, remaining_uses: None };
+        let token = fleet.create_token(scope);
+        for name in ["server-1", "laptop", "kiosk"] {
+            assert_eq!(fleet.enroll_with(name, token).is_ok(), name == expected_name, "{name}");
+        }
+    }
+}
+
+#[test]
+fn only_an_operator_can_reuse_a_name_that_the_policy_grants_access_to() {
+    let mut fleet = Fleet::new(&["server-1", "admin-1"]);
+    fleet.apply_grants(&[("admin-1", "tag:server", "*")]);
+    fleet.submit(Action::Remove("admin-1".into()));
+    let tags = vec!["tag:guest".into()];
+    let token = fleet.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+    assert!(fleet.enroll_with("Admin-1", token).unwrap_err().message.contains("policy names"));
+    let rows = vec![reserve("admin-1", "tag:guest", "10.10.3.4")];
+    fleet.operate(Action::ImportInventory(rows)).unwrap();
+    fleet.enroll_with("admin-1", token).unwrap();
+}

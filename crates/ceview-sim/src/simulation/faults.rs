@@ -1,15 +1,16 @@
 //! The faults that take more than setting a field of a [`Machine`](super::Machine).
 
 use anyhow::Result;
+use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
-use ceview_rollout::{Action, ReplicaId, TokenScope};
+use ceview_rollout::{Action, ReplicaId, Reservation, TokenScope};
 use rand::RngExt;
 
 use super::cluster::Cluster;
 use super::replica::Replica;
 use super::{Flow, Simulation};
 use crate::operation::get_token_secret;
-use crate::policy::{format_name, get_initial_tag};
+use crate::policy::{create_identity, format_name, get_initial_tag};
 use crate::{Operation, Slot};
 
 impl Simulation {
@@ -82,6 +83,11 @@ impl Simulation {
                 Operation::create_token(secret, TokenScope::Replace { name: format_name(slot) }),
                 None,
             )?;
+        } else if matches!(self.machines[slot].rejection, Some(Rejection::Enrollment(_))) {
+            // The policy can still name the removed node, whose name then needs a reservation.
+            let identity = create_identity(slot, get_initial_tag(slot));
+            let rows = vec![Reservation { identity, address: None }];
+            self.operate(Operation::Other(Action::ImportInventory(rows)), None)?;
         }
         self.crash_machine(slot, 0);
         let machine = &mut self.machines[slot];

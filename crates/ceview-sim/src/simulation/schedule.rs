@@ -21,6 +21,7 @@ use crate::policy::{
 use crate::{Grant, Operation, PORTS, RuleChange, Selector, Slot};
 
 const FAULT_PHASE_MS: u64 = 20_000;
+const MAX_REPLACEMENT_COUNT: usize = 100;
 const MAX_FAULT_MS: u64 = 12_000;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const RANGES: [Ipv4Net; 3] = [
@@ -338,7 +339,11 @@ impl Schedule {
             .run_for(Duration::from_millis(end_ms.saturating_sub(self.simulation.now_ms())))?;
         let find_rejected =
             |simulation: &Simulation| simulation.machines.iter().position(Machine::is_locked_out);
-        loop {
+        for replacement_count in 0.. {
+            ensure!(
+                replacement_count <= MAX_REPLACEMENT_COUNT,
+                "a node is still locked out after replacement_count={replacement_count}"
+            );
             let is_decided = |simulation: &Simulation| {
                 find_rejected(simulation).is_some() || simulation.find_unfinished_work().is_none()
             };

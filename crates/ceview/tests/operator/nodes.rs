@@ -10,7 +10,7 @@ fn list_names(cluster: &Cluster, filter: &str) -> Value {
 #[test]
 fn imported_nodes_enroll_with_their_addresses_and_tags() {
     let cluster = Cluster::start_with_inventory();
-    cluster.start_agent("scanner", "", "");
+    cluster.start_agent("scanner", "--tag scanner", "");
     cluster.start_agent("laptop", "--user ada@example.com", "");
     let node = cluster.get_json("node show 10.10.2.7");
     assert_eq!([&node["name"], &node["tags"]], [&json!("scanner"), &json!(["tag:scanner"])]);

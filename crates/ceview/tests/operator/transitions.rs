@@ -45,8 +45,12 @@ fn literals_follow_a_renumber_with_comments_kept() {
 fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     let cluster = Cluster::start_with_inventory();
     let (service, forward) = (start_echo_server(), allocate_address());
-    cluster.start_agent("server", "", &format!("--expose tcp:443={service}"));
-    cluster.start_agent("scanner", "", &format!("--forward tcp:{forward}=10.10.1.5:443"));
+    cluster.start_agent("server", "--tag server", &format!("--expose tcp:443={service}"));
+    cluster.start_agent(
+        "scanner",
+        "--tag scanner",
+        &format!("--forward tcp:{forward}=10.10.1.5:443"),
+    );
     cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")], "");
     cluster.succeed("renumber 100.64.0.0/10 --manual-retire");
     wait_until("approval is awaited", || {
