@@ -35,8 +35,11 @@ pub struct AppArgs {
     // programs that cannot use a proxy or a forward. See journal/tun-interface.md.
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "ceview0")]
     #[arg(conflicts_with_all = ["socks5", "http_proxy", "expose", "forward"])]
+    // Without a route for the range, the kernel sends packets for a node that is not a peer to the
+    // default gateway, unencrypted.
+    #[arg(requires = "tun_routes")]
     pub(super) tun: Option<String>,
-    /// Route a mesh range into --tun, to reach new peers by address; repeatable
+    /// The mesh's range, which is routed into --tun; repeat it for the next range of a renumber
     #[arg(long = "tun-route", value_name = "CIDR", requires = "tun")]
     pub(super) tun_routes: Vec<Ipv4Net>,
 }
@@ -145,6 +148,14 @@ mod tests {
     fn a_listen_address_accepts_localhost_and_needs_a_host() {
         assert_eq!(parse_listen_address("localhost:1080"), parse_listen_address("127.0.0.1:1080"));
         assert!(parse_listen_address(":1080").unwrap_err().contains("is not IP:PORT"));
+    }
+
+    #[test]
+    fn tun_requires_a_route() {
+        let command = <AppArgs as clap::Args>::augment_args(clap::Command::new("agent"));
+        let parse = |line: &str| command.clone().try_get_matches_from(line.split(' '));
+        assert!(parse("agent --tun").unwrap_err().to_string().contains("--tun-route"));
+        parse("agent --tun --tun-route 10.10.0.0/16").unwrap();
     }
 
     #[test]

@@ -45,9 +45,9 @@ async fn serve_association(
     sockets: Sockets,
     client_port: u16,
 ) -> io::Result<()> {
-    let relay = UdpSocket::bind((control.local_addr()?.ip(), 0)).await?;
-    let mesh = match sockets.bind_udp(0) {
-        Ok(mesh) => Arc::new(mesh),
+    let relay = UdpSocket::bind((control.local_addr()?.ip(), 0)).await;
+    let (relay, mesh) = match relay.and_then(|relay| Ok((relay, sockets.bind_udp(0)?))) {
+        Ok((relay, mesh)) => (relay, Arc::new(mesh)),
         Err(error) => return wire::write_failure(&mut control, ReplyCode::from(&error)).await,
     };
     wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
