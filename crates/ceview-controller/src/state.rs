@@ -16,6 +16,10 @@ use crate::mailbox::{Mailbox, MailboxClosed};
 struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
 
 impl Observer for Mailboxes {
+    fn is_watching(&self, node_id: NodeId) -> bool {
+        matches!(self.0.get(node_id.0 as usize), Some(Some(_)))
+    }
+
     fn notify(&mut self, node_id: NodeId, notice: Notice) {
         if let Some(Some(mailbox)) = self.0.get(node_id.0 as usize) {
             mailbox.push(notice);

@@ -4,16 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, NodeView, Operation, Update};
-use foldhash::HashMap;
+use foldhash::HashSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::{ClusterTime, Mesh, Notice, Observer};
+
+type Recipients = SmallVec<[NodeId; 2]>;
 
 /// The content of the next generation.
 #[derive(Default)]
 pub(crate) struct Draft {
-    individual: HashMap<NodeId, Vec<Operation>>,
+    operations: Vec<Operation>,
+    /// Each recipient of an operation, with the operation's index.
+    deliveries: Vec<(NodeId, u32)>,
     shared: Vec<(Operation, Vec<NodeId>)>,
     /// What the history hash covers: each operation once, however many nodes receive it.
     content: Vec<u8>,
@@ -26,7 +31,8 @@ impl Draft {
 
     pub fn send(&mut self, node_id: NodeId, operation: Operation) {
         self.record(&(node_id, &operation));
-        self.individual.entry(node_id).or_default().push(operation);
+        let index = self.store(operation);
+        self.deliveries.push((node_id, index));
     }
 
     /// Sends one allocation to all of `node_ids`. A node may be in only one such group.
@@ -40,20 +46,36 @@ impl Draft {
         postcard::to_extend(value, &mut self.content).expect("encoding to memory cannot fail");
     }
 
-    /// Groups the recipients by delta, in an order that is the same on every replica.
-    fn into_groups(mut self) -> Vec<(Delta, Vec<NodeId>)> {
-        let mut groups = Vec::with_capacity(self.shared.len() + self.individual.len());
-        for (operation, mut node_ids) in self.shared {
-            node_ids.retain(|node_id| {
-                let operations = self.individual.get_mut(node_id);
-                operations.map(|operations| operations.push(operation.clone())).is_none()
-            });
-            groups.push((Delta::from([operation]), node_ids));
+    /// Stores `operation` once, and returns the index by which recipients refer to it.
+    fn store(&mut self, operation: Operation) -> u32 {
+        self.operations.push(operation);
+        self.operations.len() as u32 - 1
+    }
+
+    /// Groups the recipients by delta, in an order that is the same on every replica. A delta is
+    /// built only when the iterator reaches it, so the first nodes need not wait for the last.
+    fn into_groups(mut self) -> impl Iterator<Item = (Delta, Recipients)> {
+        let individuals: HashSet<_> = match self.shared.is_empty() {
+            true => HashSet::default(),
+            false => self.deliveries.iter().map(|&(node_id, _)| node_id).collect(),
+        };
+        let mut groups = Vec::new();
+        for (operation, mut node_ids) in std::mem::take(&mut self.shared) {
+            let index = self.store(operation.clone());
+            let merged = node_ids.extract_if(.., |node_id| individuals.contains(node_id));
+            self.deliveries.extend(merged.map(|node_id| (node_id, index)));
+            groups.push((Delta::from([operation]), node_ids.into()));
         }
-        let mut individual = Vec::from_iter(self.individual);
-        individual.sort_unstable_by_key(|&(node_id, _)| node_id);
-        groups.extend(individual.into_iter().map(|(id, operations)| (operations.into(), vec![id])));
-        groups
+        self.deliveries
+            .sort_unstable_by_key(|&(id, index)| u64::from(id.0) << 32 | u64::from(index));
+        let mut start = 0;
+        groups.into_iter().chain(std::iter::from_fn(move || {
+            let chunk =
+                self.deliveries[start..].chunk_by(|first, second| first.0 == second.0).next()?;
+            start += chunk.len();
+            let delta = chunk.iter().map(|&(_, index)| self.operations[index as usize].clone());
+            Some((delta.collect(), smallvec![chunk[0].0]))
+        }))
     }
 }
 
@@ -170,27 +192,37 @@ impl Mesh {
         let node_id = operation.get_node_id().expect("a record edit names its node");
         operation.edit_record(&mut self.nodes[node_id].record);
         draft.record(&operation);
-        for recipient in self.nodes[node_id].iter_peers().chain([node_id]) {
-            draft.individual.entry(recipient).or_default().push(operation.clone());
-        }
+        let index = draft.store(operation);
+        let recipients = self.nodes[node_id].iter_peers().chain([node_id]);
+        draft.deliveries.extend(recipients.map(|recipient| (recipient, index)));
     }
 
     /// Appends `draft` as the next generation. Only active nodes receive it: the others get a
     /// snapshot when they become active.
     pub(crate) fn emit(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
         let head = self.log.append(&draft.content);
-        let mut audience = Vec::new();
-        let mut deltas = Vec::new();
+        // Every notice leaves before the backlogs are written, which no node waits for.
+        let mut groups = Vec::new();
         for (delta, mut node_ids) in draft.into_groups() {
-            node_ids.retain(|&node_id| self.nodes[node_id].is_active());
+            node_ids.retain(|node_id| {
+                let is_active = self.nodes[*node_id].is_active();
+                if is_active && observer.is_watching(*node_id) {
+                    observer.notify(*node_id, Notice::Delta { head, delta: delta.clone() });
+                }
+                is_active
+            });
+            if !node_ids.is_empty() {
+                groups.push((delta, node_ids));
+            }
+        }
+        let mut audience = Vec::new();
+        let mut deltas = Vec::with_capacity(groups.len());
+        for (delta, node_ids) in groups {
             for &node_id in &node_ids {
-                observer.notify(node_id, Notice::Delta { head, delta: delta.clone() });
                 self.nodes[node_id].backlog.push_back((head.generation, deltas.len() as u32));
                 audience.push(node_id.0);
             }
-            if !node_ids.is_empty() {
-                deltas.push(Some((delta, node_ids.len() as u32)));
-            }
+            deltas.push(Some((delta, node_ids.len() as u32)));
         }
         if !audience.is_empty() {
             audience.sort_unstable();

@@ -43,6 +43,11 @@ pub enum Notice {
 /// gates are evaluated.
 pub trait Observer {
     fn notify(&mut self, node_id: NodeId, notice: Notice);
+
+    /// Returning `false` saves building a notice for a node that another replica serves.
+    fn is_watching(&self, _node_id: NodeId) -> bool {
+        true
+    }
 }
 
 impl Observer for () {
