@@ -48,7 +48,7 @@ It also lets one initiation go to all of a peer's addresses and to its relay for
 
 Anyone who knows a node's public key can make it do a Diffie-Hellman operation. WireGuard's cookies
 limit each source IP, but the nodes of a site share one. The test sends 20 times what the node can
-process, as replays and as initiations of a stranger, from the IP address of its real peers. Two
+process, as replays and as initiations of an unknown key, from the IP address of its real peers. Two
 peers restart 1 s before the end.
 
 | variant | result |

@@ -263,9 +263,9 @@ pub enum FaultKind {
     DiskFailure,
     /// The disks of the nodes, which are down, are replaced by older or empty ones.
     DiskRollback,
-    /// The nodes' wall clocks step. This excuses nothing.
+    /// The nodes' wall clocks step. This exempts nothing.
     ClockStep,
-    /// A minority of the controllers is down, paused or cut off. This excuses nothing.
+    /// A minority of the controllers is down, paused or cut off. This exempts nothing.
     ControllerMinority,
     /// No majority of the controllers works.
     ControllerMajority,

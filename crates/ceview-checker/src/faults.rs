@@ -1,4 +1,4 @@
-//! The fault log, which alone decides who is live and which gaps are excused.
+//! The fault log, which alone decides who is live and which gaps are exempt.
 
 use std::collections::BTreeMap;
 

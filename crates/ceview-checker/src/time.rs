@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::ops::{Add, Sub};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +21,6 @@ impl Timestamp {
         // SAFETY: `time` is valid for writes, and every supported system has this clock.
         unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &raw mut time) };
         Self(time.tv_sec * 1_000_000 + time.tv_nsec / 1_000)
-    }
-
-    /// Converts a past `instant`. A preemption during the call makes the result later, never earlier.
-    pub fn from_instant(instant: Instant) -> Self {
-        let age = instant.elapsed();
-        Self::now() - age
     }
 
     /// Returns the time since `earlier`, or zero if that is later.

@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpSocket};
+use ceview_proto::{bind_tcp_listener, raise_open_file_limit};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -22,7 +22,7 @@ use crate::raft::{Replica, ReplicaOptions};
 const RAFT_THREAD_COUNT: usize = 3;
 const API_THREAD_COUNT: usize = 2;
 const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;
-/// Holds a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
+/// Holds a reconnect storm.
 const LISTEN_BACKLOG: u32 = 65_535;
 
 /// A runtime that does not wait for its tasks when it is dropped.
@@ -130,22 +130,8 @@ fn install_signal_handlers() -> Result<impl Future<Output = ()> + use<>> {
     })
 }
 
-/// Each connected node needs a descriptor. Returns the new limit.
-fn raise_open_file_limit() -> Option<u64> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    getrlimit(Resource::Nofile).current
-}
-
 /// Async only because a listener belongs to the runtime on which it is created.
 async fn bind_listener(name: &str, address: SocketAddr) -> Result<TcpListener> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().with_context(|| format!("cannot bind the {name} listener to {address}"))
+    bind_tcp_listener(address, LISTEN_BACKLOG)
+        .with_context(|| format!("cannot bind the {name} listener to {address}"))
 }

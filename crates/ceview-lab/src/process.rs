@@ -65,12 +65,6 @@ pub fn set_writes_failing(pid: u32, is_failing: bool) -> Result<()> {
     Ok(rustix::process::prlimit(Some(convert_pid(pid)?), Resource::Fsize, limit).map(drop)?)
 }
 
-/// Raises the open-file limit to its maximum, for this process and its future children.
-pub fn raise_open_file_limit() -> Result<()> {
-    let limit = rustix::process::getrlimit(Resource::Nofile);
-    Ok(rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
-}
-
 /// Returns the highest resident memory that process `pid` has had, in bytes.
 pub fn read_peak_memory(pid: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;

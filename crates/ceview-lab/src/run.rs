@@ -72,7 +72,7 @@ pub async fn run_plan(
     options: RunOptions,
     interrupt: impl Future<Output = ()>,
 ) -> Result<Option<Report>> {
-    crate::process::raise_open_file_limit()?;
+    ceview_proto::raise_open_file_limit();
     let plan = Arc::new(plan);
     let mut machine = None;
     let run = async {

@@ -62,7 +62,7 @@ impl StandingLab {
             node_count <= MAX_NODE_COUNT,
             "nodes={node_count} is over the limit of {MAX_NODE_COUNT}"
         );
-        process::raise_open_file_limit()?;
+        ceview_proto::raise_open_file_limit();
         let directory = crate::create_lab_directory(directory, &["lab.json", "controller-0"])?;
         let lab = Self {
             version: FORMAT_VERSION,

@@ -1,4 +1,4 @@
-//! Framing, TLS identities and protocol versions.
+//! Framing, TLS identities and protocol versions, and the file and socket code that both ends use.
 //!
 //! A node connects with a [`NodeConnector`] and a controller accepts with a [`NodeAcceptor`]. Each
 //! end gets a [`MessageStream`] of the messages in [`ceview_model::control`].
@@ -9,6 +9,7 @@ mod frame;
 mod identity;
 mod node_tls;
 mod secret_file;
+mod socket;
 pub mod tls;
 mod token;
 
@@ -22,5 +23,6 @@ pub use node_tls::{
     NodeSideStream,
 };
 pub use secret_file::{create_private_directory, write_secret_file};
+pub use socket::{bind_tcp_listener, create_tcp_socket, raise_open_file_limit};
 pub use tls::HandshakeError;
 pub use token::{EnrollmentToken, TokenError};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
 
 /// How long a client has to send its request.
@@ -15,13 +15,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const BACKLOG: u32 = 4096;
 
 pub(super) fn bind_tcp(flag: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    let listener = bind().with_context(|| format!("cannot bind {flag} to TCP {address}"))?;
+    let listener = ceview_proto::bind_tcp_listener(address, BACKLOG)
+        .with_context(|| format!("cannot bind {flag} to TCP {address}"))?;
     tracing::info!(address = %listener.local_addr()?, "{flag} listens on TCP");
     Ok(listener)
 }

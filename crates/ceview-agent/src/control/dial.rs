@@ -12,7 +12,7 @@ use ceview_node::KeyPair;
 use ceview_proto::{ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -128,7 +128,7 @@ async fn resolve_address(address: &str, source: Option<IpAddr>) -> io::Result<So
 }
 
 async fn connect_tcp(source: Option<IpAddr>, remote: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if remote.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = ceview_proto::create_tcp_socket(remote)?;
     socket.set_nodelay(true)?;
     if let Some(source) = source {
         // Defers the choice of a port to `connect`, where it has to be unique only per destination.

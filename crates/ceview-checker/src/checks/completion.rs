@@ -134,7 +134,7 @@ fn check_final_values(
         };
         let is_final =
             if is_aborted { active == old } else { active != old && standby != Some(old) };
-        if !is_final && !is_excused_by_controller(history, final_at) {
+        if !is_final && !is_controller_failing_over(history, final_at) {
             findings.add(Promise::P6, || {
                 let (id, name) = (change.id, node.get_name());
                 format!("change={id} is {state}, but the {credential} of node={name} is not final")
@@ -143,7 +143,7 @@ fn check_final_values(
     }
 }
 
-fn is_excused_by_controller(history: &History, time: Timestamp) -> bool {
+fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
     history.faults.iter().filter(|fault| fault.kind == FaultKind::ControllerMinority).any(|fault| {
         let offline_from = fault.start + MIN_CONTROLLER_SILENCE;
         offline_from < fault.end
@@ -188,7 +188,7 @@ fn measure_audience(
                 .add(Promise::P6, || format!("change={id} never took effect on node={name}")),
             Some(time)
                 if time > enforced_at + allowance
-                    && !is_excused_by_controller(history, enforced_at) =>
+                    && !is_controller_failing_over(history, enforced_at) =>
             {
                 let delay = time.since(enforced_at);
                 findings.add(Promise::P5, || {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Context;
-use super::cut_off::find_excused_start;
+use super::cut_off::find_exemption_start;
 use crate::history::{Delivery, FlowHistory};
 use crate::report::{Findings, Promise, to_millis};
 use crate::{FaultKind, FlowDeclaration, History, Report, Timestamp};
@@ -16,7 +16,7 @@ const MIN_LOSS_RUN_PROBABILITY: f64 = 1e-9;
 /// The smallest retransmission timeout that RFC 6298 recommends.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A time in which a fault excuses the flow.
+/// A time in which a fault exempts the flow.
 struct Outage {
     start: Timestamp,
     end: Timestamp,
@@ -181,7 +181,7 @@ fn list_outages(context: &Context, ends: [u32; 2]) -> Vec<Outage> {
         for fault in context.history.iter_faults(node) {
             let (start, needs_controller) = match fault.blocks_tunnel(ends) {
                 true => (Some(fault.start), fault.kind != FaultKind::TunnelPartition),
-                false => (find_excused_start(context, node, fault), true),
+                false => (find_exemption_start(context, node, fault), true),
             };
             outages.extend(start.map(|start| Outage { start, end: fault.end, needs_controller }));
         }

@@ -21,9 +21,9 @@ fn get_earliest_cut_off(context: &Context, node: NodeIndex, fault: &Fault) -> Ti
         .max(fault.start)
 }
 
-/// Returns the time from which a fault that leaves the tunnels intact excuses a gap. It does so
+/// Returns the time from which a fault that leaves the tunnels intact exempts a gap. It does so
 /// only if it lasted past a deadline, and the node was then really cut off or out of lease.
-pub(super) fn find_excused_start(
+pub(super) fn find_exemption_start(
     context: &Context,
     node: NodeIndex,
     fault: &Fault,

@@ -171,7 +171,7 @@ fn opened_flow_that_never_delivers_fails() {
 }
 
 #[test]
-fn only_a_fault_of_the_tunnel_excuses_a_gap() {
+fn only_a_fault_of_the_tunnel_exempts_a_gap() {
     let test_cases: [(_, &[NodeIndex], _); 8] = [
         (FaultKind::NodeOffline, &[SCANNER], true),
         (FaultKind::NodeDown, &[SERVER], true),
@@ -182,11 +182,11 @@ fn only_a_fault_of_the_tunnel_excuses_a_gap() {
         (FaultKind::DiskFailure, &[SCANNER], false),
         (FaultKind::ControllerMajority, &[], false),
     ];
-    for (kind, nodes, is_excused) in test_cases {
+    for (kind, nodes, is_exempt) in test_cases {
         let mut fixture = Fixture::new();
         fixture.add_fault(kind, nodes, 40_000..45_000);
         fixture.remove_deliveries(KEPT_FLOW, 40_000..48_000);
-        assert_eq!(fixture.check().violation_count == 0, is_excused, "{kind:?} of {nodes:?}");
+        assert_eq!(fixture.check().violation_count == 0, is_exempt, "{kind:?} of {nodes:?}");
     }
 }
 
@@ -199,13 +199,13 @@ fn flow_that_does_not_recover_fails() {
 }
 
 #[test]
-fn lossy_link_excuses_only_a_plausible_run_of_losses() {
-    for (gap_end_ms, is_excused) in [(42_060, true), (42_200, false)] {
+fn lossy_link_exempts_only_a_plausible_run_of_losses() {
+    for (gap_end_ms, is_exempt) in [(42_060, true), (42_200, false)] {
         let mut fixture = Fixture::new();
         let Event::DeclareNode(scanner) = &mut fixture.events[1].1 else { unreachable!() };
         scanner.loss_rate = 0.01;
         fixture.remove_deliveries(KEPT_FLOW, 40_000..gap_end_ms);
-        assert_eq!(fixture.check().violation_count == 0, is_excused, "gap_end_ms={gap_end_ms}");
+        assert_eq!(fixture.check().violation_count == 0, is_exempt, "gap_end_ms={gap_end_ms}");
     }
 }
 

@@ -10,7 +10,7 @@ use ceview_proto::{HandshakeError, MessageStream, tls};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
@@ -205,7 +205,7 @@ impl Transport {
     }
 
     async fn connect_socket(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        let socket = ceview_proto::create_tcp_socket(address)?;
         let is_routable = self.source_ip.is_ipv4() == address.is_ipv4()
             && self.source_ip.is_loopback() == address.ip().is_loopback();
         if is_routable && !self.source_ip.is_unspecified() {

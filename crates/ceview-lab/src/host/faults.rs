@@ -142,7 +142,7 @@ impl FaultInjector {
     }
 }
 
-/// Returns what `effect` excuses, in the checker's terms.
+/// Returns what `effect` exempts, in the checker's terms.
 fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
     match effect {
         Effect::Down { .. } => vec![FaultKind::NodeDown],

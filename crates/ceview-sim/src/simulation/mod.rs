@@ -302,9 +302,9 @@ impl Simulation {
                 .map(|node| node.get_state(self.mesh().now()));
             let is_live =
                 state == Some(NodeState::Live) && node.is_some_and(|node| node.is_forwarding);
-            let is_excused = state == Some(NodeState::Revoked) || machine.is_locked_out();
+            let is_exempt = state == Some(NodeState::Revoked) || machine.is_locked_out();
             ensure!(
-                is_live || is_excused,
+                is_live || is_exempt,
                 "P4: n{slot} has no fault, but is {state:?} with {:?}",
                 machine.get_client()
             );

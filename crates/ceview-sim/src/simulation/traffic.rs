@@ -272,7 +272,7 @@ impl Simulation {
     }
 
     /// Returns whether the flow is allowed by every version from its ends' own to the newest, and
-    /// no fault of its tunnel or a cut-off excuses it. [`Self::check_availability`] makes sure that
+    /// no fault of its tunnel or a cut-off exempts it. [`Self::check_availability`] makes sure that
     /// a node does not stop forwarding, and is not cut off, without a reason.
     fn is_promised(&self, flow: &Flow) -> Result<bool> {
         let (now_ms, oracle) = (self.environment.now_ms, &self.cluster.oracle);

@@ -147,7 +147,7 @@ fn initiation_is_repeated_with_the_cookie_that_a_loaded_peer_demands() {
 
 #[test]
 fn flood_of_foreign_and_replayed_initiations_starves_no_peer() {
-    // Node 3 is a stranger to node 0. Node 4 is a peer whose initiations were recorded.
+    // Node 3 is not a peer of node 0. Node 4 is a peer whose initiations were recorded.
     let mut network = Network::new(6, 5);
     (1..5).for_each(|leaf| network.add_peer(leaf, 0));
     [1, 2, 4].into_iter().for_each(|leaf| network.add_peer(0, leaf));

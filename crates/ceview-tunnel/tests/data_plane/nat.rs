@@ -131,20 +131,24 @@ fn relay_sees_no_plaintext_and_copied_frames_redirect_nothing() {
     let recorded = network.capture.replace(Vec::new()).unwrap();
     assert!(!recorded.iter().any(|sent| sent.bytes.windows(secret.len()).any(|w| w == secret)));
 
-    let stranger = SocketAddr::from(([192, 0, 2, 66], 666));
+    let unknown_address = SocketAddr::from(([192, 0, 2, 66], 666));
     for sent in recorded.iter().filter(|sent| sent.destination == RELAY) {
         // A later timestamp must not help either.
         let mut bytes = sent.bytes.clone();
-        network.inject(stranger, RELAY, &bytes);
+        network.inject(unknown_address, RELAY, &bytes);
         bytes[19] += 1;
-        network.inject(stranger, RELAY, &bytes);
+        network.inject(unknown_address, RELAY, &bytes);
     }
     network.run_for(millis(50));
     assert_eq!(network.transfer(0, 1, &packet), [packet]);
     let is_delivery = |bytes: &[u8]| bytes[0] == 0x85;
     let captured = network.capture.unwrap();
     assert!(captured.iter().any(|sent| is_delivery(&sent.bytes)));
-    assert!(!captured.iter().any(|sent| sent.destination == stranger && is_delivery(&sent.bytes)));
+    assert!(
+        !captured
+            .iter()
+            .any(|sent| sent.destination == unknown_address && is_delivery(&sent.bytes))
+    );
 }
 
 #[test]

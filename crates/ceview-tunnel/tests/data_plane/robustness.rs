@@ -106,11 +106,11 @@ fn mutated_datagrams_deliver_nothing_and_break_no_tunnel() {
         network.nodes.iter().map(|node| node.data_plane.get_counters().received_packet_count).sum()
     };
     let expected_count = count_received(&network);
-    let stranger = SocketAddr::from(([192, 0, 2, 66], 666));
+    let unknown_address = SocketAddr::from(([192, 0, 2, 66], 666));
     for iteration in 0..get_iteration_count() {
         let original = recorded.choose(&mut network.rng).unwrap();
         let bytes = mutate(&mut network.rng, &original.bytes);
-        let source = [original.source, RELAY, stranger][network.rng.random_range(0..3)];
+        let source = [original.source, RELAY, unknown_address][network.rng.random_range(0..3)];
         match iteration % 3 {
             2 => network.inject(source, RELAY, &bytes),
             index => network.call(index, |data_plane, context| {

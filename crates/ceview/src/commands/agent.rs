@@ -13,7 +13,7 @@ use ceview_agent::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -92,11 +92,8 @@ fn restart_without_huge_pages() {
 }
 
 fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this fails, the check below applies to the unchanged limit.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let required = u64::from(node_count) * FILES_PER_NODE + RESERVED_FILE_COUNT;
-    match getrlimit(Resource::Nofile).current {
+    match ceview_proto::raise_open_file_limit() {
         Some(limit) if limit < required => {
             let message = format!(
                 "--nodes {node_count} needs {required} open files, and the limit is {limit}"

@@ -53,11 +53,11 @@ impl HttpClient {
 #[test]
 fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin() {
     let cluster = Cluster::start(1);
-    let (mut stranger, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
-    stranger.config.token = "wrong".into();
+    let (mut unauthenticated, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
+    unauthenticated.config.token = "wrong".into();
     viewer.config.token =
         cluster.succeed("token create --operator viewer --read-only").trim().into();
-    let (_, document) = stranger.send_for_json("GET /v1/openapi.json", "", "");
+    let (_, document) = unauthenticated.send_for_json("GET /v1/openapi.json", "", "");
     let paths = document["paths"].as_object().unwrap();
     assert!(
         paths.len() > 30
@@ -72,7 +72,7 @@ fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin(
                 template.replace("{id}", "1").replace("{name}", "a")
             );
             let expected = if template.ends_with('z') { 200 } else { 401 };
-            assert_eq!(stranger.send(&target, "", "").0, expected, "{target}");
+            assert_eq!(unauthenticated.send(&target, "", "").0, expected, "{target}");
             if method == "post" || template == "/v1/backup" {
                 assert_eq!(viewer.send(&target, "", "").0, 403, "{target}");
             }
