@@ -118,10 +118,12 @@ impl HandshakeQueue {
     }
 
     /// Queues an initiation unless it is queued already. Returns false if there is no room.
+    /// `is_authenticated` tells that a trusted relay has verified the sender.
     /// `list_known_sources` is called only under a backlog, and at most every few seconds.
     pub fn push_initiation<I: Iterator<Item = Path>>(
         &mut self,
         path: Path,
+        is_authenticated: bool,
         digest: InitiationDigest,
         initiation: Box<SealedInitiation>,
         now: Instant,
@@ -130,7 +132,8 @@ impl HandshakeQueue {
         if self.digests.contains(&digest) {
             return true;
         }
-        let (lane, max_backlog) = if self.is_known_source(path, now, list_known_sources) {
+        let is_known = is_authenticated || self.is_known_source(path, now, list_known_sources);
+        let (lane, max_backlog) = if is_known {
             (Lane::KnownSource, MAX_KNOWN_SOURCE_BACKLOG)
         } else {
             (Lane::UnknownSource, MAX_UNKNOWN_SOURCE_BACKLOG)
@@ -232,9 +235,7 @@ impl HandshakeQueue {
         now: Instant,
         list_known_sources: impl FnOnce() -> I,
     ) -> bool {
-        // A relay has authenticated the sender, and forwards only between peers.
-        if path.is_relayed() || self.lanes[Lane::KnownSource as usize].len() < UNCLASSIFIED_BACKLOG
-        {
+        if self.lanes[Lane::KnownSource as usize].len() < UNCLASSIFIED_BACKLOG {
             return true;
         }
         if self.known_sources_expire_at.is_none_or(|expires_at| expires_at <= now) {

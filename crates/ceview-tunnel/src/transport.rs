@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use ceview_model::NodeId;
+use ceview_model::{NodeId, Peer};
 use foldhash::fast::FixedState;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -106,4 +106,8 @@ impl Transport {
 /// Returns the index in a datagram from [`Transport::send_unknown_session`].
 pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<u32> {
     datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(u32::from_le_bytes)
+}
+
+pub(crate) fn get_relay_path(peer: &Peer) -> Option<Path> {
+    peer.endpoints.relay.map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
 }

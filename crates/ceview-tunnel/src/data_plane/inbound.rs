@@ -15,7 +15,7 @@ use crate::handshake_queue::{Job, QueuedResponse, Received};
 use crate::packet::{Packet, Payload};
 use crate::packet_queue::{PacketOptions, QUEUE_TIMEOUT};
 use crate::relay::Frame;
-use crate::transport::{Path, parse_unknown_session};
+use crate::transport::{Path, get_relay_path, parse_unknown_session};
 use crate::tunnel::{Plaintext, TunnelContext};
 
 impl DataPlane {
@@ -189,11 +189,22 @@ impl DataPlane {
         let list_known_sources = || {
             let announced = context.view.peers.values().flat_map(|peer| &peer.endpoints.direct);
             let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
-            announced.copied().map(Path::Direct).chain(observed)
+            let relayed = context.view.peers.values().filter_map(get_relay_path);
+            announced.copied().map(Path::Direct).chain(relayed).chain(observed)
         };
+        // Any peer can announce itself as a relay and then claim any sender. Only the home relay
+        // is known to be a controller.
+        let is_authenticated =
+            matches!(path, Path::Relayed { relay, .. } if self.transport.relays.is_home(relay));
         let handshakes = &mut self.transport.handshakes;
-        let is_queued =
-            handshakes.push_initiation(path, digest, initiation, context.now, list_known_sources);
+        let is_queued = handshakes.push_initiation(
+            path,
+            is_authenticated,
+            digest,
+            initiation,
+            context.now,
+            list_known_sources,
+        );
         is_queued.then_some(()).ok_or(DropReason::HandshakeOverload)
     }
 

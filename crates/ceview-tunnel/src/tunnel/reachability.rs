@@ -11,7 +11,7 @@ use super::message::TunnelMessage;
 use super::session::State;
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::time::{Backoff, Deadline};
-use crate::transport::Path;
+use crate::transport::{Path, get_relay_path};
 
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
@@ -130,10 +130,6 @@ impl Reachability {
         }
         paths
     }
-}
-
-fn get_relay_path(peer: &Peer) -> Option<Path> {
-    peer.endpoints.relay.map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
 }
 
 impl Tunnel {

@@ -232,3 +232,38 @@ fn timestamp_high_water_follows_initiations() {
     network.echo_for(millis(100));
     assert_eq!(network[0].data_plane.get_timestamp_high_water(), initial + seconds(50));
 }
+
+#[test]
+fn a_peer_that_poses_as_a_relay_cannot_fill_the_lane_of_known_sources() {
+    const INITIATION_COUNT: usize = 1400;
+    // Node 2 is not a peer of node 0, and supplies distinct initiations.
+    let mut network = Network::new(6, 3);
+    network.add_peer(2, 0);
+    network.capture = Some(Vec::new());
+    for _ in 0..INITIATION_COUNT {
+        network.restart(2);
+        network.send(2, &build_request(2, 0));
+        network.run_for(millis(1));
+    }
+    network.restart(2);
+    let mut recorded = network.capture.take().unwrap();
+    recorded.retain(|datagram| datagram.bytes.len() == 148);
+    network.run_for(seconds(15));
+
+    let relay = network[1].socket_address;
+    network[1].endpoints =
+        ceview_model::Endpoints { relay: Some(relay), ..Default::default() }.into();
+    network.add_peer(0, 1);
+    network.send(0, &build_request(0, 1));
+    network.run_for(millis(10));
+    network.call(0, |plane, context| {
+        let initial_count = plane.get_counters().get_drop_count(DropReason::HandshakeOverload);
+        for (datagram, forged_id) in recorded.iter().zip(100u32..) {
+            let frame = [&[0x85, 0, 0, 0], &forged_id.to_le_bytes(), &datagram.bytes[..]].concat();
+            plane.handle_datagram(context, relay, &frame);
+        }
+        // 64 are queued before sources are classified, and 1,024 as from unknown sources.
+        let count = plane.get_counters().get_drop_count(DropReason::HandshakeOverload);
+        assert_eq!((count - initial_count) as usize, INITIATION_COUNT - 64 - 1024);
+    });
+}

@@ -61,6 +61,10 @@ impl RelayClient {
         self.endpoints.as_ref().is_some_and(|endpoints| endpoints.relay.is_some())
     }
 
+    pub fn is_home(&self, relay: SocketAddr) -> bool {
+        self.home == Some(relay)
+    }
+
     pub fn has_link(&self, relay: SocketAddr) -> bool {
         self.links.iter().any(|link| link.relay == relay)
     }
