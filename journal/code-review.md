@@ -1,0 +1,62 @@
+# Code review
+
+A model that had written none of the code read the sources of the model, rollout, controller, proto,
+policy, node, agent, tunnel and stack crates. The lab, checker, simulator, API client, command line
+and web page got only searches for dead code, duplicates and names. Everything below comes from
+reading, except where it names a test.
+
+## Faults found and fixed
+
+| fault | effect | fix | test |
+|---|---|---|---|
+| A node's lists of IDs and endpoints were limited only by the 1 MiB frame | about 100 of them in one batch exceed the limit on a command, and the batcher proposes that batch for ever: one enrolled node could take each replica out of service until its restart | sessions split lists at 256 items, and a compile-time assertion relates the report, batch and command limits | `a_session_bounds_each_report_and_loses_no_item` |
+| A closed connection's task waited out the heartbeat timeout, which the node chooses, up to 600 s | a node that reconnects in a loop leaves a task behind each time | the task ends when the node has a newer connection to that replica | `a_newer_connection_ends_the_wait_of_a_closed_one`, for the mailbox only |
+| A node's error text kept its control characters | escape sequences reach whoever prints the text | replaced in the session | as the first |
+| A token without tags, which is the default, could claim any imported name | the weakest token enrolls as a server, with the server's tags | it claims only an untagged row with the token's user | `a_token_without_tags_claims_no_tagged_or_owned_reservation` |
+| Any token could enroll under the name of a removed node | the new node inherits the rules that name it; addresses had this guard, and names did not | refused until the name is imported again | `only_an_operator_can_reuse_a_name_that_the_policy_grants_access_to` |
+| `--tun` worked without `--tun-route` | packets for a node that is not a peer follow the default route in plaintext | the option is required | `tun_requires_a_route` |
+| Every relayed initiation counted as coming from a known source, and any peer can announce itself as a relay | one peer fills the queue of the others' handshakes with forged sender IDs | only the home relay is trusted; other relays count for the peers that announce them | `a_peer_that_poses_as_a_relay_cannot_fill_the_lane_of_known_sources` |
+| A UDP ASSOCIATE whose local bind failed got no reply | RFC 1928, section 6, requires one | a failure reply | none |
+
+The refusal of a removed node's name made the simulation loop: its operator replaced the refused
+machine without end, and the test had grown to 18 GB when it was stopped. The simulated operator now
+imports the name, and the loop has a bound.
+
+## What was compared with what
+
+| code | compared with | result |
+|---|---|---|
+| `raft/log_store.rs`, `log_file.rs` | the doc comments of `RaftLogStorage` in openraft 0.10.2 | One queue orders all writes, a vote is durable before `save_vote` returns, and callbacks follow the commit. `save_committed` is lazy, so a restart can serve an older state; only `stale=true` reads and the endpoints that need no majority see it |
+| `raft/state_machine.rs`, `storage.rs` | `Command::condition` in openraft's engine | A purge waits for the snapshot that covers it, and the snapshot is synced first |
+| both redb files | `set_durability`, `set_two_phase_commit` and `set_check_integrity_on_open` in redb 5 | Commits are `Immediate`, and pages are verified on opening. Commits have one phase: a torn one rolls back, which the restart rule and the old-disk resync already cover |
+| `ceview-tunnel` | the seven caller responsibilities in sanstun 0.1.0, and its replay table in `interface.rs` | Five are met, and two are deviated from on purpose: a replayed initiation causes one probe (`key-overlap.md`), and a message for an unknown session gets an answer, which reveals only that the index is unknown |
+| session timers | WireGuard's constants, from memory | Renewal by 120 s, or 145 s if the other end takes over; no sending after 165 s; keys dropped at 180 s; a responder sends only after the initiator has |
+| SOCKS5, HTTP CONNECT, DNS | RFC 1928, 1929, 9110 and 1035, from memory | The one mismatch above, and two deviations below |
+| each API route | the extractor in its signature | Only `/healthz`, `/readyz`, the OpenAPI document and the page's files need no token |
+| `Mesh::apply` | each `expect`, index and subtraction, under hostile reports and odd sequences of actions | No reachable panic found |
+| `model`, `rollout`, `policy`, `node`, `tunnel` | a search for clocks, files, sockets and ambient randomness | None |
+
+`overlap`, `offline_start_tags`, `key_lifetime`, `--metered` and `--tun` are off by default, and off is
+the safe side of each except `key_lifetime`, where the operator has to choose a period.
+
+## Structure
+
+`rotation.rs`, `renumber.rs`, `rule_change.rs`, `enrollment.rs`, `actions.rs` and `command.rs` each had
+several jobs, and were split. A "debt" became a `PendingResponse`, an "applicant" an
+`AdmissionRequest`, a node's "standing" its `Membership`, and an "excused" gap an exempt one. Raising
+the open-file limit and binding a listener are now written once. Most other pairs that a duplicate
+search reports are declarations of routes and types.
+
+## Left as it is
+
+- A removed node keeps its slot in the node table, and a revoked token its entry. A fleet of
+  short-lived nodes grows the state without bound.
+- A node without peers that renews its lease and never acknowledges keeps 16 bytes of history hash
+  for each generation.
+- A token with tags can claim any imported row that has those tags and more (`docs/cli.md`).
+- The proxies and `--expose` limit their TCP connections only by the open-file limit, which the
+  control connection shares.
+- 512 idle unauthenticated connections block a controller's API for 60 s at a time.
+- A query that does not parse gets no FORMERR, and SOCKS5 has no GSSAPI method, which RFC 1928 requires.
+- A retired private key can remain in a free page of `nodes.redb` (`docs/agent.md`).
+- The process tests have three functions named `wait_until`, one for each harness.
