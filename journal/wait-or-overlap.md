@@ -20,7 +20,7 @@ nobody confirms, and the wait lasts until the servers' leases end.
 
 The lease is compressed with the day, but the 2 s step timeout and the 10 s heartbeat timeout are not.
 A change counts as delayed if it was seen queued for over 0.3 s. The runs shared 32 cores at a load
-average of 70 to 110, which accounts for the milliseconds and not for the waits.
+average of about 70 to 130, which accounts for the milliseconds and not for the waits.
 
 | | seed | delayed changes of 200 | their median wait | longest wait | submit to applied, p99 over nodes: median change; worst |
 |---|---|---|---|---|---|
@@ -46,7 +46,7 @@ flow for as long as its change is open.
 - **Overlap removes the delay and not the exposure.** The same two changes stayed open for 15 to 17 s either
   way, and 23 to 25 changes took over 3 s to be `complete`, because changes complete in order.
 - **Without an operator, waiting costs most of a day.** The default needs someone who reacts to a held change.
-  `change show` names the nodes and the `confirm-down` command.
+  `CeviewRuleChangeOpen` alerts on one, and `change show` names the nodes and the `confirm-down` command.
 
 ## Decision
 
