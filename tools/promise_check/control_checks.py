@@ -92,7 +92,8 @@ def check_retirement(timeline: Timeline) -> Iterator[Violation]:
                 continue
             for key in ("addresses", "public_keys"):
                 first, last = listings[0][peer][key], listings[-1][peer][key]
-                if len(first) == 1 and first[0] not in last:
+                # The node went down before the peer's switch from `first[0]`.
+                if first[0] not in last:
                     message = f"retired {first[0]} while {fault.target} was down and not cut off"
                     yield Violation("P4", f"{peer}: {message}, before {fault.end:.2f} s")
 

@@ -12,6 +12,8 @@ from .workload import submit_change
 
 # The longer ones outlast the short lease, a deadline with its grace, and the heartbeat timeout.
 DURATIONS_SECONDS = (0.1, 1, 3, 8, 12)
+# The longest also outlasts the 15 s after which peers drop their sessions with a silent node.
+AGENT_DURATIONS_SECONDS = (*DURATIONS_SECONDS, 24)
 HEARTBEAT_TIMEOUT_SECONDS = 10
 AGENT_FAULTS = (
     *("pause", "kill", "old_disk") * 2,
@@ -87,7 +89,7 @@ class Faults:
     async def inject_agent_fault(self, random: Random) -> None:
         await asyncio.sleep(random.uniform(1, 6))
         node, kind = random.choice(FAULT_TARGETS), random.choice(AGENT_FAULTS)
-        duration, saves_copy = random.choice(DURATIONS_SECONDS), random.random() < 0.5
+        duration, saves_copy = random.choice(AGENT_DURATIONS_SECONDS), random.random() < 0.5
         if node in self._faulty_nodes:
             return
         self._faulty_nodes.add(node)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from math import inf
 from typing import Any, NamedTuple
 
-from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, get_fixed_tags, is_allowed
+from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS, get_fixed_tags, is_allowed
 from .history import Fault, History, Observation
 from .workload import FINAL_STATES
 
@@ -120,7 +120,7 @@ class Timeline:
         for listing, row in self.iterate_rows(node):
             if listing.start > time and row["state"] == "live" and row["lag"] == 0:
                 for status in self.observations[node]:
-                    if status.start > listing.end and status.value["stop_reason"] is None:
+                    if status.start > listing.end and _has_fresh_lease(status, time):
                         return status.end
         return inf
 
@@ -129,6 +129,13 @@ class Timeline:
 
     def has_outage(self, start: float, end: float) -> bool:
         return has_overlap(self.outages, start - FAILOVER_SECONDS, end)
+
+
+def _has_fresh_lease(status: Observation, time: float) -> bool:
+    """Whether the node forwards, and has renewed its lease since `time` if that is a short one."""
+    remaining: float = (status.value["lease_remaining_ms"] or 0) / 1000
+    is_forwarding = status.value["stop_reason"] is None
+    return is_forwarding and status.end + remaining > time + SHORT_LEASE_SECONDS
 
 
 def has_overlap(faults: list[Fault], start: float, end: float) -> bool:

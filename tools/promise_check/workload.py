@@ -109,7 +109,7 @@ class Workload:
     async def rotate_keys(self) -> None:
         random = self._rotation_random
         selection = random.choice(
-            ["--all", "--all", "--tag=edge", f"--node={random.choice(NODES)}"]
+            ["--all", "--tag=core", "--tag=edge", *(f"--node={node}" for node in NODES[::3])]
         )
         arguments = ["key", "rotate", selection, *draw_deadline(random, 0.5)]
         change_id = await submit_change(self._cluster, "key_rotation", arguments)
