@@ -4,9 +4,12 @@ use std::ffi::OsString;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
+use tokio::process::Child;
+use tokio::sync::{mpsc, oneshot};
 
 /// An executable and its arguments.
 pub type Argv = Vec<OsString>;
@@ -24,8 +27,8 @@ pub fn build_command(argv: &[OsString]) -> Command {
     command
 }
 
-/// Returns a command whose process is killed when the lab ends, even by SIGKILL. The kernel ties
-/// that to the spawning thread, so do not spawn it from a temporary one.
+/// Returns a command whose process is killed when the lab ends, even by SIGKILL. Start it with
+/// [`spawn_child`].
 pub fn build_child_command(argv: &[OsString]) -> tokio::process::Command {
     let mut command = tokio::process::Command::from(build_command(argv));
     let parent = rustix::process::getpid();
@@ -40,9 +43,33 @@ pub fn build_child_command(argv: &[OsString]) -> tokio::process::Command {
     command
 }
 
+/// Spawns `command` from a thread that never exits. The kernel sends the parent-death signal when
+/// the spawning thread exits, which even a tokio worker does after a `block_in_place`.
+pub async fn spawn_child(mut command: tokio::process::Command) -> Result<Child> {
+    type Job = Box<dyn FnOnce() + Send>;
+    static JOBS: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
+        let (sender, mut jobs) = mpsc::channel::<Job>(1);
+        std::thread::spawn(move || {
+            while let Some(job) = jobs.blocking_recv() {
+                job();
+            }
+        });
+        sender
+    });
+    let (runtime, (sender, child)) = (tokio::runtime::Handle::current(), oneshot::channel());
+    let job = move || {
+        let _guard = runtime.enter();
+        drop(sender.send(command.spawn()));
+    };
+    ensure!(JOBS.send(Box::new(job)).await.is_ok(), "the thread that spawns processes has exited");
+    Ok(child.await??)
+}
+
 /// Runs `argv` to its end and returns its stdout.
 pub async fn run_to_completion(argv: &[OsString]) -> Result<Vec<u8>> {
-    let output = build_child_command(argv).output().await?;
+    let mut command = build_child_command(argv);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let output = spawn_child(command).await?.wait_with_output().await?;
     let (name, stderr) = (argv[1..].join(" ".as_ref()), String::from_utf8_lossy(&output.stderr));
     ensure!(
         output.status.success(),
@@ -74,4 +101,29 @@ pub fn read_peak_memory(pid: u32) -> Option<u64> {
 
 fn convert_pid(pid: u32) -> Result<Pid> {
     i32::try_from(pid).ok().and_then(Pid::from_raw).with_context(|| format!("pid={pid} is invalid"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn child_outlives_the_thread_that_requested_it() {
+        let runtime = tokio::runtime::Handle::current();
+        let mut command = build_child_command(&["cat".into()]);
+        command.stdin(Stdio::piped());
+        let thread = std::thread::spawn(move || {
+            (
+                std::fs::canonicalize("/proc/thread-self").unwrap(),
+                runtime.block_on(spawn_child(command)).unwrap(),
+            )
+        });
+        let (thread_path, mut child) = thread.join().unwrap();
+        // `join` can return before the kernel has sent the parent-death signal.
+        while thread_path.exists() {
+            std::thread::yield_now();
+        }
+        // `wait` closes stdin, which ends `cat`.
+        assert!(child.wait().await.unwrap().success());
+    }
 }

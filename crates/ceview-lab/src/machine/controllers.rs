@@ -110,7 +110,8 @@ impl Controllers {
     /// The log goes through a pipe, so that a full-disk fault does not affect it.
     async fn spawn(&self, index: usize) -> Result<Child> {
         let mut command = process::build_child_command(&self.launcher.build_run_argv(index)?);
-        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+        command.stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = process::spawn_child(command).await?;
         let mut log = tokio::fs::File::options()
             .create(true)
             .append(true)

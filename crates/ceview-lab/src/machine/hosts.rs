@@ -40,14 +40,14 @@ struct HostProcess {
 
 impl Hosts {
     /// Starts the processes, still without nodes.
-    pub fn spawn(machine: &Machine) -> Result<Self> {
+    pub async fn spawn(machine: &Machine) -> Result<Self> {
         let (plan, options) = (machine.plan.clone(), &machine.options);
         let is_local = |&node: &u32| plan.placement.locate_node(node).0 == options.index;
         let node_count = (0..plan.fleet.nodes.len() as u32).filter(is_local).count();
         let host_count = node_count
             .div_ceil(options.nodes_per_process.unwrap_or(plan.scenario.nodes_per_process));
         let core_count = std::thread::available_parallelism()?.get();
-        let spawn_host = |index| {
+        let spawn_host = async |index| {
             let log_path = options.get_log_directory().join(format!("host-{index}.log"));
             let mut command = process::build_child_command(&process::build_argv(["lab", "host"])?);
             if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
@@ -58,17 +58,20 @@ impl Hosts {
                 command.env(THREAD_COUNT_VARIABLE, thread_count.to_string());
             }
             let log = File::options().create(true).append(true).open(&log_path)?;
-            let mut child =
-                command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn()?;
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+            let mut child = process::spawn_child(command).await?;
             let (stdout, stdin) =
                 child.stdout.take().zip(child.stdin.take()).context("the host has no pipes")?;
-            Ok(HostProcess {
+            anyhow::Ok(HostProcess {
                 client: rpc::Client::new(stdout, stdin),
                 child: child.into(),
                 log_path,
             })
         };
-        let processes = (0..host_count).map(spawn_host).collect::<Result<_>>()?;
+        let mut processes = Vec::new();
+        for index in 0..host_count {
+            processes.push(spawn_host(index).await?);
+        }
         Ok(Self { plan, machine: options.index, processes })
     }
 

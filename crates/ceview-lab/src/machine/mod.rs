@@ -210,7 +210,7 @@ impl Machine {
                 partitions,
             ));
         }
-        let hosts = Hosts::spawn(self)?;
+        let hosts = Hosts::spawn(self).await?;
         self.hosts.get_or_init(|| hosts);
         self.controllers.get_or_init(|| controllers);
         Ok(())
