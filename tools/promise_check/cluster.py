@@ -48,6 +48,10 @@ class Process:
             poller.register(self._pidfd, select.POLLIN)
         return self._pidfd is not None and not poller.poll(0)
 
+    def get_exit_status(self) -> int | None:
+        """Negative for a signal. None while it runs, and for a process that `lab up` started."""
+        return self._child.poll() if self._child is not None else None
+
     def send_signal(self, number: signal.Signals) -> None:
         if self._pidfd is not None:
             with suppress(ProcessLookupError):

@@ -79,7 +79,8 @@ async def _monitor_processes(cluster: Cluster) -> None:
         cluster.history.stalls.append(Stall(start, get_time()))
     for process in cluster.list_processes():
         if process.is_expected_to_run and not process.is_running():
-            raise RunError(f"{process.data_directory.name} exited by itself at {start:.2f} s")
+            name, status = process.data_directory.name, process.get_exit_status()
+            raise RunError(f"{name} exited by itself at {start:.2f} s: exit_status={status}")
 
 
 async def _apply_changes_and_faults(cluster: Cluster, seed: int, end: float) -> None:
