@@ -1,0 +1,86 @@
+# An independent check of the promises
+
+The lab, its checker and the simulation share their assumptions with the product. `tools/promise_check`
+and `scenarios/audit.toml` were written by a model that had written none of them, independently of the
+implementation: from the design, the docs and the JSON types. The Python program imports nothing from the
+project, and drives real processes through the command line, SOCKS5 and `--expose`.
+
+## The promises, and how each is checked
+
+Each request, read and probe has a start and an end on one clock. No timestamp of the product bounds anything.
+
+| promise | a run fails if | function |
+|---|---|---|
+| P1, R1, R6 | a saved change is missing from a later read, is there twice, or regresses; a refused one exists; rule changes start out of order; `policy get` is stale; a write has no definite answer in 60 s | `check_durability` |
+| P2, R7-R10 | a payload or its echo arrives that no rule set in force allows. Policies have tags, names, address literals and retags | `check_isolation` |
+| P3, R11, R13, R16 | a flow that stays allowed has a gap over 2 s, with any number of controllers down; an allowed flow does not start in 7 s; TCP is reset; a payload is corrupt or misrouted | `check_continuity`, `check_resets` |
+| P4, R12, R15 | a key or address is retired while a peer is down and not cut off | `check_retirement` |
+| P4, R18 | a node is cut off without a fault and a deadline, lease or lost disk; it is not current 10 s after returning | `check_cut_offs`, `check_recovery` |
+| R14, R16 | a valid address fails or reaches another node; a retired one connects, or fails slowly | `check_dials` |
+| P5, R4 | a node forwards below a generation that it or the API reported; a probe passes that this generation denies | `check_generations`, `check_isolation` |
+| P6, R2 | a node's tags are not those of its generation; an address has two owners; a complete change missed a node; at the end a change is open, or a node's view of a peer differs from the API's | `check_atomicity`, `check_effects`, `check_convergence` |
+| R8, R17, R19 | traffic passes a node that is revoked, whose 6 s lease has run out, or that restarted while no majority was up | `check_stopped_nodes` |
+| R5, R20 | any of the above, while one, two or all controllers are paused or killed, one of them returning on an old disk, or one is replaced with an empty disk | |
+
+Not checked here: R3, R21, the hash chain, that no generation is skipped (a black box sees only some), the
+meaning of `enforced`, five voters, `offline_start`, full disks, power loss, partitions, hostile senders, NAT,
+DNS, `--tun`, and what the docs promise about certificates, tokens and limits. The scenario adds an isolated
+site, hostile senders and non-voters, but the project's own checker judges it.
+
+## Findings
+
+| | symptom | cause | fix and test |
+|---|---|---|---|
+| 1 | P3: gaps of 3.6 to 12.2 s on allowed UDP flows between healthy nodes, in all of the first three runs | A SOCKS5 UDP association resolved names one datagram at a time. Without controllers, a datagram for an unpeered name stalled all its flows. Not CPU starvation: no stall was recorded, and TCP between the same nodes had no such gap | One queue for each target; the same seeds then had at most 0.5 s. `name_that_waits_for_a_controller_delays_no_other_target_of_a_udp_association` |
+| 2 | The record of a finished change differed between reads, by 1 ms in `deadline_unix_ms` | It was projected from the replicated clock on each read, so an outage would move it too | Null once the change has ended; asserted in `tests/operator/transitions.rs` |
+| 3 | The scenario at scale 0.05: a controller died of SIGKILL, 10 s after its last log line | In the lab. The parent-death signal follows the spawning thread. `block_in_place` in the disk copy turned a worker into a pool thread, which exits after 10 s of idleness. Inferred from the timing and the code | Processes are spawned from a permanent thread. `child_outlives_the_thread_that_requested_it` |
+
+The lab could not have found the first: its flows do not go through SOCKS5.
+
+## Runs
+
+All had 60 s of changes and faults, on a shared machine of 32 cores with a load average of up to about 100.
+
+| seeds | build | result |
+|---|---|---|
+| 1-3 | before the fixes | all fail: findings 1 and 2 |
+| 1-32 | with fixes 1 and 2 | 28 pass; 3, 4, 8 and 22 fail, see below |
+| 33-56 | 2391ae5, with the stricter check | 22 pass; 42 and 43 are abandoned, see below |
+| 42, 43, 57-70 | with fix 3, on later commits | 16 pass |
+
+The 72 runs after the fixes had 5,089 changes (218 aborted), 1,394 faults, 6.3 million deliveries, 2.6 million
+probes to the forbidden port with none delivered, and 43,962 connections to retired addresses. The longest gap
+of a run had a median of 0.45 s. The worst was 1.66 s, in a run where the check itself was descheduled for
+0.92 s. Stalls are reported and excuse nothing, so a starved machine can fail a run.
+
+- **3, 4, 8:** no promise was violated, but the self-test failed. One falsification duplicated the last
+  request, which changes nothing if that was refused, and another dropped the last change, which went
+  unnoticed for a replacement's revocation. All requests are now duplicated, a shrinking list is a
+  violation, and the three histories pass.
+- **22:** the node with the 6 s lease refused one connection. All controllers had restarted, its backoff
+  reached about 3 s while they recovered, and its lease ran out 0.5 s before it reconnected. R17 requires that
+  stop. The check was wrong: it had taken the API's `live`, which lasts 10 s, as proof of recovery. It now
+  requires a lease renewed after the fault, within the same 10 s. This lengthens the excused time of that one
+  node, and of no other. Operators should note that a lease of seconds does not outlast a restart plus 4 s of backoff.
+- **42, 43:** a paused agent died in both, at the moment when the shell that had started the batch exited.
+  A paused `sleep` dies of SIGHUP in the same way. Both seeds pass with the shell open.
+
+The scenario passed at scale 0.03, failed at 0.05 (finding 3), and passed at 0.05 after the fix: 2,002 nodes,
+53 s, a longest gap of 583 ms. It was not run at full size here.
+
+## Can it fail?
+
+`--self-test` falsifies a passing history in 20 ways, and each of the 14 checks must object. Real builds with a
+gate of `ceview-rollout` removed were a harder test:
+
+| removed gate | first version of the check | final version |
+|---|---|---|
+| `RemovedFlows` | caught in 1 of 1 runs (P2) | not repeated |
+| `AddressesSwitched` and `AddressWavesAcked` | missed in 1 | caught in 2 of 3 (P4) |
+| `PeersConfirmed` | missed in 1 | missed in 3 with faults of up to 12 s; caught in 1 of 4 with 24 s (P4) |
+| `LeaseGeneration` | missed in 1 | not repeated |
+
+My first retirement check looked only at peers that had a single key or address when the node went down, which
+concurrent transitions made rare. It now judges whichever value was in use. Faults of 12 s probably hid the key
+gate because the owner's own confirmation waits until it drops the silent peer's session, after 15 s. One
+seed is therefore weak evidence for R12 and for the generation in R19; the model check covers both.
