@@ -39,6 +39,22 @@ imports the name, and the loop has a bound.
 `overlap`, `offline_start_tags`, `key_lifetime`, `--metered` and `--tun` are off by default, and off is
 the safe side of each except `key_lifetime`, where the operator has to choose a period.
 
+## Changes to the tests, checked for strictness
+
+| change | as strict as before? |
+|---|---|
+| The history checker accepts a rule change that is `complete` without having been `enforced` | No, because the product's claim became weaker. Such a change must have waited `step_timeout` from its request, and live nodes get `recovery_timeout` more to apply it. P2 at `complete` is checked as before, and the report counts these changes. The checker does not require a fault to explain one, and time in the queue counts toward the wait |
+| The same commit required a node to stay live for `clock_error` beyond `enforced` before it was judged | No, and it did so for every change. Reverted for changes that are not overdue |
+| The simulation's `enforced` invariant covers only the flows that the change opens or closes | No. The first version required more than `enforced` claims. Each node is still compared with the whole rule set of its own generation |
+| The invariants bind members only | Weaker only for a pair of two revoked nodes, which is a known limit. A pair with one member is checked |
+| A node that is revoked before it has a view, or that was locked out, need not be live | Yes. The last phase still requires a cause for each lock-out, and convergence after a replacement |
+| The idle fault closes the flow first | No: it avoids the window between the second idle report and the drop, which is a known limit of the product. For a correct agent, which reports only peers without flows, the earlier fault was unrealistic |
+| The run waits for an injected pause, and projections are keyed by epoch | Yes |
+
+`--wait enforced` succeeded silently for a change that completed past a silent node. It now warns
+(`waiting_for_enforced_warns_if_the_change_completed_past_a_silent_node`), and still exits with 0.
+This review's own change to the simulated operator, described above, was not checked independently.
+
 ## Structure
 
 `rotation.rs`, `renumber.rs`, `rule_change.rs`, `enrollment.rs`, `actions.rs` and `command.rs` each had

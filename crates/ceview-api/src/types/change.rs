@@ -51,6 +51,7 @@ pub struct Change {
     pub is_aborting: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
+    /// Stays null on a rule change that completed without the acknowledgement of a live node.
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
     /// An estimate, which time without a controller majority postpones. Null once the change has ended.

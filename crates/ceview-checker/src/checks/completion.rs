@@ -170,8 +170,7 @@ fn measure_audience(
 ) -> Vec<Duration> {
     let enforced_at = change.find_time_of(ChangeState::Enforced);
     // An overdue change claims nothing about live nodes, but they still have to apply it.
-    let allowance =
-        history.clock_error + history.run.recovery_timeout * u32::from(change.is_overdue);
+    let extension = history.run.recovery_timeout * u32::from(change.is_overdue);
     let mut latencies = Vec::new();
     for &index in audience {
         let node = history.get_node(index);
@@ -179,7 +178,7 @@ fn measure_audience(
         let is_live_until = |time| history.is_live(index, change.requested_at, time);
         let measured_at = effect_at.filter(|&time| is_live_until(time));
         latencies.extend(measured_at.map(|time| time.since(change.requested_at)));
-        let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + allowance)) else {
+        let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + extension)) else {
             continue;
         };
         let (id, name) = (change.id, node.get_name());
@@ -187,7 +186,7 @@ fn measure_audience(
             None => findings
                 .add(Promise::P6, || format!("change={id} never took effect on node={name}")),
             Some(time)
-                if time > enforced_at + allowance
+                if time > enforced_at + extension + history.clock_error
                     && !is_controller_failing_over(history, enforced_at) =>
             {
                 let delay = time.since(enforced_at);

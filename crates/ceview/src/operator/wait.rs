@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::change_text::{render_headline, render_steps, summarize_wait};
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
-use crate::output::{escape_lines, note, print_result};
+use crate::output::{escape_lines, note, print_result, warn};
 
 /// Also the delay before the first frame, so that a quick change costs no progress query.
 const FRAME_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,6 +74,12 @@ pub async fn wait_and_print(
         _ => false,
     };
     anyhow::ensure!(!is_unexpected_end, "change {id} ended as {}, not {milestone}", latest.state);
+    if milestone == Milestone::Enforced && latest.enforced_unix_ms.is_none() {
+        warn(&format!(
+            "change {id} is complete, but a live node did not acknowledge it within step_timeout; \
+             `ceview node list --lag` lists the nodes that are behind"
+        ));
+    }
     Ok(())
 }
 

@@ -1,6 +1,8 @@
 use serde_json::json;
 
-use crate::cluster::{Cluster, assert_contains, build_command, render_policy, run_command};
+use crate::cluster::{
+    Cluster, assert_contains, build_command, render_policy, run_command, wait_until,
+};
 
 const TESTED_POLICY: &str = r#"{
   "grants": [{"src": ["tag:scanner"], "dst": ["tag:server"], "ip": ["tcp:443"]}],
@@ -187,4 +189,23 @@ fn check_and_completions_need_no_cluster() {
     assert_eq!(run("policy check policy.hujson").status, 2);
     assert_contains(&run("node list").stderr, &["CEVIEW_CONFIG"]);
     assert_contains(&run("completions bash").stdout, &["confirm-down", "--manual-retire"]);
+}
+
+#[test]
+fn waiting_for_enforced_warns_if_the_change_completed_past_a_silent_node() {
+    let cluster = Cluster::start_with_nodes();
+    // A change that only adds ports is then overdue at once, unless the controller has stalled.
+    cluster.succeed("settings set step_timeout=0s");
+    let mut last_port = 443;
+    wait_until("a change completes without having been enforced", || {
+        last_port += 1;
+        let services: Vec<_> = (443..=last_port).map(|port| format!("tcp:{port}")).collect();
+        let grants = Vec::from_iter(services.iter().map(|it| ("tag:scanner", "tag:server", &**it)));
+        cluster.write_file("policy.hujson", render_policy(&grants));
+        let output = cluster.run("policy apply policy.hujson --wait enforced --json");
+        let change: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+        let has_warning = output.stderr.contains("a live node did not acknowledge it");
+        assert_eq!((output.status, has_warning), (0, change["enforced_unix_ms"].is_null()));
+        has_warning
+    });
 }
