@@ -21,7 +21,7 @@ const FILE_NAME: &str = "nodes.redb";
 /// The commit then waits, so that their acks do not compete with the other nodes' enforcement.
 const BURST_WRITE_COUNT: usize = 24;
 const BURST_INTERVAL: Duration = Duration::from_millis(3);
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(60);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 
 pub type WriteResult = Result<(), SmolStr>;
 

@@ -22,7 +22,7 @@ pub use node_tls::{
     MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
     NodeSideStream,
 };
-pub use secret_file::{create_private_directory, write_secret_file};
+pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{bind_tcp_listener, create_tcp_socket, raise_open_file_limit};
 pub use tls::HandshakeError;
 pub use token::{EnrollmentToken, TokenError};

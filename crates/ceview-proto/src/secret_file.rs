@@ -7,10 +7,18 @@ use std::path::Path;
 
 /// Atomically and durably replaces `path` with a file of mode 0600.
 pub fn write_secret_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    replace_secret_file(path, |file| file.write_all(contents))
+}
+
+/// Like [`write_secret_file`], for contents that `write` produces.
+pub fn replace_secret_file(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let directory = get_parent_directory(path);
     // `NamedTempFile` creates the file with mode 0600, and deletes it if a step fails.
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(contents)?;
+    write(file.as_file_mut())?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()

@@ -120,7 +120,14 @@ impl Mesh {
 
     /// Serializes the state. Equal states give equal bytes.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_vec(&(FORMAT_VERSION, self)).expect("encoding to memory cannot fail")
+        let mut bytes = Vec::new();
+        self.encode_into(&mut bytes);
+        bytes
+    }
+
+    /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
+    pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
+        postcard::to_extend(&(FORMAT_VERSION, self), sink).expect("every field is serializable");
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {

@@ -4,7 +4,7 @@
 //! encoded mesh.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,10 +30,55 @@ pub struct ClusterState {
 }
 
 pub fn encode_snapshot(cluster: &ClusterState, mesh: &Mesh) -> Vec<u8> {
-    let (header, mut bytes) = (encode(cluster), mesh.encode());
-    let hash = blake3::Hasher::new().update(&header).update(&bytes).finalize();
-    bytes.splice(..0, [MAGIC, hash.as_bytes(), &header].concat());
-    bytes
+    let mut bytes = io::Cursor::new(Vec::new());
+    write_snapshot(&mut bytes, cluster, mesh).expect("writing to memory cannot fail");
+    bytes.into_inner()
+}
+
+/// Streams a snapshot to `output`. During a rotation of 40,000 nodes it has 100 MB.
+pub fn write_snapshot(
+    output: &mut (impl Write + Seek),
+    cluster: &ClusterState,
+    mesh: &Mesh,
+) -> io::Result<()> {
+    output.write_all(&[MAGIC, &[0; blake3::OUT_LEN]].concat())?;
+    let (buffer, hasher) = (encode(cluster), blake3::Hasher::new());
+    let mut sink = HashingSink { output, buffer, hasher, result: Ok(()) };
+    mesh.encode_into(&mut sink);
+    sink.flush_buffer();
+    sink.result?;
+    let hash = sink.hasher.finalize();
+    output.seek(io::SeekFrom::Start(MAGIC.len() as u64))?;
+    output.write_all(hash.as_bytes())
+}
+
+/// Hashes and writes bytes in chunks. `Extend` cannot fail, so `result` keeps the first error.
+struct HashingSink<'a, W> {
+    output: &'a mut W,
+    buffer: Vec<u8>,
+    hasher: blake3::Hasher,
+    result: io::Result<()>,
+}
+
+impl<W: Write> HashingSink<'_, W> {
+    const CHUNK_BYTES: usize = 256 << 10;
+
+    fn flush_buffer(&mut self) {
+        self.hasher.update(&self.buffer);
+        if self.result.is_ok() {
+            self.result = self.output.write_all(&self.buffer);
+        }
+        self.buffer.clear();
+    }
+}
+
+impl<W: Write> Extend<u8> for HashingSink<'_, W> {
+    fn extend<I: IntoIterator<Item = u8>>(&mut self, bytes: I) {
+        self.buffer.extend(bytes);
+        if self.buffer.len() >= Self::CHUNK_BYTES {
+            self.flush_buffer();
+        }
+    }
 }
 
 /// Verifies `bytes`, and returns the cluster state and the encoded mesh.
@@ -92,11 +137,15 @@ impl SnapshotFile {
         Self { path, current: current.into() }
     }
 
-    /// Stores `bytes`, which encode `cluster`, unless a newer snapshot is stored.
-    pub fn store(&self, cluster: &ClusterState, bytes: &[u8]) -> io::Result<()> {
+    /// Stores the snapshot of `cluster` that `write` produces, unless a newer one is stored.
+    pub fn store(
+        &self,
+        cluster: &ClusterState,
+        write: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut current = self.current.lock();
         if current.as_ref().is_none_or(|current| current.last_applied < cluster.last_applied) {
-            ceview_proto::write_secret_file(&self.path, bytes)?;
+            ceview_proto::replace_secret_file(&self.path, write)?;
             *current = Some(cluster.clone());
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Applies committed entries to the shared state, and takes and installs snapshots of it.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::leader::to_unix_ms;
-use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot};
+use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode, get_entry_bytes,
 };
@@ -132,8 +133,12 @@ impl StateMachine {
     }
 
     /// Repeats a failed write, because openraft stops for good on a storage error.
-    async fn store_snapshot(&self, cluster: ClusterState, bytes: Vec<u8>) -> io::Result<()> {
-        let snapshot = Arc::new((cluster, bytes));
+    async fn store_snapshot(
+        &self,
+        cluster: ClusterState,
+        write: impl Fn(&mut File) -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        let snapshot = Arc::new((cluster, write));
         loop {
             let snapshot = snapshot.clone();
             let store =
@@ -226,7 +231,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
             bytes = bytes.len(),
             "installing a snapshot"
         );
-        self.store_snapshot(cluster.clone(), bytes).await?;
+        self.store_snapshot(cluster.clone(), move |file| file.write_all(&bytes)).await?;
         self.run_blocking(|machine| {
             let mut backlog = machine.0.backlog.lock();
             machine.0.state.replace(mesh);
@@ -255,11 +260,10 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         if let Some((cluster, mesh)) = self.state.take() {
             let start = Instant::now();
-            let encode = move |_| Ok((encode_snapshot(&cluster, &mesh), cluster));
-            let (bytes, cluster) = self.machine.run_blocking(encode).await?;
-            let byte_count = bytes.len();
-            self.machine.store_snapshot(cluster, bytes).await?;
-            tracing::info!(bytes = byte_count, elapsed = ?start.elapsed(), "stored a snapshot");
+            let header = cluster.clone();
+            let write = move |file: &mut File| write_snapshot(file, &header, &mesh);
+            self.machine.store_snapshot(cluster, write).await?;
+            tracing::info!(elapsed = ?start.elapsed(), "stored a snapshot");
         }
         let snapshot = self.machine.get_current_snapshot().await?;
         snapshot.ok_or_else(|| io::Error::other("the stored snapshot is missing"))
