@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+mod huge_pages;
 mod logging;
 mod operator;
 mod options;

@@ -1,9 +1,7 @@
 //! `ceview agent`: runs one node, or many, in the foreground.
 
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -68,7 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .into());
     }
     if node_count == 1 {
-        restart_without_huge_pages();
+        crate::huge_pages::restart_without_huge_pages();
     }
     raise_file_limit(node_count)?;
     let runtime = build_runtime(arguments.thread_count, node_count as usize)?;
@@ -76,19 +74,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     // Dropping the runtime would wait for a host name lookup that has not returned.
     runtime.shutdown_timeout(std::time::Duration::from_millis(500));
     result
-}
-
-/// Huge pages speed up a host of thousands of nodes, and add 7 MB to an idle single node. The
-/// allocator reads its setting before `main`, so changing it takes an `exec`, which keeps the PID.
-fn restart_without_huge_pages() {
-    const VARIABLE: &str = "MIMALLOC_ALLOW_THP";
-    if std::env::var_os(VARIABLE).is_none()
-        && let Ok(program) = std::env::current_exe()
-    {
-        let error =
-            Command::new(program).args(std::env::args_os().skip(1)).env(VARIABLE, "0").exec();
-        tracing::debug!(%error, "cannot turn huge pages off");
-    }
 }
 
 fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
