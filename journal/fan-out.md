@@ -32,6 +32,22 @@ backlogs are written after the last notice. Three alternating runs, at a load av
 **Responders first** in the agent's handshake budget is in `crypto-budget.md`, and shedding stale
 initiations is in `handshake-pacing.md`. Without them the mesh collapsed at 10,000 nodes.
 
+## What stands between the figures and the targets
+
+A profile of the first three seconds of a rotation (10,000 nodes on 8 cores) had 2% idle time and no
+symbol of this project above 1.5%: 54% in the nodes, 20% in the five state machines, 10% in the node
+connections, and 6% in the kernel zeroing new pages. On one machine a step of a rotation or renumber is
+CPU-bound, and a host's 4,750 nodes share one FIFO run queue with their packets. That is the likely cause
+of the gaps of 0.4-0.7 s: the same workload had a gap of 88 ms on 100 machines, and 4,000 nodes on one
+machine had 73-89 ms.
+
+Applying large updates under the handshake budget would let packets pass them. It was not built: each
+grant costs two passes through the run queue, which would lengthen a renumber that already misses its
+1 s, and it would help only hosts of thousands of nodes.
+
+Turning huge pages off in every process made the median p99 161 ms against 142 ms (one run each), so
+hosts keep them.
+
 ## Considered and left
 
 - The 7 ms before the first notice of a rule change is three cache misses for each node, to read its

@@ -25,10 +25,14 @@ live data in the same transaction as the generation that retires it.
 
 ## Acks yield to enforcement
 
-The writer holds a commit back while at least 24 writes arrive every 3 ms, for at most 60 ms. The
+The writer holds a commit back while at least 24 writes arrive every 3 ms, for at most 150 ms. The
 nodes that already enforce a change then stay asleep until the rest of their host has it. A single
-node never waits. The gain of this delay by itself has not been measured: the machine was shared, and
-run-to-run noise was a factor of four (`crypto-budget.md`).
+node never waits.
+
+The first limit was 60 ms, half as long as a fan-out to 40,000 nodes. The median p99 was 142 ms in one
+run with 60 ms, and 138, 145, 140 and 119 ms in four with 150 ms on the same machine, and the worst
+`enforced` stayed near 300 ms. That is inside the noise: the longer limit is kept because it costs
+nothing that could be measured, and not for a proven gain.
 
 ## Failure
 

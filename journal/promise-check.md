@@ -84,3 +84,10 @@ My first retirement check looked only at peers that had a single key or address 
 concurrent transitions made rare. It now judges whichever value was in use. Faults of 12 s probably hid the key
 gate because the owner's own confirmation waits until it drops the silent peer's session, after 15 s. One
 seed is therefore weak evidence for R12 and for the generation in R19; the model check covers both.
+
+## Second reading of the seed 22 correction
+
+`_has_fresh_lease` was read by the model that wrote the state machine, which did not write the check. For a
+node with the default lease the added condition always holds, so the check is unchanged. It excuses only the
+node with the 6 s lease, and only until its first renewal after the fault, which is when R17 lets it rely on
+forwarding again.
