@@ -16,6 +16,9 @@ use crate::plan::Plan;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(600);
+/// All machines may connect at once. A connection that overflows the backlog can be established at
+/// the machine's end only, and stays so because the coordinator sends first.
+const LISTEN_BACKLOG: u32 = 65_535;
 const PIPE_CAPACITY: usize = 1 << 20;
 
 #[derive(Clone)]
@@ -107,8 +110,7 @@ async fn coordinate(
                 cluster.listen_address.unwrap_or(coordinator.ip()),
                 coordinator.port(),
             );
-            let result = TcpListener::bind(listen_address).await;
-            listener = Some(result.with_context(|| format!("cannot listen on {listen_address}"))?);
+            listener = Some(listen_for_machines(listen_address)?);
             (find_advertised_address(cluster, coordinator).await?, cluster.base_port)
         }
         None => {
@@ -133,6 +135,11 @@ async fn coordinate(
         Coordinator::record_run(plan, options.clone(), machine_options, machines, network).await?;
     machine.shut_down().await;
     tokio::task::spawn_blocking(|| recording.judge()).await?
+}
+
+fn listen_for_machines(address: SocketAddr) -> Result<TcpListener> {
+    ceview_proto::bind_tcp_listener(address, LISTEN_BACKLOG)
+        .with_context(|| format!("cannot listen on {address}"))
 }
 
 async fn participate(
@@ -214,4 +221,20 @@ async fn resolve_address(host_and_port: &str) -> Result<SocketAddr> {
     addresses
         .find(SocketAddr::is_ipv4)
         .with_context(|| format!("{host_and_port:?} has no IPv4 address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn listener_queues_more_machines_than_the_default_backlog() {
+        let listener = listen_for_machines((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        // tokio's default backlog is 128.
+        let connections =
+            futures::future::try_join_all((0..300).map(|_| TcpStream::connect(address)));
+        let result = tokio::time::timeout(Duration::from_secs(10), connections).await;
+        result.expect("the listen backlog overflowed").unwrap();
+    }
 }
