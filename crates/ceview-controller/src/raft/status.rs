@@ -85,14 +85,25 @@ impl Replica {
         );
         let is_settled = !super::leader::is_joint(membership.membership())
             && self.machine.read_cluster().membership == membership;
-        let is_healthy = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
-        warnings.extend(self.get_expiry_warning());
+        let is_announced = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
+        // Each controller installs new certificates shortly after it has applied them.
         let anchors = self.machine.read_cluster().authority.get_trust_anchors();
+        let is_installed = self.credentials.get_authority().get_trust_anchors() == anchors;
+        let installed = self.get_authority_status();
+        let is_healthy = is_announced
+            && is_installed
+            && controllers.iter().filter_map(|controller| controller.status.as_ref()).all(
+                |status| {
+                    status.authority.name == installed.name
+                        && status.authority.previous_count == installed.previous_count
+                },
+            );
+        warnings.extend(self.get_expiry_warning());
         ClusterStatus {
             leader,
             is_healthy,
             controllers,
-            authority: self.get_authority_status(),
+            authority: installed,
             trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
             warnings,
         }

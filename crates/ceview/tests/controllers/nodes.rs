@@ -108,7 +108,7 @@ fn nodes_enroll_through_a_renumber_and_failovers_and_no_address_is_issued_twice(
 
 #[test]
 fn nodes_spread_over_voting_and_non_voting_replicas_and_rebalance_after_a_failure() {
-    const NODE_COUNT: usize = 60;
+    const FLEET_SIZE: usize = 60;
     /// Rebalancing stops when the replicas lack fewer than 8 nodes of the mean, which is 15.
     const MIN_SHARE: usize = 8;
     let mut cluster = Cluster::start(3);
@@ -116,11 +116,11 @@ fn nodes_spread_over_voting_and_non_voting_replicas_and_rebalance_after_a_failur
     cluster.spawn(3);
     cluster.wait_until_healthy();
     let mut mesh = Mesh::new(cluster);
-    let agent = mesh.spawn_nodes("scanner", NODE_COUNT);
-    let nodes = mesh.wait_for_live_count(NODE_COUNT);
+    let agent = mesh.spawn_nodes("scanner", FLEET_SIZE);
+    let nodes = mesh.wait_for_live_count(FLEET_SIZE);
     let wait_for_spread = |mesh: &Mesh, machines: &[usize]| {
         let is_spread = |counts: &[usize; 4]| {
-            machines.iter().map(|&machine| counts[machine]).sum::<usize>() == NODE_COUNT
+            machines.iter().map(|&machine| counts[machine]).sum::<usize>() == FLEET_SIZE
                 && machines.iter().all(|&machine| counts[machine] >= MIN_SHARE)
         };
         support::wait_until(|| mesh.count_connections(&agent, &nodes), is_spread);
