@@ -24,5 +24,5 @@ pub use event::*;
 pub use file::{HistoryReader, HistoryWriter};
 pub use history::{Clocks, History, HistoryError};
 pub use policy::{Grant, Policy, Protocol, Selector, Service};
-pub use report::{ChangeReport, Promise, Report, Violation};
+pub use report::{ChangeReport, GapOrigin, Promise, Report, Violation};
 pub use time::Timestamp;

@@ -81,6 +81,17 @@ pub struct ChangeReport {
     pub complete_ms: Option<f64>,
 }
 
+/// Which flow had a gap, and when.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GapOrigin {
+    /// The flow's index, ends and port.
+    pub flow: String,
+    /// The gap was in the replies, and not in the probes.
+    pub is_reply: bool,
+    /// The time from the end of warm-up to the start of the gap.
+    pub started_ms: f64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
@@ -99,10 +110,13 @@ pub struct Report {
     /// The longest time without a delivery on a flow with an interval of at most 20 ms, while the
     /// flow was allowed and both ends were live.
     pub max_gap_ms: f64,
+    pub max_gap_origin: Option<GapOrigin>,
     /// As `max_gap_ms`, for TCP connections of any interval.
     pub max_stream_gap_ms: f64,
+    pub max_stream_gap_origin: Option<GapOrigin>,
     /// The longest time to the first delivery after a rule opened a flow or a fault ended.
     pub max_recovery_ms: f64,
+    pub max_recovery_origin: Option<GapOrigin>,
     /// Resets that no fault or rule change explains.
     pub stream_reset_count: u64,
     pub controller_max_rss_mb: f64,
@@ -165,8 +179,15 @@ impl fmt::Display for Report {
             (self.max_gap_ms, self.max_stream_gap_ms, self.stream_reset_count);
         writeln!(
             formatter,
-            "longest gap: {gap:.1} ms; on TCP: {stream_gap:.1} ms, {resets} resets\n"
+            "longest gap: {gap:.1} ms; on TCP: {stream_gap:.1} ms, {resets} resets"
         )?;
+        for (label, origin) in [("UDP", &self.max_gap_origin), ("TCP", &self.max_stream_gap_origin)]
+        {
+            if let Some(GapOrigin { flow, started_ms, .. }) = origin {
+                writeln!(formatter, "  {label}: {flow}, {:.3} s after warm-up", started_ms / 1e3)?;
+            }
+        }
+        writeln!(formatter)?;
         self.write_changes(formatter)?;
         writeln!(formatter)?;
         for (promise, summary) in Promise::SUMMARIES {

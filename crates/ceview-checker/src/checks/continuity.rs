@@ -6,15 +6,17 @@ use super::Context;
 use super::cut_off::find_exemption_start;
 use crate::history::{Delivery, FlowHistory};
 use crate::report::{Findings, Promise, to_millis};
-use crate::{FaultKind, FlowDeclaration, History, Report, Timestamp};
+use crate::{FaultKind, FlowDeclaration, GapOrigin, History, Report, Timestamp};
 
 const MAX_GAP: Duration = Duration::from_secs(2);
 /// Flows with at most this interval are the ones that `max_gap_ms` covers.
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(20);
 /// A run of losses that a link produces with at least this probability is the link's own.
 const MIN_LOSS_RUN_PROBABILITY: f64 = 1e-9;
-/// The smallest retransmission timeout that RFC 6298 recommends.
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// TCP repairs a loss within one probe timeout (RFC 8985): two round trips and this delay of an ack.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// After an outage, TCP may wait this fraction of the time without progress before it probes again.
+const PROBE_BACKOFF_DIVISOR: u32 = 4;
 
 /// A time in which a fault exempts the flow.
 struct Outage {
@@ -87,22 +89,31 @@ fn check_segment(
         let [start, end] = [segment.start, first_time].map(|time| history.format_time(time));
         return Err(format!("it could flow from {start}, but no {packet} arrived until {end}"));
     }
+    let update_max = |max_ms: &mut f64, origin: &mut Option<GapOrigin>, start: Timestamp, end| {
+        let gap_ms = to_millis(Timestamp::since(end, start));
+        if gap_ms > *max_ms {
+            let started_ms = to_millis(start.since(history.steady));
+            let flow = history.describe_flow(flow);
+            (*max_ms, *origin) = (gap_ms, Some(GapOrigin { flow, is_reply, started_ms }));
+        }
+    };
     if segment.start > history.steady && !deliveries.is_empty() {
-        report.max_recovery_ms =
-            report.max_recovery_ms.max(to_millis(first_time.since(segment.start)));
+        let origin = &mut report.max_recovery_origin;
+        update_max(&mut report.max_recovery_ms, origin, segment.start, first_time);
     }
     let gaps =
         times.clone().zip(times.skip(1)).map(|(from, to)| (to.since(from.max(history.steady)), to));
     let (gap, gap_end) = gaps.max().unwrap_or_default();
+    let gap_start = gap_end - gap;
     if flow.is_stream {
-        report.max_stream_gap_ms = report.max_stream_gap_ms.max(to_millis(gap));
+        let origin = &mut report.max_stream_gap_origin;
+        update_max(&mut report.max_stream_gap_ms, origin, gap_start, gap_end);
     } else if flow.interval <= SAMPLING_INTERVAL {
-        report.max_gap_ms = report.max_gap_ms.max(to_millis(gap));
+        update_max(&mut report.max_gap_ms, &mut report.max_gap_origin, gap_start, gap_end);
     }
     if gap <= max_gap {
         return Ok(());
     }
-    let gap_start = gap_end - gap;
     let sent_count = record.sends.iter().filter(|time| (gap_start..gap_end).contains(time)).count();
     let start = history.format_time(gap_start);
     Err(format!(
@@ -120,8 +131,8 @@ fn get_max_gap(history: &History, flow: &FlowDeclaration, is_reply: bool) -> Dur
     let loss_run_length =
         (MIN_LOSS_RUN_PROBABILITY.ln() / (1.0 - success_rate).ln()).clamp(0.0, 1000.0) as u32;
     let loss_time = match flow.is_stream {
-        // Each further loss doubles the sender's timeout.
-        true => RETRANSMISSION_TIMEOUT * ((1 << loss_run_length.min(6)) - 1),
+        // `delay` is a round trip here. Any backoff is the sender's, and counts toward `MAX_GAP`.
+        true => (2 * delay + MAX_ACK_DELAY) * loss_run_length,
         false => flow.interval * loss_run_length,
     };
     // An outage is shorter than the gap around it by up to one interval on each side.
@@ -149,6 +160,8 @@ fn list_segments(context: &Context, record: &FlowHistory) -> Vec<Segment> {
         });
         let first_contact = record.deliveries[0].iter().find(|one| one.sent_at >= opened_at);
         let (mut start, mut backoff, mut needs_controller) = (opened_at, Duration::ZERO, true);
+        // The start of the first outage since the last delivery.
+        let mut stalled_at = None;
         let final_outage = Outage { start: closed_at, end: Timestamp::MAX, needs_controller };
         for outage in
             outages.iter().filter(|outage| outage.start < closed_at).chain([&final_outage])
@@ -159,14 +172,18 @@ fn list_segments(context: &Context, record: &FlowHistory) -> Vec<Segment> {
                     true => history.get_recovery_deadline(&ends, start),
                     false => start + history.run.recovery_timeout,
                 };
-                segments.push(Segment { start, deadline: deadline + backoff, end });
+                let segment = Segment { start, deadline: deadline + backoff, end };
+                let deliveries = &record.deliveries[usize::from(flow.has_replies)];
+                stalled_at =
+                    stalled_at.filter(|_| slice_deliveries(deliveries, &segment).is_empty());
+                segments.push(segment);
                 needs_controller = first_contact.is_none_or(|first| first.delivered_at > end);
             }
             if outage.end > start {
                 start = outage.end + history.clock_error;
                 needs_controller |= outage.needs_controller;
-                // TCP's exponential backoff can wait as long again as the outage lasted.
-                backoff = outage.end.since(outage.start) * u32::from(flow.is_stream);
+                let stall = outage.end.since(*stalled_at.get_or_insert(outage.start));
+                backoff = stall / PROBE_BACKOFF_DIVISOR * u32::from(flow.is_stream);
             }
         }
     }

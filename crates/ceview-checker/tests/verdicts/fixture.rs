@@ -267,6 +267,14 @@ impl Fixture {
         );
     }
 
+    pub fn get_node_mut(&mut self, node: NodeIndex) -> &mut NodeDeclaration {
+        let found = self.events.iter_mut().find_map(|(_, event)| match event {
+            Event::DeclareNode(declaration) if declaration.node == node => Some(declaration),
+            _ => None,
+        });
+        found.unwrap()
+    }
+
     pub fn get_flow_mut(&mut self, flow: FlowIndex) -> &mut FlowDeclaration {
         let mut declarations = self.events.iter_mut().filter_map(|(_, event)| match event {
             Event::DeclareFlow(declaration) => Some(declaration),

@@ -1,5 +1,7 @@
 //! Forbidden deliveries and gaps.
 
+use std::time::Duration;
+
 use ceview_checker::*;
 
 use crate::fixture::*;
@@ -202,10 +204,44 @@ fn flow_that_does_not_recover_fails() {
 fn lossy_link_exempts_only_a_plausible_run_of_losses() {
     for (gap_end_ms, is_exempt) in [(42_060, true), (42_200, false)] {
         let mut fixture = Fixture::new();
-        let Event::DeclareNode(scanner) = &mut fixture.events[1].1 else { unreachable!() };
-        scanner.loss_rate = 0.01;
+        fixture.get_node_mut(SCANNER).loss_rate = 0.01;
         fixture.remove_deliveries(KEPT_FLOW, 40_000..gap_end_ms);
         assert_eq!(fixture.check().violation_count == 0, is_exempt, "gap_end_ms={gap_end_ms}");
+    }
+}
+
+/// The limit is 2 s, a round trip of 100 ms, and five probe timeouts of 225 ms.
+#[test]
+fn stalled_stream_on_a_lossy_link_fails() {
+    let create_fixture = |ms| {
+        let mut fixture = Fixture::new();
+        let gateway = fixture.get_node_mut(GATEWAY);
+        (gateway.loss_rate, gateway.max_delay) = (0.01, Duration::from_millis(50));
+        fixture.remove_deliveries(STREAM_FLOW, ms);
+        fixture
+    };
+    create_fixture(21_000..24_200).assert_passes();
+    create_fixture(21_000..24_220).assert_fails(Promise::P3, "for 3.240s from 20.981s");
+    let report = create_fixture(21_000..53_000).assert_fails(Promise::P3, "limit 3.225s");
+    assert!(report.to_string().contains("TCP: flow=4 (gateway -> server Tcp:443), 19.981 s"));
+    let origin = report.max_stream_gap_origin.unwrap();
+    assert_eq!((report.max_stream_gap_ms, origin.started_ms), (32_020.0, 19_981.0));
+}
+
+/// The limit is a `recovery_timeout` of 5 s, a quarter of the stall, and 2 s.
+#[test]
+fn stream_recovers_within_a_quarter_of_its_stall() {
+    for outages in [&[(36_000, 48_000)][..], &[(36_000, 46_000), (47_000, 48_000)]] {
+        let create_fixture = |recovered_ms| {
+            let mut fixture = Fixture::new();
+            for &(start, end) in outages {
+                fixture.add_fault(FaultKind::NodeOffline, &[GATEWAY], start..end);
+            }
+            fixture.remove_deliveries(STREAM_FLOW, 36_000..recovered_ms);
+            fixture
+        };
+        create_fixture(57_900).assert_passes();
+        create_fixture(58_100).assert_fails(Promise::P3, "it could flow from 48.000s");
     }
 }
 
