@@ -53,8 +53,7 @@ whenever a full queue drops two packets of one window, which we had not expected
 
 **RACK-TLP** (`tcp/recovery.rs`) keeps a copy of each unacknowledged segment, and retransmits from
 the SACK blocks and on its own probe timer. It reports one loss per window to smoltcp's CUBIC. A
-lost SYN is repeated after 200 ms, and after an outage a connection resumes within a quarter of the
-outage's length.
+lost SYN is repeated after 200 ms.
 
 **Split acknowledgements.** We expected RACK-TLP to reach the limit of loss-based congestion control,
 1.22 x MSS / (RTT x sqrt(p)) = 6.05 Mbit/s at 20 ms and 1%. It reached half. smoltcp grows its window
@@ -72,6 +71,30 @@ Options that were not built:
   window with two losses, and distorts CUBIC's curve.
 - No congestion control is faster under random loss, and floods a real bottleneck.
 - A patched smoltcp would be cleaner than a layer around it, but it means carrying a fork.
+
+## A 32 s gap after an outage
+
+One of three cellular runs at 40,000 nodes had a gap of 32 s on one connection, and its history was not
+kept. The number suggested five doublings of smoltcp's 1 s timeout, which was wrong. An echo test with
+1,800 outages found nothing. With 18,000 outages of up to 140 s (`tests/outages.rs`) it found 36 gaps of
+2-16 s, all just after a connection had resumed, and the longest after the longest outages. A cellular
+run of 4,000 nodes with 1,500 more connections had one of 7.4 s.
+
+Segments that arrived just before an outage are acknowledged after it, and each gave a round-trip sample
+as long as the outage. The probe timeout and the reordering window both follow that estimate, so a loss
+in the next few segments waited for a fraction of the outage. The same test showed a second hole: probes
+backed off to a quarter of the outage, so a truck that was back stayed silent for up to 34 s.
+
+| variant | gaps over 2 s after resuming | resumed after over 2 s |
+|---|---|---|
+| before | 36 | 8,854 |
+| one sample for each acknowledgement, the shortest; probes at least once a second | 0 | not counted |
+| and a sample counts for one probe timeout at most | 0 | 0 |
+
+The last change does nothing for an echo, whose next samples repair the estimate. It matters to a
+connection that falls idle after the outage, which has a test of its own. Discarding such samples was
+rejected, because a path whose delay has really grown would never be measured again. The price of the 1 s
+limit is one segment a second towards a dead peer, for at most 10 minutes.
 
 ## Faults in smoltcp 0.14
 

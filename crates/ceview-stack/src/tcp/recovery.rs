@@ -15,10 +15,13 @@ use crate::ip::IDLE_QUEUE_CAPACITY;
 
 /// The probe timeout before the first round-trip sample, which is that of a SYN.
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_FIRST_SAMPLE: Duration = Duration::from_millis(700);
 /// Added to twice the round-trip time. It exceeds smoltcp's 10 ms delay of acknowledgements.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
 /// Probes back off to this fraction of the time without progress, which bounds what they add to it.
 const PROBE_BACKOFF_DIVISOR: u32 = 4;
+/// Bounds how long a connection stays silent once its link is back.
+const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -45,19 +48,35 @@ struct Deliveries {
     min_rtt: Option<Duration>,
     /// The send index and round-trip time of the most recently sent segment that has arrived.
     newest: Option<(u64, Duration)>,
+    /// The shortest round trip that the current acknowledgement has shown.
+    pending_sample: Option<Duration>,
 }
 
 impl Deliveries {
     fn record_delivery(&mut self, segment: &SentSegment, now: Instant) {
         let rtt = now - segment.sent_at;
         if !segment.is_retransmitted {
-            self.smoothed_rtt = Some(self.smoothed_rtt.map_or(rtt, |old| (old * 7 + rtt) / 8));
+            self.pending_sample = Some(self.pending_sample.map_or(rtt, |old| old.min(rtt)));
             self.min_rtt = Some(self.min_rtt.map_or(rtt, |old| old.min(rtt)));
         } else if self.min_rtt.is_none_or(|min_rtt| rtt < min_rtt) {
             // This acknowledges an earlier transmission.
             return;
         }
         self.newest = self.newest.max(Some((segment.send_index, rtt)));
+    }
+
+    /// Takes one sample for each acknowledgement. A segment that is acknowledged after an outage
+    /// measures the outage and not the path, so a sample counts for one probe timeout at most.
+    fn update_smoothed_rtt(&mut self) {
+        let Some(sample) = self.pending_sample.take() else { return };
+        self.smoothed_rtt = Some(match self.smoothed_rtt {
+            Some(old) => (old * 7 + sample.min(self.get_probe_timeout())) / 8,
+            None => sample.min(MAX_FIRST_SAMPLE),
+        });
+    }
+
+    fn get_probe_timeout(&self) -> Duration {
+        self.smoothed_rtt.map_or(INITIAL_PROBE_TIMEOUT, |rtt| 2 * rtt + PROBE_MARGIN)
     }
 }
 
@@ -172,6 +191,7 @@ impl Recovery {
                 }
             }
         }
+        self.deliveries.update_smoothed_rtt();
         self.recovery_end = self.recovery_end.filter(|&end| ack_number < end);
         self.detect_losses(now);
     }
@@ -246,10 +266,9 @@ impl Recovery {
     }
 
     fn get_probe_deadline(&self) -> Option<Instant> {
-        let smoothed_rtt = self.deliveries.smoothed_rtt;
-        let timeout = smoothed_rtt.map_or(INITIAL_PROBE_TIMEOUT, |rtt| 2 * rtt + PROBE_MARGIN);
+        let timeout = self.deliveries.get_probe_timeout();
         let start = self.probed_at.unwrap_or(self.progress_at);
-        let backoff = (start - self.progress_at) / PROBE_BACKOFF_DIVISOR;
+        let backoff = ((start - self.progress_at) / PROBE_BACKOFF_DIVISOR).min(MAX_PROBE_BACKOFF);
         (!self.segments.is_empty()).then(|| start + timeout.max(backoff))
     }
 

@@ -12,6 +12,7 @@ use ceview_stack::{Driver, Stack, TcpStream};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 pub const MTU: usize = 1280;
@@ -36,9 +37,12 @@ pub struct Link {
     pub packet_count: usize,
     pub max_packet_length: usize,
     random: StdRng,
+    resumed: Arc<Notify>,
     busy_until: [Instant; 2],
     /// Keyed by arrival time and packet number. The value holds the index of the receiver.
     in_flight: BTreeMap<(Instant, usize, bool), (usize, Vec<u8>)>,
+    /// During an outage, the packets that were sent, each with its time and the index of its sender.
+    outage_packets: Option<Vec<(Instant, usize, Vec<u8>)>>,
 }
 
 pub struct Network {
@@ -58,8 +62,10 @@ impl Network {
             packet_count: 0,
             max_packet_length: 0,
             random: StdRng::seed_from_u64(seed),
+            resumed: Arc::default(),
             busy_until: [Instant::now(); 2],
             in_flight: BTreeMap::new(),
+            outage_packets: None,
         }));
         tokio::spawn(run_link(link.clone()));
         Self { client, server, link }
@@ -75,7 +81,7 @@ impl Network {
 }
 
 async fn run_link(link: Arc<Mutex<Link>>) {
-    let mut packets = Vec::new();
+    let (mut packets, resumed) = (Vec::new(), link.lock().resumed.clone());
     loop {
         let next_arrival = link.lock().deliver_packets();
         let poll_senders = poll_fn(|context| {
@@ -91,13 +97,31 @@ async fn run_link(link: Arc<Mutex<Link>>) {
         tokio::select! {
             biased;
             () = poll_senders => tokio::task::coop::consume_budget().await,
+            () = resumed.notified() => {}
             () = async { sleep_until(next_arrival.unwrap()).await }, if next_arrival.is_some() => {}
         }
     }
 }
 
 impl Link {
+    pub fn start_outage(&mut self) {
+        self.outage_packets = Some(Vec::new());
+    }
+
+    /// Ends the outage like a tunnel, which sends what it has queued within `queue_timeout`.
+    pub fn end_outage(&mut self, queue_timeout: Duration) {
+        for (sent_at, sender, packet) in self.outage_packets.take().into_iter().flatten() {
+            if sent_at.elapsed() < queue_timeout {
+                self.send_packet(sender, packet);
+            }
+        }
+        self.resumed.notify_one();
+    }
+
     fn send_packet(&mut self, sender: usize, packet: Vec<u8>) {
+        if let Some(packets) = &mut self.outage_packets {
+            return packets.push((Instant::now(), sender, packet));
+        }
         self.packet_count += 1;
         self.max_packet_length = self.max_packet_length.max(packet.len());
         let Conditions { delay, jitter, loss_probability, duplicate_probability, bottleneck } =
