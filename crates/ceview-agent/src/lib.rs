@@ -8,6 +8,7 @@ mod budget;
 mod clock;
 mod config;
 mod control;
+mod descriptors;
 mod error;
 mod handle;
 pub mod hooks;
@@ -23,6 +24,7 @@ mod wakers;
 
 pub use ceview_node::{FlowRefusal, Refusal, StopReason};
 pub use config::NodeConfig;
+pub use descriptors::RESERVED_FILE_COUNT;
 pub use error::AgentError;
 pub use handle::{NodeHandle, NodeState};
 pub use host::{DiskImage, Host};

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -17,11 +18,14 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 
 use crate::apps::{Apps, PingRequest};
+use crate::descriptors::reserve_descriptor;
 use crate::{Host, NodeHandle, StatusReport};
 
 const SOCKET_NAME: &str = "agent.sock";
 const MAX_REQUEST_BYTES: u64 = 4096;
 const MAX_CLIENT_COUNT: usize = 256;
+/// The clients that may use the agent's reserved descriptors. Others count as applications.
+const RESERVED_CLIENT_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -67,10 +71,12 @@ impl Server {
     pub async fn serve(&self, services: Arc<Services>) {
         let mut clients = JoinSet::new();
         loop {
+            let accepted = self.listener.accept().await;
             while clients.try_join_next().is_some() {}
-            match self.listener.accept().await {
-                Ok((stream, _)) if clients.len() < MAX_CLIENT_COUNT => {
-                    let answer = answer_client(stream, services.clone());
+            let permit = (clients.len() >= RESERVED_CLIENT_COUNT).then(reserve_descriptor);
+            match (accepted, permit.transpose()) {
+                (Ok((stream, _)), Ok(permit)) if clients.len() < MAX_CLIENT_COUNT => {
+                    let answer = answer_client(stream, services.clone()).inspect(|_| drop(permit));
                     clients.spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer));
                 }
                 _ => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,

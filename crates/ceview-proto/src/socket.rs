@@ -19,6 +19,11 @@ pub fn bind_tcp_listener(address: SocketAddr, backlog: u32) -> io::Result<TcpLis
     socket.listen(backlog)
 }
 
+/// Returns the limit on open files that is in force, or 2^24 if it is higher.
+pub fn get_open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24) as usize
+}
+
 /// Raises the limit on open files to its maximum, for this process and its future children.
 /// Returns the limit in force afterwards, or `None` if there is none.
 pub fn raise_open_file_limit() -> Option<u64> {

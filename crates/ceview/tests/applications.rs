@@ -384,3 +384,33 @@ fn garbage_and_silent_clients_leave_the_services_running() {
     assert_eq!(mesh.query_dns("server").0, 0);
     exchange_echo(&connect_through_socks(mesh.socks, "server", 7).unwrap()).unwrap();
 }
+
+#[test]
+fn nodes_follow_changes_while_applications_exhaust_their_file_descriptors() {
+    const FILE_LIMIT: u64 = 128;
+    let policy = build_policy(&["7", "tcp:80"]);
+    for exhausted_name in ["client", "server"] {
+        let mut mesh = Mesh::start(&["7"]);
+        let agent = if exhausted_name == "client" { &mut mesh.client } else { &mut mesh.server };
+        agent.restart_with_file_limit(FILE_LIMIT);
+        let established = connect_through_socks(mesh.socks, "server", 7).unwrap();
+        // Each new source port is a UDP session, for which the server needs a socket.
+        let senders: Vec<_> = (0..FILE_LIMIT / 4).map(|_| connect_udp(mesh.forward)).collect();
+        senders.iter().for_each(|sender| drop(exchange_datagram(sender, b"session")));
+        let connect = || TcpStream::connect(mesh.forward).ok();
+        let streams: Vec<_> = (0..2 * FILE_LIMIT).filter_map(|_| connect()).collect();
+        let agent = if exhausted_name == "client" { &mesh.client } else { &mesh.server };
+        wait_until(|| agent.read_log(), |log| log.contains("open_file_limit=128"));
+
+        // The agent closes its control connection, and needs a descriptor for the next one.
+        let mut controller = mesh.cluster.restart_controller(0);
+        let change = mesh.cluster.apply_policy(&policy, "enforced");
+        agent.wait_for_status(|status| status["generation"] == change["generation"]);
+        mesh.cluster.submit_change(&["key", "rotate", "--all"], "complete");
+        exchange_echo(&established).unwrap();
+
+        drop(streams);
+        wait_until(|| connect().map(|it| exchange_echo(&it).is_ok()), |&it| it == Some(true));
+        controller.kill().and_then(|()| controller.wait()).unwrap();
+    }
+}

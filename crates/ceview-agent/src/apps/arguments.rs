@@ -45,6 +45,12 @@ pub struct AppArgs {
 }
 
 impl AppArgs {
+    /// Returns the number of kernel sockets that the services bind. DNS has one for each transport.
+    pub(super) fn count_listeners(&self) -> usize {
+        let addresses = [self.socks5, self.http_proxy, self.dns, self.dns];
+        addresses.iter().flatten().count() + self.forward.len()
+    }
+
     /// Returns whether no service is requested.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()

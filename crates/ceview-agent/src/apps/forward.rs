@@ -9,6 +9,7 @@ use super::Sockets;
 use super::server::accept_next;
 use super::splice::{connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
+use crate::descriptors::{look_up_host, reserve_descriptor};
 
 /// Carries a local connection to `target` in the mesh.
 pub(super) async fn forward_client(
@@ -26,13 +27,17 @@ pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: Hos
     while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
         let target = target.clone();
         clients.spawn(async move {
-            let service =
-                TcpStream::connect((&*target.host, target.port)).await.inspect_err(|error| {
-                    tracing::warn!(%target, %error, "cannot connect to the exposed service");
-                    mesh.abort();
-                })?;
+            let _permit = reserve_descriptor().inspect_err(|_| mesh.abort())?;
+            let service = connect_service(&target).await.inspect_err(|error| {
+                tracing::warn!(%target, %error, "cannot connect to the exposed service");
+                mesh.abort();
+            })?;
             service.set_nodelay(true)?;
             splice_streams(service, mesh).await
         });
     }
+}
+
+async fn connect_service(target: &HostPort) -> io::Result<TcpStream> {
+    TcpStream::connect(&*look_up_host(&target.host, target.port).await?).await
 }

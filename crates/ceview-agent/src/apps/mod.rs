@@ -34,6 +34,7 @@ use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;
 use self::server::{bind_tcp, bind_udp, serve_connections};
 use crate::NodeHandle;
+use crate::descriptors::{DescriptorPermit, reserve_descriptor};
 
 /// Bounds the delay that resetting connections adds to a shutdown.
 const RESET_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ pub struct Apps {
     /// `None` if a kernel interface has the packet port.
     sockets: Option<Sockets>,
     _tasks: JoinSet<()>,
+    _listener_permits: Vec<DescriptorPermit>,
 }
 
 /// Binds every listener that `arguments` names. It does not wait for the node to enroll.
@@ -50,6 +52,8 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     let mut tasks = JoinSet::new();
     let mut resolver = dns::Resolver { node: node.clone(), interface: None };
     let mut sockets = None;
+    let permits = (0..arguments.count_listeners()).map(|_| reserve_descriptor());
+    let _listener_permits = permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
     if let Some(name) = &arguments.tun {
         let interface = Arc::new(tun::Interface::create(name, &arguments.tun_routes)?);
         tasks.spawn(tun::run_interface(node.clone(), interface.clone()));
@@ -70,7 +74,7 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
         let listener = bind_tcp("--dns", socket.local_addr()?)?;
         tasks.spawn(dns::serve(socket, listener, resolver));
     }
-    Ok(Apps { sockets, _tasks: tasks })
+    Ok(Apps { sockets, _tasks: tasks, _listener_permits })
 }
 
 impl Apps {

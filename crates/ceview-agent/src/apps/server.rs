@@ -5,12 +5,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
 
+use super::splice::reset_on_close;
+use crate::descriptors::reserve_descriptor;
+
 /// How long a client has to send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause after `accept` fails, which it does while the process is out of descriptors.
+/// The pause after `accept` fails, for example because the system is out of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const BACKLOG: u32 = 4096;
 
@@ -28,7 +32,8 @@ pub(super) async fn bind_udp(flag: &str, address: SocketAddr) -> anyhow::Result<
     Ok(socket)
 }
 
-/// Runs `serve_client` for each connection. Cancelling this future closes the connections.
+/// Runs `serve_client` for each connection, or resets it if applications have no descriptor left.
+/// Cancelling this future closes the connections.
 pub(super) async fn serve_connections<F>(
     listener: TcpListener,
     serve_client: impl Fn(TcpStream) -> F,
@@ -39,8 +44,12 @@ pub(super) async fn serve_connections<F>(
     loop {
         match accept_next(listener.accept(), &mut clients).await {
             Ok((client, _)) => {
+                let Ok(permit) = reserve_descriptor() else {
+                    reset_on_close(&client);
+                    continue;
+                };
                 let _ = client.set_nodelay(true);
-                clients.spawn(serve_client(client));
+                clients.spawn(serve_client(client).inspect(|_| drop(permit)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use super::Sockets;
 use super::server::receive_datagram;
 use super::target::HostPort;
+use crate::descriptors::{look_up_host, reserve_descriptor};
 
 pub(super) const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Datagrams of further clients are dropped until a session ends.
@@ -54,6 +55,7 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
     run_sessions(&target, receive, |client, payloads| {
         let (listener, target) = (listener.clone(), target.clone());
         async move {
+            let _permit = reserve_descriptor()?;
             let service = connect_service(&target).await?;
             let (service, listener) = (&service, &listener);
             relay_datagrams(
@@ -69,7 +71,7 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
 }
 
 async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
-    let addresses = tokio::net::lookup_host((&*target.host, target.port)).await?;
+    let addresses = look_up_host(&target.host, target.port).await?.into_iter();
     // UDP cannot tell which address of `localhost` a service listens on, and IPv4 is the likelier.
     let address = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
     let socket = match address {

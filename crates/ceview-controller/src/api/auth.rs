@@ -1,5 +1,7 @@
 //! Checks bearer tokens against the replicated state.
 
+use std::sync::Arc;
+
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
@@ -7,6 +9,7 @@ use ceview_api::{ProblemCode, ReadQuery};
 use ceview_rollout::{Mesh, TokenHash, TokenScope};
 use smol_str::SmolStr;
 
+use super::connections::Connection;
 use super::error::ApiError;
 use super::extract::Query;
 use super::{Api, get_unix_ms};
@@ -70,12 +73,16 @@ impl FromRequestParts<Api> for Caller {
                 ApiError::new(ProblemCode::Unauthenticated, message)
             })?;
         let token_hash = TokenHash::from_secret(token.trim().as_bytes());
-        if let Ok(caller) = Self::authenticate(&api.state.read(), token_hash) {
-            return Ok(caller);
+        let mut result = Self::authenticate(&api.state.read(), token_hash);
+        if result.is_err() {
+            // This replica may not have applied the entry that created the token.
+            api.replica.ensure_linearizable().await?;
+            result = Self::authenticate(&api.state.read(), token_hash);
         }
-        // This replica may not have applied the entry that created the token.
-        api.replica.ensure_linearizable().await?;
-        Self::authenticate(&api.state.read(), token_hash)
+        if let (Ok(_), Some(connection)) = (&result, parts.extensions.get::<Arc<Connection>>()) {
+            connection.set_token(token_hash);
+        }
+        result
     }
 }
 

@@ -1,10 +1,14 @@
 //! Accepts TLS connections and serves HTTP/1.1 on them, within limits on their count and idleness.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use http_body_util::BodyExt;
+use hyper::Request;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
@@ -13,8 +17,10 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// Leaves the other file descriptors to nodes. Further clients wait in the listen backlog.
-const MAX_CONNECTION_COUNT: usize = 512;
+use super::connections::{Connection, ConnectionTable};
+
+/// Node connections leave this many file descriptors to the API.
+pub const MAX_CONNECTION_COUNT: usize = 512;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Applies while a connection waits for a request, and while a client reads no response data.
@@ -27,8 +33,11 @@ pub async fn accept_connections(
     router: Router,
 ) {
     let acceptor = TlsAcceptor::from(tls);
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let max_count = MAX_CONNECTION_COUNT.min(ceview_proto::get_open_file_limit() / 4);
+    let connections = ConnectionTable::new(max_count);
+    // An evicted connection keeps its descriptor until its task has run.
+    let descriptors = Arc::new(Semaphore::new(max_count + 1));
+    while let Ok(descriptor) = descriptors.clone().acquire_owned().await {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -37,28 +46,48 @@ pub async fn accept_connections(
                 continue;
             }
         };
+        let connection = connections.insert(address.ip());
         let (acceptor, router) = (acceptor.clone(), router.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve_connection(socket, acceptor, router).await {
-                tracing::debug!(%address, %error, "API connection ended");
+            tokio::select! {
+                result = serve_connection(socket, &connection, acceptor, router) => {
+                    if let Err(error) = result {
+                        tracing::debug!(%address, %error, "API connection ended");
+                    }
+                }
+                () = connection.wait_until_evicted() => {
+                    tracing::debug!(%address, max_count, "evicted an API connection");
+                }
             }
-            drop(permit);
+            drop(descriptor);
         });
     }
 }
 
 async fn serve_connection(
     socket: TcpStream,
+    connection: &Arc<Connection>,
     acceptor: TlsAcceptor,
     router: Router,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let router = TowerToHyperService::new(router);
+    let serve_request = |mut request: Request<_>| {
+        request.extensions_mut().insert(connection.clone());
+        let (guard, response) = (connection.start_request(), router.call(request));
+        // The body owns the guard, because an event stream lasts long after its handler.
+        let hold_guard = move |error| {
+            let _guard = &guard;
+            error
+        };
+        async { Ok::<_, Infallible>(response.await?.map(|body| body.map_err(hold_guard))) }
+    };
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service_fn(serve_request))
         .await?;
     Ok(())
 }

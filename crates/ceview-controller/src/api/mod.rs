@@ -5,6 +5,7 @@
 
 mod auth;
 mod changes;
+mod connections;
 mod controllers;
 mod error;
 mod events;
@@ -39,6 +40,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use self::auth::Caller;
 use self::error::ApiError;
+pub(crate) use self::listener::MAX_CONNECTION_COUNT;
 use self::metrics::RequestMetrics;
 use crate::raft::Replica;
 use crate::state::SharedState;

@@ -23,7 +23,7 @@ const MAX_HANDSHAKE_COUNT: usize = 512;
 /// Admissions wait for the state lock on blocking threads, so only a few run at once.
 const MAX_ADMISSION_COUNT: usize = 2;
 /// File descriptors that node connections leave for Raft, storage and the API.
-const RESERVED_FILE_COUNT: u64 = 400;
+const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What every connection shares.
@@ -68,12 +68,9 @@ pub async fn serve(
 }
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
-    let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile)
-        .current
-        .unwrap_or(1024)
-        .min(1 << 24);
+    let file_limit = ceview_proto::get_open_file_limit();
     let max_connection_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
-    let connections = Arc::new(Semaphore::new(max_connection_count as usize));
+    let connections = Arc::new(Semaphore::new(max_connection_count));
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     loop {
         let handshake_permit = handshakes.clone().acquire_owned().await.expect("never closed");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use ceview_agent::apps::{self, AppArgs};
 use ceview_agent::local::{Server, Services};
-use ceview_agent::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
+use ceview_agent::{AgentError, Host, NodeConfig, NodeHandle, RESERVED_FILE_COUNT, StopReason};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -19,7 +19,6 @@ use crate::exit::Failure;
 
 /// A node has a UDP socket and a control connection.
 const FILES_PER_NODE: u64 = 2;
-const RESERVED_FILE_COUNT: u64 = 64;
 const NODES_PER_THREAD: usize = 250;
 
 #[derive(clap::Args)]
@@ -77,7 +76,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
-    let required = u64::from(node_count) * FILES_PER_NODE + RESERVED_FILE_COUNT;
+    let required = u64::from(node_count) * FILES_PER_NODE + RESERVED_FILE_COUNT as u64;
     match ceview_proto::raise_open_file_limit() {
         Some(limit) if limit < required => {
             let message = format!(

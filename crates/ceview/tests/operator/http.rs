@@ -20,15 +20,19 @@ impl HttpClient {
         Self { config: Config::load(&cluster.get_config_path()).unwrap() }
     }
 
-    /// `target` is the method and the path. Each of `headers` ends with CRLF.
-    fn open(&self, target: &str, headers: &str, body: &str) -> impl BufRead + use<> {
+    fn connect(&self) -> rustls::StreamOwned<rustls::ClientConnection, TcpStream> {
         let config =
             tls::build_client_config(&self.config.parse_trust_anchors().unwrap(), "http/1.1");
         let connection =
             rustls::ClientConnection::new(Arc::new(config.unwrap()), tls::get_controller_name());
         let socket = TcpStream::connect(&self.config.controllers[0]).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
-        let mut stream = rustls::StreamOwned::new(connection.unwrap(), socket);
+        rustls::StreamOwned::new(connection.unwrap(), socket)
+    }
+
+    /// `target` is the method and the path. Each of `headers` ends with CRLF.
+    fn open(&self, target: &str, headers: &str, body: &str) -> impl BufRead + use<> {
+        let mut stream = self.connect();
         let (token, length) = (&self.config.token, body.len());
         let request = format!(
             "{target} HTTP/1.1\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer {token}\r\n\
@@ -176,4 +180,39 @@ fn the_event_stream_resumes_follows_and_ends_with_its_token() {
     cluster.succeed("settings set drain=7s");
     assert_contains(&lines.next().unwrap().unwrap(), &["set drain=7s"]);
     follower.kill().and_then(|()| follower.wait()).unwrap();
+}
+
+#[test]
+fn an_operator_gets_through_any_number_of_idle_connections() {
+    const CONNECTION_COUNT: usize = 600;
+    ceview_proto::raise_open_file_limit();
+    let cluster = Cluster::start(1);
+    let client = HttpClient::new(&cluster);
+    let viewer_token = cluster.succeed("token create --operator viewer --read-only");
+    let authorization = format!("Authorization: Bearer {}\r\n", viewer_token.trim());
+    let mut events = client.open("GET /v1/events/stream?after=0", "", "").lines();
+    assert_eq!(events.next().unwrap().unwrap(), "HTTP/1.1 200 OK");
+    let requests = [
+        String::new(),
+        "GET /healthz HTTP/1.1\r\n".into(),
+        "GET /healthz HTTP/1.1\r\n\r\n".into(),
+        format!("GET /v1/settings HTTP/1.1\r\n{authorization}\r\n"),
+        format!("GET /v1/events/stream HTTP/1.1\r\n{authorization}\r\n"),
+        format!("POST /v1/policy HTTP/1.1\r\n{authorization}Content-Length: 9\r\n\r\n{{"),
+    ];
+    for (index, request) in requests.iter().enumerate() {
+        let open_connection = |_| {
+            let mut stream = client.connect();
+            // Below the idle timeout, so that waiting for a free slot fails the test.
+            stream.sock.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+            stream.sock.set_nodelay(true).unwrap();
+            // An empty request starts no TLS handshake either.
+            stream.write_all(request.as_bytes()).unwrap();
+            stream
+        };
+        let _idle_connections: Vec<_> = (0..CONNECTION_COUNT).map(open_connection).collect();
+        let setting = format!("drain={}s", index + 3);
+        cluster.succeed(&format!("settings set {setting} --timeout 4s"));
+        assert!(events.any(|line| line.unwrap().contains(&setting)), "request={request:?}");
+    }
 }

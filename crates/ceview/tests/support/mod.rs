@@ -5,11 +5,12 @@ use std::fmt::Debug;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -109,6 +110,15 @@ impl Cluster {
 
     pub fn get_controller_pid(&self, index: usize) -> u32 {
         self.lab["controllers"][index]["pid"].as_u64().unwrap() as u32
+    }
+
+    /// Kills a controller and starts it again. `lab down` stops the result.
+    pub fn restart_controller(&self, index: usize) -> Child {
+        send_signal(self.get_controller_pid(index), Signal::KILL);
+        let arguments: Vec<String> =
+            serde_json::from_value(self.lab["controllers"][index]["command"].clone()).unwrap();
+        let log_path = self.get_path(&format!("restarted-controller-{index}"));
+        spawn_logged(Command::new(&arguments[0]).args(&arguments[1..]), &log_path)
     }
 
     /// Returns a `ceview` command with the operator's credentials.
@@ -245,6 +255,15 @@ impl Agent {
 
     pub fn kill(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+
+    /// Restarts the agent with a hard limit of `file_count` open files.
+    pub fn restart_with_file_limit(&mut self, file_count: u64) {
+        let limit = Rlimit { current: Some(file_count), maximum: Some(file_count) };
+        // SAFETY: `setrlimit` is one system call, which is safe between `fork` and `exec`.
+        unsafe { self.command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+        self.restart();
+        self.wait_until_forwarding();
     }
 
     /// Kills the agent if it is running, and starts it again with the same arguments.

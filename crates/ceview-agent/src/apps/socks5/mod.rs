@@ -17,6 +17,7 @@ use super::server::{limit_request_time, receive_datagram};
 use super::splice::{connect_target, splice_streams};
 use super::target::HostPort;
 use super::udp_forward::{Payloads, SESSION_IDLE_TIMEOUT, run_sessions};
+use crate::descriptors::reserve_descriptor;
 
 pub(super) async fn serve_client(
     mut client: TcpStream,
@@ -45,9 +46,12 @@ async fn serve_association(
     sockets: Sockets,
     client_port: u16,
 ) -> io::Result<()> {
-    let relay = UdpSocket::bind((control.local_addr()?.ip(), 0)).await;
-    let (relay, mesh) = match relay.and_then(|relay| Ok((relay, sockets.bind_udp(0)?))) {
-        Ok((relay, mesh)) => (relay, Arc::new(mesh)),
+    let address = (control.local_addr()?.ip(), 0);
+    let bind_sockets = async {
+        io::Result::Ok((reserve_descriptor()?, UdpSocket::bind(address).await?, sockets.bind_udp(0)?))
+    };
+    let (_permit, relay, mesh) = match bind_sockets.await {
+        Ok((permit, relay, mesh)) => (permit, relay, Arc::new(mesh)),
         Err(error) => return wire::write_failure(&mut control, ReplyCode::from(&error)).await,
     };
     wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
