@@ -21,7 +21,7 @@ These three were compared by arithmetic, and only the last was built:
 
 The relay doubles as the request to call back: the gateway answers the relayed handshake, and then
 pings the server directly. A keepalive gets no answer unless something is wrong, which halves its
-cost. A simulated day measured 207,360 bytes.
+cost. A simulated day measured 207,360 bytes, before the standby relay doubled it.
 
 ## Authenticating to the relay
 
@@ -48,8 +48,8 @@ server (public, port-restricted, symmetric):
 
 A gateway that only answers has nothing to send once its mapping is gone. It now sends one message
 when an inbound stream stalls. Doing that after every packet would double the bytes of a flow with
-one packet a second, so the timeout is 1.5 times the last interval, and at least 0.5 s. An idle
-gateway still needs up to 25 s; checking every 2 s would cost 2.6 MB a day.
+one packet a second, so the timeout is 1.5 times the last interval, and at least 0.5 s. That left an
+idle gateway unreachable for up to 25 s, which `relay-failover.md` takes up.
 
 ## After a pause
 

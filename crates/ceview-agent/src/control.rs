@@ -2,9 +2,10 @@
 
 mod connection;
 mod dial;
+mod relays;
 mod timing;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -18,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::connection::Connection;
 pub use self::dial::Dialer;
 use self::dial::{DialError, DialRequest, Dialed};
+use self::relays::RelayResolver;
 pub use self::timing::{FailureKind, HeartbeatSettings};
 use self::timing::{Liveness, get_max_backoff};
 use crate::hooks::LinkShaper;
@@ -43,6 +45,7 @@ struct OpenConnection {
     liveness: Liveness,
     address: String,
     opened_at: Instant,
+    relays: RelayResolver,
 }
 
 struct Dial {
@@ -147,6 +150,32 @@ impl ControlLink {
             }
             Err(error) => self.handle_dial_error(&error, &address, now),
         })
+    }
+
+    /// Returns the relays' addresses after each new connection and each change of the cluster.
+    pub fn poll_relays(
+        &mut self,
+        context: &mut Context<'_>,
+        client: &ControlClient,
+    ) -> Poll<Vec<SocketAddr>> {
+        match self.open.as_mut().filter(|_| client.is_established()) {
+            Some(open) => {
+                open.relays.poll_relays(context, client.cluster(), open.connection.remote)
+            }
+            None => Poll::Pending,
+        }
+    }
+
+    /// Sends a heartbeat now, and dials again if it gets no answer.
+    pub fn probe_connection(&mut self, client: &mut ControlClient, now: Instant) {
+        if let Some(open) = &mut self.open {
+            open.liveness.record_probe(now);
+            client.request_heartbeat();
+        }
+    }
+
+    pub fn is_awaiting_reply(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.liveness.get_suspicion_time().is_some())
     }
 
     pub fn record_received(&mut self, client: &ControlClient, now: Instant) {
@@ -286,8 +315,14 @@ impl ControlLink {
             self.untried.retain(|other| *other != address);
         }
         self.handshake_timeout = MIN_HANDSHAKE_TIMEOUT;
-        self.open =
-            Some(Box::new(OpenConnection { connection, liveness, address, opened_at: now }));
+        let relays = RelayResolver::default();
+        self.open = Some(Box::new(OpenConnection {
+            connection,
+            liveness,
+            address,
+            opened_at: now,
+            relays,
+        }));
         LinkEvent::Opened
     }
 

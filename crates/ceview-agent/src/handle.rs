@@ -34,6 +34,7 @@ pub(crate) enum Command {
     ReadView(ViewReader),
     GetStatus(oneshot::Sender<StatusReport>),
     SetListenersBound,
+    HandleRouteChange,
     SetDiskFull(bool),
     ShutDown,
     Crash,
@@ -102,6 +103,11 @@ impl NodeHandle {
     /// Lets a node with [`crate::NodeConfig::waits_for_listeners`] forward.
     pub async fn set_listeners_bound(&self) {
         self.send_command(Command::SetListenersBound).await;
+    }
+
+    /// Makes the node check whether its address has changed. [`crate::watch_routes`] calls it.
+    pub async fn handle_route_change(&self) {
+        self.send_command(Command::HandleRouteChange).await;
     }
 
     /// Makes this node's writes fail as on a full disk, or succeed again.

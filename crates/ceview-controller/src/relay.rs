@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{Keys, NodeId};
+use ceview_rollout::Notice;
 use ceview_tunnel::relay::{RelayDirectory, RelayServer};
 use ceview_tunnel::{Output, PrivateKey};
 use socket2::SockRef;
@@ -102,5 +103,9 @@ impl RelayDirectory for CachedDirectory<'_> {
             }
         }
         self.peerings.contains(&pair)
+    }
+
+    fn request_keepalive(&mut self, node_id: NodeId) {
+        self.state.try_notify(node_id, Notice::Unreachable);
     }
 }

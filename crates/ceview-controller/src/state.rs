@@ -72,6 +72,13 @@ impl SharedState {
         self.mesh.try_read()
     }
 
+    /// Passes `notice` to the node's connection, if it has one here and no entry is being applied.
+    pub(crate) fn try_notify(&self, node_id: NodeId, notice: Notice) {
+        if let Some(mut mailboxes) = self.mailboxes.try_lock() {
+            mailboxes.notify(node_id, notice);
+        }
+    }
+
     /// Returns a copy-on-write clone, for reads that take longer than a millisecond.
     pub fn clone_mesh(&self) -> Mesh {
         self.read().clone()

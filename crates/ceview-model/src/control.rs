@@ -87,6 +87,7 @@ pub enum ControllerMessage {
     /// generation of its own epoch.
     Snapshot(Box<NodeView>),
     Update(Update),
+    /// One that answers no heartbeat means that a peer cannot reach the node through its relay.
     Heartbeat,
     Lease(LeaseGrant),
     LeaseReleased,

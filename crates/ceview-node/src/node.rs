@@ -106,6 +106,24 @@ impl Node {
         self.pending_network = Some((local_addresses, relay));
     }
 
+    /// See [`DataPlane::set_relays`]. It has no effect before the node has a view.
+    pub fn set_relays(
+        &mut self,
+        relays: Vec<SocketAddr>,
+        is_metered: bool,
+        now: Now,
+        output: &mut Output,
+    ) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.set_relays(context, relays, is_metered)
+        });
+    }
+
+    /// See [`DataPlane::check_public_address`].
+    pub fn check_public_address(&mut self, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, DataPlane::check_public_address);
+    }
+
     pub fn handle_datagram(
         &mut self,
         source: SocketAddr,

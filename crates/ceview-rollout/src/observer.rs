@@ -37,6 +37,8 @@ pub enum Notice {
     IdentityRequired(IdentityKey),
     /// The node was cut off, revoked or resynced, and has to be admitted again.
     Readmit,
+    /// From the relay, not the mesh: a peer gets no answer from the node.
+    Unreachable,
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

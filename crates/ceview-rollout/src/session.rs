@@ -105,6 +105,7 @@ impl Session {
                 }),
             },
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
+            Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),
             Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });

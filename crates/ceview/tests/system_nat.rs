@@ -1,126 +1,35 @@
-//! Agents behind nftables NAT keep a TCP transfer intact through every kind of change.
+//! Agents behind nftables NAT keep a TCP transfer intact through every kind of change, the
+//! failure of their relay, and new addresses.
 //!
-//! The test thread's network namespace is the internet, and holds the controller. Each site has a
+//! The test thread's network namespace is the internet, and holds the controllers. Each site has a
 //! namespace for its router and one for its agent.
 
+mod nat_support;
 mod support;
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::{AsFd, AsRawFd};
-use std::process::{Child, Command, Stdio};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::process::{Child, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use nat_support::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
-use support::{ALLOW_ALL, Agent, Cluster, start_echo_server, wait_until};
+use rustix::process::Signal;
+use support::{
+    ALLOW_ALL, Agent, Cluster, exchange_echo, send_signal, start_echo_server, wait_until,
+};
 
-const PUBLIC_IP: &str = "198.51.100.1";
 const ALLOW_ECHO: &str = r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["tcp:7"]}]}"#;
+const FIRST_NODE_PORT: u16 = 7100;
 const FORWARD_ADDRESS: &str = "127.0.0.1:7007";
+/// P3's limit on a gap in allowed traffic.
+const MAX_GAP: Duration = Duration::from_secs(2);
 const CHUNK_SIZE: usize = 8192;
-
-/// Options of the `masquerade` statement. The default keeps a socket's port for all destinations.
-const PORT_RESTRICTED: &str = "";
-const SYMMETRIC: &str = "fully-random";
-
-fn run_script(script: &str) {
-    let status = Command::new("sh").args(["-ec", script]).status().unwrap();
-    assert!(status.success(), "script={script}");
-}
-
-fn enter_new_namespace() {
-    // SAFETY: a new network namespace changes no file descriptor table.
-    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.expect("the test runs as root");
-    run_script("ip link set lo up");
-}
-
-struct Namespace(File);
-
-impl Namespace {
-    fn open_current() -> Self {
-        Self(File::open("/proc/thread-self/ns/net").unwrap())
-    }
-
-    fn create() -> Self {
-        let create_in_thread = || {
-            enter_new_namespace();
-            Self::open_current()
-        };
-        std::thread::spawn(create_in_thread).join().unwrap()
-    }
-
-    fn get_path(&self) -> String {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
-    }
-
-    /// The sockets, threads and processes that `action` creates stay in the namespace.
-    fn run<T: Send>(&self, action: impl FnOnce() -> T + Send) -> T {
-        let run_in_thread = || {
-            move_into_link_name_space(self.0.as_fd(), None).unwrap();
-            action()
-        };
-        std::thread::scope(|scope| scope.spawn(run_in_thread).join().unwrap())
-    }
-}
-
-/// A private network behind a router with the public address `203.0.NUMBER.2`.
-struct Site {
-    number: u8,
-    router: Namespace,
-    host: Namespace,
-}
-
-impl Site {
-    fn create(number: u8, masquerade_options: &str) -> Self {
-        let (router, host) = (Namespace::create(), Namespace::create());
-        let (router_path, host_path) = (router.get_path(), host.get_path());
-        run_script(&format!(
-            "ip link add name site{number} type veth peer name wan netns {router_path}
-             ip address add 203.0.{number}.1/24 dev site{number}
-             ip link set site{number} up
-             ip route replace 203.0.{number}.0/24 dev site{number} src {PUBLIC_IP}"
-        ));
-        let router_script = format!(
-            "ip link add name lan type veth peer name eth0 netns {host_path}
-             ip address add 192.168.{number}.1/24 dev lan
-             ip address add 203.0.{number}.2/24 dev wan
-             ip link set lan up
-             ip link set wan up
-             ip route add default via 203.0.{number}.1
-             echo 1 > /proc/sys/net/ipv4/ip_forward
-             nft 'add table ip site
-                  add chain ip site output {{ type nat hook postrouting priority 100; }}
-                  add rule ip site output oifname wan masquerade {masquerade_options}
-                  add chain ip site input {{ type filter hook input priority 0; }}
-                  add rule ip site input iifname wan drop'"
-        );
-        router.run(|| run_script(&router_script));
-        let host_script = format!(
-            "ip address add 192.168.{number}.2/24 dev eth0
-             ip link set eth0 up
-             ip route add default via 192.168.{number}.1"
-        );
-        host.run(|| run_script(&host_script));
-        Self { number, router, host }
-    }
-
-    /// Gives the router another public address, which also drops all of its mappings.
-    fn rebind(&self) {
-        let number = self.number;
-        let script = format!(
-            "ip address del 203.0.{number}.2/24 dev wan
-             ip address add 203.0.{number}.3/24 dev wan
-             ip route replace default via 203.0.{number}.1"
-        );
-        self.router.run(|| run_script(&script));
-    }
-}
 
 struct Controller(Child);
 
@@ -130,8 +39,9 @@ impl Drop for Controller {
     }
 }
 
-/// Makes the calling thread's namespace the internet, and starts a controller in it.
-fn start_controller() -> (Cluster, Controller) {
+/// Makes the calling thread's namespace the internet, and starts controllers in it. The one at
+/// `index` serves nodes on port `FIRST_NODE_PORT + index`.
+fn start_controllers(count: u16) -> (Cluster, Vec<Controller>) {
     enter_new_namespace();
     run_script(&format!(
         "ip address add {PUBLIC_IP}/32 dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward"
@@ -139,18 +49,49 @@ fn start_controller() -> (Cluster, Controller) {
     let directory = tempfile::tempdir().unwrap();
     let config = directory.path().join("config.toml");
     let cluster = Cluster::attach(directory, &config);
-    let data_directory = cluster.get_path("controller").to_str().unwrap().to_owned();
-    let arguments = format!(
-        "controller init --data-dir {data_directory} --range 10.10.0.0/16 --node-listen \
-         {PUBLIC_IP}:7000 --peer-listen 127.0.0.1:7001 --api-listen 127.0.0.1:7002"
-    );
-    cluster.run_ok(&arguments.split_whitespace().collect::<Vec<_>>());
-    let mut command = cluster.build_command(&["controller", "run", "--data-dir", &data_directory]);
-    let log = File::create(cluster.get_path("controller.log")).unwrap();
-    let controller = Controller(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+    let controllers = (0..count).map(|index| start_controller(&cluster, index)).collect();
+    wait_until(|| cluster.run_command(&["controller", "status"]), |output| output.status.success());
     cluster.run_ok(&["settings", "set", "drain=100ms"]);
     cluster.apply_policy(ALLOW_ALL, "complete");
-    (cluster, controller)
+    (cluster, controllers)
+}
+
+fn start_controller(cluster: &Cluster, index: u16) -> Controller {
+    let data_directory = cluster.get_path(&format!("controller-{index}"));
+    let log = File::create(data_directory.with_extension("log")).unwrap();
+    let data_directory = data_directory.to_str().unwrap();
+    let verb = if index == 0 { "init --range 10.10.0.0/16" } else { "join" };
+    let [node_port, peer_port, api_port] = [0, 100, 200].map(|it| FIRST_NODE_PORT + it + index);
+    let arguments = format!(
+        "controller {verb} --data-dir {data_directory} --node-listen {PUBLIC_IP}:{node_port} \
+         --peer-listen 127.0.0.1:{peer_port} --api-listen 127.0.0.1:{api_port}"
+    );
+    cluster.run_ok(&arguments.split_whitespace().collect::<Vec<_>>());
+    let mut command = cluster.build_command(&["controller", "run", "--data-dir", data_directory]);
+    Controller(command.stdout(Stdio::null()).stderr(log).spawn().unwrap())
+}
+
+/// Starts a gateway in `site` with an echo server, and a client that forwards to it.
+fn start_agents(
+    cluster: &Cluster,
+    client_host: &Namespace,
+    site: &Site,
+    options: &[&str],
+) -> [Agent; 2] {
+    let start_agent = |host: &Namespace, name: &str, build_service: fn() -> String| -> Agent {
+        let token = cluster.create_token(&format!("tag:{name}"));
+        let agent = host.run(|| {
+            let arguments = ["--listen", "0.0.0.0:0", "--token", &token, &build_service()];
+            cluster.spawn_agent(name, &[&arguments, options].concat())
+        });
+        agent.wait_until_forwarding();
+        agent
+    };
+    let gateway =
+        start_agent(&site.host, "gateway", || format!("--expose=tcp:7={}", start_echo_server()));
+    let client =
+        start_agent(client_host, "client", || format!("--forward=tcp:{FORWARD_ADDRESS}=gateway:7"));
+    [client, gateway]
 }
 
 /// Streams pseudo-random chunks to an echo server, and checks each that comes back.
@@ -204,6 +145,7 @@ impl Transfer {
         let (sent_count, max_gap) = (self.writer.join().unwrap(), self.reader.join().unwrap());
         assert_eq!(self.chunk_count.load(Ordering::Relaxed), sent_count);
         println!("chunk_count={sent_count} max_gap={max_gap:?}");
+        assert!(max_gap < MAX_GAP, "max_gap={max_gap:?}");
     }
 }
 
@@ -216,19 +158,7 @@ fn transfer_through_changes(
     is_relayed: bool,
     during_rotation: impl FnOnce(),
 ) {
-    let start_agent = |host: &Namespace, name: &str, build_option: fn() -> String| -> Agent {
-        let token = cluster.create_token(&format!("tag:{name}"));
-        let agent = host.run(|| {
-            cluster
-                .spawn_agent(name, &["--listen", "0.0.0.0:0", "--token", &token, &build_option()])
-        });
-        agent.wait_until_forwarding();
-        agent
-    };
-    let gateway =
-        start_agent(&site.host, "gateway", || format!("--expose=tcp:7={}", start_echo_server()));
-    let client =
-        start_agent(client_host, "client", || format!("--forward=tcp:{FORWARD_ADDRESS}=gateway:7"));
+    let [client, gateway] = start_agents(cluster, client_host, site, &[]);
     let wait_for_path = || {
         for agent in [&client, &gateway] {
             agent.wait_for_status(|status| status["peers"][0]["is_relayed"] == is_relayed);
@@ -262,7 +192,7 @@ fn transfer_through_changes(
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn server_keeps_a_transfer_to_a_gateway_that_is_rebound_during_a_rotation() {
-    let (cluster, _controller) = start_controller();
+    let (cluster, _controllers) = start_controllers(1);
     let site = Site::create(1, SYMMETRIC);
     transfer_through_changes(&cluster, &Namespace::open_current(), &site, false, || site.rebind());
 }
@@ -270,7 +200,7 @@ fn server_keeps_a_transfer_to_a_gateway_that_is_rebound_during_a_rotation() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn two_symmetric_nats_keep_a_transfer_through_the_relay() {
-    let (cluster, _controller) = start_controller();
+    let (cluster, _controllers) = start_controllers(1);
     let [first, second] = [1, 2].map(|number| Site::create(number, SYMMETRIC));
     transfer_through_changes(&cluster, &first.host, &second, true, || second.rebind());
 }
@@ -278,7 +208,66 @@ fn two_symmetric_nats_keep_a_transfer_through_the_relay() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn two_port_restricted_nats_punch_a_direct_path() {
-    let (cluster, _controller) = start_controller();
+    let (cluster, _controllers) = start_controllers(1);
     let [first, second] = [1, 2].map(|number| Site::create(number, PORT_RESTRICTED));
     transfer_through_changes(&cluster, &first.host, &second, false, || {});
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_relayed_transfer_survives_the_controller_that_relays_it() {
+    // A metered node takes half a minute to leave a silent controller.
+    for (signal, options) in [
+        (Signal::KILL, &[][..]),
+        (Signal::STOP, &[]),
+        (Signal::KILL, &["--metered"]),
+        (Signal::STOP, &["--metered"]),
+    ] {
+        println!("signal={signal:?} options={options:?}");
+        let (cluster, controllers) = start_controllers(3);
+        let [first, second] = [1, 2].map(|number| Site::create(number, SYMMETRIC));
+        let [client, _gateway] = start_agents(&cluster, &first.host, &second, options);
+        let transfer =
+            Transfer::start(first.host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap()));
+        transfer.wait_for_progress();
+        let get_relay = || {
+            let peer = client.get_status()["peers"][0].take();
+            assert_eq!(peer["is_relayed"], true);
+            peer["endpoint"].as_str().unwrap().parse::<SocketAddr>().unwrap()
+        };
+        let relay = get_relay();
+        send_signal(controllers[usize::from(relay.port() - FIRST_NODE_PORT)].0.id(), signal);
+        transfer.wait_for_progress();
+        assert_ne!(get_relay(), relay);
+        // The traffic also has to survive the nodes' move to another controller.
+        if options.is_empty() {
+            cluster.apply_policy(ALLOW_ECHO, "enforced");
+            transfer.wait_for_progress();
+        }
+        transfer.finish();
+    }
+}
+
+#[test]
+#[ignore = "needs root, conntrack, iproute2 and nftables"]
+fn a_server_reaches_an_idle_gateway_that_has_a_new_address() {
+    for (description, change_address, options) in [
+        ("metered, UDP mappings", Site::drop_udp_mappings as fn(&Site), &["--metered"][..]),
+        ("metered, local address", Site::replace_host_address, &["--metered"]),
+        ("public address", Site::rebind, &[]),
+    ] {
+        let (cluster, _controllers) = start_controllers(1);
+        let site = Site::create(1, SYMMETRIC);
+        let _agents = start_agents(&cluster, &Namespace::open_current(), &site, options);
+        let connect = || exchange_echo(&TcpStream::connect(FORWARD_ADDRESS).unwrap());
+        connect().unwrap();
+        // The gateway counts as idle once its check for a stalled stream is over.
+        std::thread::sleep(Duration::from_secs(3));
+        change_address(&site);
+        let started_at = Instant::now();
+        wait_until(connect, Result::is_ok).unwrap();
+        let delay = started_at.elapsed();
+        println!("{description}: delay={delay:?}");
+        assert!(delay < MAX_GAP, "{description}: delay={delay:?}");
+    }
 }

@@ -53,7 +53,8 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     let mut resolver = dns::Resolver { node: node.clone(), interface: None };
     let mut sockets = None;
     let permits = (0..arguments.count_listeners()).map(|_| reserve_descriptor());
-    let _listener_permits = permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
+    let _listener_permits =
+        permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
     if let Some(name) = &arguments.tun {
         let interface = Arc::new(tun::Interface::create(name, &arguments.tun_routes)?);
         tasks.spawn(tun::run_interface(node.clone(), interface.clone()));

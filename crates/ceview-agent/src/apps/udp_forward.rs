@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::hash::Hash;
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,10 +74,9 @@ async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
     let addresses = look_up_host(&target.host, target.port).await?.into_iter();
     // UDP cannot tell which address of `localhost` a service listens on, and IPv4 is the likelier.
     let address = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
-    let socket = match address {
-        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).await?,
-        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).await?,
-    };
+    let socket = crate::routes::bind_unspecified(address)?;
+    socket.set_nonblocking(true)?;
+    let socket = UdpSocket::from_std(socket)?;
     socket.connect(address).await?;
     Ok(socket)
 }

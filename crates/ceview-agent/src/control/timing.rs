@@ -78,10 +78,15 @@ impl Liveness {
     pub fn poll_heartbeat(&mut self, now: Instant) -> bool {
         let is_due = self.is_established && self.get_heartbeat_time() <= now;
         if is_due {
-            self.probe_sent_at.get_or_insert(now);
-            self.last_sent = now;
+            self.record_probe(now);
         }
         is_due
+    }
+
+    /// Records a heartbeat, which the controller has to answer.
+    pub fn record_probe(&mut self, now: Instant) {
+        self.probe_sent_at.get_or_insert(now);
+        self.last_sent = now;
     }
 
     /// Any message proves liveness, so a heartbeat follows only silence in either direction.

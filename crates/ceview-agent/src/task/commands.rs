@@ -72,6 +72,7 @@ impl NodeTask {
                 self.node.client_mut().set_has_listeners(true);
                 self.flush_output(turn);
             }
+            Command::HandleRouteChange => self.handle_route_change(turn),
             Command::SetDiskFull(is_full) => self.is_disk_full = is_full,
             Command::ShutDown => {
                 self.flush_output(turn);

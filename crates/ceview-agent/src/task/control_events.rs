@@ -10,6 +10,7 @@ use super::{NodeTask, TurnContext};
 use crate::AgentError;
 use crate::control::{FailureKind, LinkEvent};
 use crate::hooks::NodeEvent;
+use crate::routes::find_source_address;
 use crate::wakers::Source;
 
 const MAX_EVENTS_PER_TURN: usize = 64;
@@ -19,7 +20,7 @@ impl NodeTask {
         for _ in 0..MAX_EVENTS_PER_TURN {
             let context = &mut self.wakers.get_context(Source::Control);
             match self.link.poll_event(context, self.node.client_mut(), turn.now.instant) {
-                Poll::Pending => return,
+                Poll::Pending => return self.poll_relays(turn),
                 Poll::Ready(LinkEvent::Message(message)) => self.handle_message(message, turn),
                 Poll::Ready(LinkEvent::Opened) => self.mark_disconnected(),
                 Poll::Ready(LinkEvent::Failed { is_certificate_untrusted }) => {
@@ -47,7 +48,28 @@ impl NodeTask {
         });
     }
 
+    /// Sends nothing while the route to the controller has the source address of the connection.
+    pub(super) fn handle_route_change(&mut self, turn: &mut TurnContext<'_>) {
+        let is_unchanged = self.link.connection().is_some_and(|connection| {
+            find_source_address(connection.remote).is_ok_and(|ip| ip == connection.local.ip())
+        });
+        if !is_unchanged {
+            self.node.check_public_address(turn.now, turn.output);
+            self.link.probe_connection(self.node.client_mut(), turn.now.instant);
+        }
+    }
+
+    fn poll_relays(&mut self, turn: &mut TurnContext<'_>) {
+        let context = &mut self.wakers.get_context(Source::Control);
+        if let Poll::Ready(relays) = self.link.poll_relays(context, self.node.client()) {
+            self.node.set_relays(relays, self.config.is_metered, turn.now, turn.output);
+        }
+    }
+
     fn handle_message(&mut self, message: ControllerMessage, turn: &mut TurnContext<'_>) {
+        if matches!(message, ControllerMessage::Heartbeat) && !self.link.is_awaiting_reply() {
+            self.node.check_public_address(turn.now, turn.output);
+        }
         let result = self.node.handle_message(message, turn.now, turn.output);
         match result {
             Ok(Some(event)) => self.handle_client_event(event, turn.now),

@@ -53,7 +53,8 @@ impl Entries {
         self.by_id.values().for_each(|entry| *counts.entry(entry.owner).or_default() += 1);
         let anonymous_count = self.by_id.values().filter(|it| it.owner.is_anonymous()).count();
         let is_anonymous = anonymous_count * 2 >= self.by_id.len();
-        let candidates = self.by_id.iter().filter(|(_, it)| it.owner.is_anonymous() == is_anonymous);
+        let candidates =
+            self.by_id.iter().filter(|(_, it)| it.owner.is_anonymous() == is_anonymous);
         let victim = candidates.min_by_key(|(_, entry)| {
             // Anyone can start a request, so only a token makes one count.
             let is_busy = entry.has_request && !is_anonymous;

@@ -192,10 +192,9 @@ impl DataPlane {
             let relayed = context.view.peers.values().filter_map(get_relay_path);
             announced.copied().map(Path::Direct).chain(relayed).chain(observed)
         };
-        // Any peer can announce itself as a relay and then claim any sender. Only the home relay
-        // is known to be a controller.
-        let is_authenticated =
-            matches!(path, Path::Relayed { relay, .. } if self.transport.relays.is_home(relay));
+        // Any peer can announce itself as a relay and then claim any sender. Only a controller
+        // is believed.
+        let is_authenticated = matches!(path, Path::Relayed { relay, .. } if self.transport.relays.is_controller(relay));
         let handshakes = &mut self.transport.handshakes;
         let is_queued = handshakes.push_initiation(
             path,

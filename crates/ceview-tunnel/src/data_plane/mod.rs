@@ -182,6 +182,24 @@ impl DataPlane {
         self.poll_relays(context);
     }
 
+    /// Sets the relays of all controllers, in the cluster's order. A node behind NAT stays reachable
+    /// at a second one, and `is_metered` spaces its keepalives out.
+    pub fn set_relays(
+        &mut self,
+        context: &mut Context<'_>,
+        relays: Vec<SocketAddr>,
+        is_metered: bool,
+    ) {
+        self.transport.relays.set_relays(relays, is_metered);
+        self.poll_relays(context);
+    }
+
+    /// Makes a node behind NAT send a keepalive now, which reveals a new public address.
+    pub fn check_public_address(&mut self, context: &mut Context<'_>) {
+        self.transport.relays.expedite_keepalive();
+        self.poll_relays(context);
+    }
+
     /// Must follow each `NodeView::set_endpoints` that returned true.
     pub fn handle_endpoints_change(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
         if let Some(state) = self.peers.get_mut(&peer_id) {

@@ -43,6 +43,7 @@ impl DataPlane {
         if change.has_rule_changes || edits.iter().any(Edit::affects_filter) {
             self.rule_version += 1;
             self.peerings.forget_refusals();
+            self.transport.relays.discard_waiting_packets();
             if !self.peers.is_empty() {
                 self.revocation_sweep.schedule(now);
             }

@@ -33,7 +33,8 @@ pub(crate) enum Frame<'a> {
         nonce: u64,
         binding: Binding,
     },
-    /// Updates the sender's address and passes `payload` on. A keepalive has no payload.
+    /// Updates the sender's address and passes `payload` on. Without a payload it is a keepalive if
+    /// the sender is the destination, and otherwise asks the destination for one.
     Forward {
         header: Header,
         payload: &'a [u8],

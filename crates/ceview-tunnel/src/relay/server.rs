@@ -15,11 +15,16 @@ const ADDRESS_LIFETIME: Duration = Duration::from_secs(90);
 /// A frame that is this much older than its sender's newest is a replay, not a reordered frame.
 const REORDER_WINDOW_NANOS: u64 = 2_000_000_000;
 
-/// What a relay reads from the replicated state.
+/// A node is not asked for a keepalive within this time of its last frame or the last request.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What a relay needs from its controller.
 pub trait RelayDirectory {
     /// Returns `None` for a node that does not exist or is revoked.
     fn get_keys(&mut self, node_id: NodeId) -> Option<Keys>;
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool;
+    /// Asks the node for a keepalive over its control connection, if this controller has that.
+    fn request_keepalive(&mut self, node_id: NodeId);
 }
 
 /// Forwards datagrams between peered nodes. It holds at most one entry for each node of the mesh.
@@ -33,13 +38,14 @@ struct Client {
     /// Derived once for each of the node's keys, so forged frames cause a bounded amount of work.
     frame_keys: SmallVec<[(WireguardKey, Option<FrameKey>); 2]>,
     location: Option<Location>,
+    keepalive_requested_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
 struct Location {
     address: SocketAddr,
     timestamp: u64,
-    expires_at: Instant,
+    heard_at: Instant,
 }
 
 impl RelayServer {
@@ -68,17 +74,38 @@ impl RelayServer {
                     let answer = header.encode_refusal();
                     output.append_datagram(sender, answer.len()).copy_from_slice(&answer);
                 } else if self.update_location(sender, &header, now)
-                    && !payload.is_empty()
+                    && header.destination != header.source
                     && directory.are_peered(header.source, header.destination)
-                    && let Some(target) = self.find_location(header.destination, now)
                 {
-                    let size = DELIVERY_HEADER_SIZE + payload.len();
-                    let buffer = output.append_datagram(target.address, size);
-                    buffer[..DELIVERY_HEADER_SIZE].copy_from_slice(&header.encode_delivery());
-                    buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
+                    match payload {
+                        [] => self.request_keepalive(directory, header.destination, now),
+                        _ => self.deliver_payload(&header, payload, now, output),
+                    }
                 }
             }
             _ => {}
+        }
+    }
+
+    fn deliver_payload(&self, header: &Header, payload: &[u8], now: Instant, output: &mut Output) {
+        let Some(target) = self.find_location(header.destination, now) else { return };
+        let buffer = output.append_datagram(target.address, DELIVERY_HEADER_SIZE + payload.len());
+        buffer[..DELIVERY_HEADER_SIZE].copy_from_slice(&header.encode_delivery());
+        buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
+    }
+
+    fn request_keepalive(
+        &mut self,
+        directory: &mut impl RelayDirectory,
+        node_id: NodeId,
+        now: Instant,
+    ) {
+        let client = self.clients.entry(node_id).or_default();
+        let heard_at = client.location.map(|location| location.heard_at);
+        let latest = heard_at.max(client.keepalive_requested_at);
+        if latest.is_none_or(|latest| now >= latest + MIN_REQUEST_INTERVAL) {
+            client.keepalive_requested_at = Some(now);
+            directory.request_keepalive(node_id);
         }
     }
 
@@ -112,12 +139,13 @@ impl RelayServer {
         {
             return location.timestamp - timestamp < REORDER_WINDOW_NANOS;
         }
-        let location = Location { address: sender, timestamp, expires_at: now + ADDRESS_LIFETIME };
+        let location = Location { address: sender, timestamp, heard_at: now };
         self.clients.entry(header.source).or_default().location = Some(location);
         true
     }
 
     fn find_location(&self, node_id: NodeId, now: Instant) -> Option<Location> {
-        self.clients.get(&node_id)?.location.filter(|location| now < location.expires_at)
+        let location = self.clients.get(&node_id)?.location;
+        location.filter(|location| now < location.heard_at + ADDRESS_LIFETIME)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::reachability::Arrival;
+use super::reachability::{Arrival, PathScope, request_keepalive};
 use super::session::{INITIATION_REUSE_TIME, Session, State};
 use super::{Tunnel, TunnelContext};
 use crate::DropReason;
@@ -36,6 +36,7 @@ impl Tunnel {
         is_path_trusted: bool,
     ) {
         let now = context.node.now;
+        let has_session = self.can_send(now);
         let index = self.find_initiated_index(keys, now).or_else(|| {
             let session = Session::create(context, keys, self.count_event())?;
             Some(self.insert_session(context.transport, session))
@@ -51,7 +52,15 @@ impl Tunnel {
             cipher.create_initiation(context.transport.clock.issue_timestamp(now))
         });
         *send_count += 1;
-        for path in self.reachability.list_paths(context.peer, is_path_trusted) {
+        let scope = if is_path_trusted {
+            PathScope::Current
+        } else if has_session || *send_count == 1 {
+            PathScope::Published
+        } else {
+            request_keepalive(context);
+            PathScope::AllRelays
+        };
+        for path in self.reachability.list_paths(context, scope) {
             context.transport.send_datagram(context.node, path, initiation);
         }
     }

@@ -113,15 +113,15 @@ impl Tunnel {
             return false;
         };
         let min_probe_interval = self.get_min_probe_interval(context);
-        self.needs_poll |= self.reachability.record_send(now, min_probe_interval);
+        self.needs_poll |= self.reachability.record_send(context.peer, now, min_probe_interval);
         let session = &mut self.sessions[index];
-        let Some(backup_path) = self.reachability.get_backup_path(context.peer, now) else {
+        let Some(paths) = self.reachability.list_packet_paths(context) else {
             return session.send_plaintext(context, path, packet);
         };
-        // The receiver's replay window discards the copy that arrives second.
+        // The receiver's replay window discards all but the first copy.
         let mut datagram = vec![0; get_datagram_size(packet.len())];
         let is_encrypted = session.cipher.encrypt(packet, now, |_| &mut datagram);
-        for path in [path, backup_path].into_iter().filter(|_| is_encrypted) {
+        for path in paths.into_iter().filter(|_| is_encrypted) {
             context.transport.send_datagram(context.node, path, &datagram);
         }
         is_encrypted

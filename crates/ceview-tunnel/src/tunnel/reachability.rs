@@ -16,6 +16,9 @@ use crate::transport::{Path, get_relay_path};
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A packet that follows the peer's last message this closely may be the end of an exchange.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(100);
+
 /// If either end has many peers, unanswered traffic more likely means overload than a lost path.
 /// Probes are then this much further apart for each peer, which bounds their total rate.
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_micros(500);
@@ -37,12 +40,16 @@ const MAX_HOLE_PUNCH_INTERVAL: Duration = Duration::from_secs(60);
 /// Inbound packets that are at most this far apart form a stream.
 const MAX_STREAM_INTERVAL: Duration = Duration::from_millis(1100);
 
+type Paths = SmallVec<[Path; 4]>;
+
 #[derive(Default)]
 pub(super) struct Reachability {
     /// Where the newest authentic message came from.
     pub path: Option<Path>,
     path_heard_at: Option<Instant>,
     unanswered_since: Option<Instant>,
+    /// When a probe starts even without another packet.
+    probes_at: Option<Instant>,
     probe: Option<Probe>,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
@@ -62,24 +69,42 @@ pub(super) struct Arrival {
 struct Probe {
     started_at: Instant,
     pings: Backoff,
+    /// The next packet takes every path, so that it does not wait for a retransmission timer.
+    is_copy_due: bool,
+}
+
+/// The paths on which a message is sent. Each scope includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PathScope {
+    Current,
+    /// The peer's addresses and its home relay.
+    Published,
+    /// For a peer behind NAT, also every relay that can be its standby.
+    AllRelays,
 }
 
 impl Reachability {
     /// Returns whether the tunnel needs a poll.
-    pub fn record_send(&mut self, now: Instant, min_probe_interval: Duration) -> bool {
+    pub fn record_send(&mut self, peer: &Peer, now: Instant, min_probe_interval: Duration) -> bool {
         let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
-        let unanswered_since = *self.unanswered_since.get_or_insert(now);
-        let is_probe_due = self.probe.is_none() && now >= unanswered_since + timeout;
-        if is_probe_due {
-            self.start_probe(now);
+        let due_at = *self.unanswered_since.get_or_insert(now) + timeout;
+        if self.probe.is_some() {
+            return false;
         }
-        is_probe_due
+        if now >= due_at {
+            self.start_probe(now);
+            return true;
+        }
+        // The way to a peer behind NAT takes longer to repair, so it cannot wait for TCP's backoff.
+        peer.endpoints.relay.is_some()
+            && self.path_heard_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY)
+            && self.probes_at.replace(due_at).is_none()
     }
 
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
         let Arrival { path, is_newest, is_ping } = arrival;
-        (self.unanswered_since, self.probe) = (None, None);
+        (self.unanswered_since, self.probes_at, self.probe) = (None, None, None);
         let is_adopted = match (self.path, path) {
             (None, _) => true,
             (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
@@ -109,26 +134,46 @@ impl Reachability {
     }
 
     pub fn start_probe(&mut self, now: Instant) {
-        self.probe.get_or_insert(Probe { started_at: now, pings: Backoff::default() });
+        self.probe.get_or_insert(Probe {
+            started_at: now,
+            pings: Backoff::default(),
+            is_copy_due: false,
+        });
     }
 
-    /// Returns the peer's relay while the direct path may have lost its NAT mapping.
-    pub fn get_backup_path(&self, peer: &Peer, now: Instant) -> Option<Path> {
-        get_relay_path(peer).filter(|&relay_path| {
-            self.path != Some(relay_path)
-                && self.path_heard_at.is_some_and(|at| now >= at + MAPPING_LIFETIME)
-        })
-    }
-
-    /// Lists the current path, and unless `is_path_trusted` every other that the peer has.
-    pub fn list_paths(&self, peer: &Peer, is_path_trusted: bool) -> SmallVec<[Path; 4]> {
-        let mut paths: SmallVec<_> = self.path.into_iter().collect();
-        if !is_path_trusted || paths.is_empty() {
-            let direct = peer.endpoints.direct.iter().copied().map(Path::Direct);
-            paths
-                .extend(direct.chain(get_relay_path(peer)).filter(|&path| Some(path) != self.path));
+    /// Lists the paths for an IP packet, or returns `None` if the current one is enough.
+    pub fn list_packet_paths(&mut self, context: &TunnelContext<'_, '_>) -> Option<Paths> {
+        let relay_path = get_relay_path(context.peer)?;
+        if self.probe.as_mut().is_some_and(|probe| std::mem::take(&mut probe.is_copy_due)) {
+            return Some(self.list_paths(context, PathScope::AllRelays));
         }
+        // The current path may have lost its NAT mapping.
+        let is_stale =
+            self.path_heard_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME);
+        let path = self.path.filter(|&path| is_stale && path != relay_path)?;
+        Some([path, relay_path].into_iter().collect())
+    }
+
+    pub fn list_paths(&self, context: &TunnelContext<'_, '_>, scope: PathScope) -> Paths {
+        let mut paths: Paths = self.path.into_iter().collect();
+        if scope == PathScope::Current && !paths.is_empty() {
+            return paths;
+        }
+        let (endpoints, peer_id) = (&context.peer.endpoints, context.peer.record.id);
+        let standbys = context.transport.relays.get_relays().iter().copied().filter(|&relay| {
+            scope == PathScope::AllRelays && endpoints.relay.is_some_and(|home| home != relay)
+        });
+        let relayed = standbys.chain(endpoints.relay).map(|relay| Path::Relayed { relay, peer_id });
+        let direct = endpoints.direct.iter().copied().map(Path::Direct);
+        paths.extend(direct.chain(relayed).filter(|&path| Some(path) != self.path));
         paths
+    }
+}
+
+/// Has the peer's controller ask it for a keepalive, in case its NAT has dropped its UDP mappings.
+pub(super) fn request_keepalive(context: &mut TunnelContext<'_, '_>) {
+    if let Some(path) = get_relay_path(context.peer) {
+        context.transport.send_datagram(context.node, path, &[]);
     }
 }
 
@@ -153,8 +198,8 @@ impl Tunnel {
         self.poll_hole_punch(context, deadline);
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
-            self.send_pong(context);
             context.transport.relays.expedite_keepalive();
+            self.send_pong(context);
         }
     }
 
@@ -173,7 +218,12 @@ impl Tunnel {
             if let State::Keyed { pings } = &mut self.sessions[index].state
                 && let Some(round) = pings.take_round(deadline, first_interval, MAX_RETRY_INTERVAL)
             {
-                let paths = self.reachability.list_paths(context.peer, round == 0);
+                let scope = match round {
+                    0 => PathScope::Current,
+                    1 => PathScope::Published,
+                    _ => PathScope::AllRelays,
+                };
+                let paths = self.reachability.list_paths(context, scope);
                 self.send_pings(context, index, paths);
             }
         }
@@ -184,6 +234,9 @@ impl Tunnel {
         let first_interval = self.get_retry_interval().max(min_interval);
         let max_interval = MAX_RETRY_INTERVAL.max(min_interval);
         let index = self.find_sending_index(deadline.now);
+        if self.reachability.probes_at.take_if(|at| deadline.has_passed(*at)).is_some() {
+            self.reachability.start_probe(deadline.now);
+        }
         let Some(probe) = &mut self.reachability.probe else { return };
         let is_expired = deadline.has_passed(probe.started_at + PROBE_TIMEOUT);
         let Some(index) = index.filter(|_| !is_expired) else {
@@ -193,11 +246,18 @@ impl Tunnel {
         if deadline.has_passed(probe.started_at + SUSPECT_TIMEOUT) {
             self.sessions.iter_mut().for_each(|session| session.is_suspect |= session.is_live());
         }
-        if probe.pings.take_round(deadline, first_interval, max_interval).is_some() {
-            let paths = self.reachability.list_paths(context.peer, false);
-            self.send_pings(context, index, paths);
-            context.transport.relays.expedite_keepalive();
+        let Some(round) = probe.pings.take_round(deadline, first_interval, max_interval) else {
+            return;
+        };
+        // One-way traffic causes a first round twice a second, which has to stay cheap.
+        let scope = if round == 0 { PathScope::Published } else { PathScope::AllRelays };
+        if scope == PathScope::AllRelays {
+            probe.is_copy_due = true;
+            request_keepalive(context);
         }
+        context.transport.relays.expedite_keepalive();
+        let paths = self.reachability.list_paths(context, scope);
+        self.send_pings(context, index, paths);
     }
 
     /// Pings the peer's direct addresses while traffic is relayed. The peer does the same, and each

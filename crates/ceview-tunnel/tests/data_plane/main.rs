@@ -7,5 +7,6 @@ mod keys;
 mod nat;
 mod overload;
 mod peerings;
+mod relay_failover;
 mod robustness;
 mod support;

@@ -3,8 +3,6 @@
 use std::net::SocketAddr;
 
 use ceview_model::{NodeId, Operation};
-use ceview_tunnel::PrivateKey;
-use ceview_tunnel::relay::RelayServer;
 
 use crate::support::NatKind::{PortRestricted, Symmetric};
 use crate::support::packets::build_udp;
@@ -29,7 +27,7 @@ fn only_a_node_behind_nat_pays_for_keepalives() {
     assert_eq!(network[0].get_wakeup(), None);
     network[1].wire_byte_count = 0;
     network.run_for(seconds(24 * 3600));
-    assert_eq!(network[1].wire_byte_count, 207_360);
+    assert_eq!(network[1].wire_byte_count, 414_720);
 }
 
 #[test]
@@ -67,15 +65,6 @@ fn rebinding_costs_under_two_seconds_without_a_controller() {
 }
 
 #[test]
-fn idle_gateway_is_reachable_again_after_its_next_keepalive() {
-    let mut network = create_network([None, Some(Symmetric)]);
-    network[1].nat = Some(Nat::new(Symmetric, 99));
-    network.run_for(seconds(26));
-    assert_eq!(network[1].endpoints.direct[1].ip(), std::net::IpAddr::from([203, 0, 113, 99]));
-    assert_eq!(network.echo_for(seconds(1)).lost_count, 0);
-}
-
-#[test]
 fn relayed_tunnel_survives_a_rotation_and_a_relay_restart() {
     let mut network = create_network([Some(Symmetric); 2]);
     network.echo_for(seconds(1));
@@ -87,7 +76,7 @@ fn relayed_tunnel_survives_a_rotation_and_a_relay_restart() {
         }
     });
     assert_eq!(report.lost_count, 0);
-    network.relay = Some(RelayServer::new(PrivateKey::from_bytes([9; 32])));
+    network.restart_relay(RELAY);
     let report = network.run_echoes(&[(0, 1), (1, 0)], millis(20), seconds(5), |_, _| {});
     assert!(report.max_gap < millis(500), "{report:?}");
 }
@@ -113,7 +102,7 @@ fn one_way_traffic_to_a_gateway_leaves_the_relay() {
 #[test]
 fn direct_path_needs_no_relay() {
     let mut network = create_network([None, Some(Symmetric)]);
-    network.relay = None;
+    network.relays.clear();
     let report = network.run_echoes(&[(1, 0)], seconds(45), seconds(900), |_, _| {});
     assert_eq!(report.lost_count, 0);
 }

@@ -125,6 +125,7 @@ async fn run_nodes(arguments: Arguments) -> anyhow::Result<()> {
         exit = exits.next() => exit,
         () = server.serve(services.clone()) => None,
         () = log_progress(&services.nodes) => None,
+        () = watch_routes(&services.nodes) => None,
     };
     if let Some(apps) = &services.apps {
         apps.reset_connections().await;
@@ -152,6 +153,16 @@ fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
         ..NodeConfig::new(name, token.clone())
     };
     names.into_iter().map(build_config).collect()
+}
+
+/// Lets a single node react at once to a new address of the machine. Never returns.
+async fn watch_routes(nodes: &[NodeHandle]) {
+    if let [node] = nodes
+        && let Err(error) = ceview_agent::watch_routes(node).await
+    {
+        tracing::warn!(%error, "cannot watch the routes, so only keepalives detect a new address");
+    }
+    std::future::pending().await
 }
 
 /// Logs each state change of a single node, or when all of many nodes are up. Never returns.

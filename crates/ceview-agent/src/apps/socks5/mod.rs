@@ -48,7 +48,11 @@ async fn serve_association(
 ) -> io::Result<()> {
     let address = (control.local_addr()?.ip(), 0);
     let bind_sockets = async {
-        io::Result::Ok((reserve_descriptor()?, UdpSocket::bind(address).await?, sockets.bind_udp(0)?))
+        io::Result::Ok((
+            reserve_descriptor()?,
+            UdpSocket::bind(address).await?,
+            sockets.bind_udp(0)?,
+        ))
     };
     let (_permit, relay, mesh) = match bind_sockets.await {
         Ok((permit, relay, mesh)) => (permit, relay, Arc::new(mesh)),

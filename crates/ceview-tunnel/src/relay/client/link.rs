@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 
+use crate::engine::get_datagram_size;
 use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header, encode_query};
 use crate::time::{Backoff, Deadline, TimestampClock};
 use crate::{Context, PrivateKey};
@@ -18,6 +19,8 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 /// After this time without a frame, the NAT may have assigned another public address.
 const BINDING_LIFETIME: Duration = Duration::from_secs(28);
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(120);
+
+const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
 const MAX_WAITING_COUNT: usize = 64;
 const WAITING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,7 +52,10 @@ pub(super) struct Link {
     waiting: VecDeque<(NodeId, Box<[u8]>, Instant)>,
     /// `None` if no frame has been sent under the current binding.
     last_sent_at: Option<Instant>,
+    /// The time of the newest payload or binding.
     last_used_at: Instant,
+    /// Holds until the next frame.
+    is_keepalive_expedited: bool,
 }
 
 impl Link {
@@ -63,6 +69,7 @@ impl Link {
             waiting: VecDeque::new(),
             last_sent_at: None,
             last_used_at: now,
+            is_keepalive_expedited: false,
         }
     }
 
@@ -75,7 +82,28 @@ impl Link {
     }
 
     pub fn has_expired(&self, deadline: &mut Deadline) -> bool {
-        deadline.has_passed(self.last_used_at + UNUSED_LINK_TIMEOUT)
+        self.is_unused_for(UNUSED_LINK_TIMEOUT, deadline)
+    }
+
+    pub fn is_unused_for(&self, duration: Duration, deadline: &mut Deadline) -> bool {
+        deadline.has_passed(self.last_used_at + duration)
+    }
+
+    /// Returns `None` if the link cannot send, or has not under its current binding.
+    pub fn get_last_send_time(&self) -> Option<Instant> {
+        self.get_credentials().and(self.last_sent_at)
+    }
+
+    pub fn expedite_keepalive(&mut self) {
+        self.is_keepalive_expedited = true;
+    }
+
+    pub fn discard_waiting_packets(&mut self) {
+        self.waiting.retain(|(_, payload, _)| !is_packet_datagram(payload));
+    }
+
+    pub fn send_keepalive(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
+        self.allocate_payload(context, clock, context.view.local.id, 0);
     }
 
     pub fn start_query(&mut self) {
@@ -124,7 +152,7 @@ impl Link {
         let source = context.view.local.id;
         let mut header = Header { source, destination, timestamp, tag: Default::default() };
         header.tag = key.compute_tag(&header, public_address);
-        self.last_sent_at = Some(context.now);
+        (self.last_sent_at, self.is_keepalive_expedited) = (Some(context.now), false);
         let frame = context.output.append_datagram(self.relay, HEADER_SIZE + size);
         frame[..HEADER_SIZE].copy_from_slice(&header.encode_forward());
         &mut frame[HEADER_SIZE..]
@@ -144,7 +172,7 @@ impl Link {
                 if previous.is_some_and(|previous| previous.relay_key != binding.relay_key) {
                     self.forget_key();
                 }
-                self.last_sent_at = None;
+                (self.last_sent_at, self.last_used_at) = (None, now);
                 true
             }
             Frame::Refusal(header) => {
@@ -184,10 +212,10 @@ impl Link {
             self.allocate_payload(context, clock, destination, payload.len())
                 .copy_from_slice(&payload);
         }
-        if let Some(interval) = keepalive_interval
-            && self.last_sent_at.is_none_or(|sent_at| deadline.has_passed(sent_at + interval))
-        {
-            self.allocate_payload(context, clock, context.view.local.id, 0);
+        let Some(interval) = keepalive_interval else { return };
+        let timeout = if self.is_keepalive_expedited { MIN_KEEPALIVE_INTERVAL } else { interval };
+        if self.last_sent_at.is_none_or(|sent_at| deadline.has_passed(sent_at + timeout)) {
+            self.send_keepalive(context, clock);
             deadline.record(Some(context.now + interval));
         }
     }
@@ -219,6 +247,13 @@ impl Link {
             _ => None,
         }
     }
+}
+
+/// Returns whether `datagram` is a WireGuard transport message that is long enough for an IP packet.
+fn is_packet_datagram(datagram: &[u8]) -> bool {
+    const TRANSPORT_TYPE: u8 = 4;
+    const IPV4_HEADER_SIZE: usize = 20;
+    datagram.len() >= get_datagram_size(IPV4_HEADER_SIZE) && datagram[0] == TRANSPORT_TYPE
 }
 
 /// Timestamps never repeat, so their keyed hashes are unique and unpredictable.

@@ -1,6 +1,7 @@
 //! A node's side of the relay protocol, and the discovery of its public address.
 
 mod link;
+mod standby;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -12,11 +13,18 @@ use crate::engine::Keyring;
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, Event};
 use link::Link;
+use standby::{CHECK_INTERVAL, Standby};
 
-/// Below the 30 s after which the strictest common NATs drop a UDP mapping. A keepalive has 60
-/// bytes with its IPv4 and UDP headers and gets no answer, which makes 207 KB a day.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
-const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+/// The time between keepalives to one relay. The home and the standby relay take turns, so a new
+/// public address is noticed within half of it.
+///
+/// The metered interval is below the 30 s after which the strictest common NATs drop a UDP mapping.
+/// A keepalive has 60 bytes with its IPv4 and UDP headers and no answer: 415 KB a day for both.
+const METERED_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Every node takes its standby from this many relays, and looks for its peers at all of them.
+const MAX_RELAY_COUNT: usize = 8;
 
 /// A node that moves to another controller stays reachable at the previous relay for this long,
 /// because its peers learn of the move later.
@@ -30,11 +38,15 @@ pub(crate) struct RelayClient {
     /// The relay that reports the public address, and at which a node behind NAT can be reached.
     home: Option<SocketAddr>,
     previous_home: Option<(SocketAddr, Instant)>,
-    /// One for each relay in use: the home relay and those of peers.
+    /// Peers reach a node behind NAT here when its home relay fails.
+    standby: Standby,
+    /// The relays of the first `MAX_RELAY_COUNT` controllers.
+    relays: Vec<SocketAddr>,
+    keepalive_interval: Duration,
+    /// One for each relay in use: the node's own and those of peers.
     links: Vec<Link>,
     /// What was last announced, or `None` before the first `set_network`.
     endpoints: Option<Endpoints>,
-    is_keepalive_expedited: bool,
     has_moved: bool,
     nonce_key: [u8; 32],
     needs_poll: bool,
@@ -47,9 +59,11 @@ impl RelayClient {
             local_addresses: Vec::new(),
             home: None,
             previous_home: None,
+            standby: Standby::default(),
+            relays: Vec::new(),
+            keepalive_interval: METERED_KEEPALIVE_INTERVAL,
             links: Vec::new(),
             endpoints: None,
-            is_keepalive_expedited: false,
             has_moved: false,
             nonce_key,
             needs_poll: false,
@@ -61,8 +75,21 @@ impl RelayClient {
         self.endpoints.as_ref().is_some_and(|endpoints| endpoints.relay.is_some())
     }
 
-    pub fn is_home(&self, relay: SocketAddr) -> bool {
-        self.home == Some(relay)
+    pub fn is_controller(&self, relay: SocketAddr) -> bool {
+        self.home == Some(relay) || self.relays.contains(&relay)
+    }
+
+    /// Returns the relays among which each peer behind NAT has its standby.
+    pub fn get_relays(&self) -> &[SocketAddr] {
+        &self.relays
+    }
+
+    pub fn set_relays(&mut self, mut relays: Vec<SocketAddr>, is_metered: bool) {
+        relays.truncate(MAX_RELAY_COUNT);
+        self.relays = relays;
+        self.keepalive_interval =
+            if is_metered { METERED_KEEPALIVE_INTERVAL } else { KEEPALIVE_INTERVAL };
+        self.needs_poll |= self.is_behind_nat();
     }
 
     pub fn has_link(&self, relay: SocketAddr) -> bool {
@@ -93,10 +120,17 @@ impl RelayClient {
         self.announce_endpoints(context);
     }
 
-    /// Sends the next keepalive soon, so that a rebound NAT mapping is noticed.
+    /// Sends the next keepalive to the home relay soon, so that a rebound NAT mapping is noticed.
     pub fn expedite_keepalive(&mut self) {
-        self.is_keepalive_expedited = self.is_behind_nat();
-        self.needs_poll |= self.is_keepalive_expedited;
+        if let Some(home) = self.home.filter(|_| self.is_behind_nat()) {
+            self.links.iter_mut().filter(|it| it.relay == home).for_each(Link::expedite_keepalive);
+            self.needs_poll = true;
+        }
+    }
+
+    /// Drops the packets that wait for a relay, because they passed an earlier rule set (R4).
+    pub fn discard_waiting_packets(&mut self) {
+        self.links.iter_mut().for_each(Link::discard_waiting_packets);
     }
 
     /// Returns a buffer of `size` bytes that `relay` forwards to `peer_id`.
@@ -115,7 +149,17 @@ impl RelayClient {
 
     /// Handles a `Binding` or a `Refusal`. Returns false if it answers nothing that was sent.
     pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) -> bool {
-        let is_valid = self.links.iter_mut().any(|link| link.handle_frame(frame, context.now));
+        let mut has_new_address = false;
+        let is_valid = self.links.iter_mut().any(|link| {
+            let address = link.get_public_address();
+            let is_valid = link.handle_frame(frame, context.now);
+            has_new_address = address.is_some() && address != link.get_public_address();
+            is_valid
+        });
+        // A NAT that has dropped one mapping has probably dropped the others.
+        if has_new_address {
+            self.links.iter_mut().for_each(Link::expedite_keepalive);
+        }
         if is_valid {
             self.needs_poll = true;
             self.announce_endpoints(context);
@@ -155,29 +199,68 @@ impl RelayClient {
         }
         let mut deadline = Deadline::new(now);
         self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
-        let homes = [self.home, self.previous_home.map(|(relay, _)| relay)];
-        let is_expedited = std::mem::take(&mut self.is_keepalive_expedited);
-        let keepalive_interval = self.is_behind_nat().then_some(if is_expedited {
-            MIN_KEEPALIVE_INTERVAL
-        } else {
-            KEEPALIVE_INTERVAL
-        });
+        self.poll_standby(context, &mut deadline);
+        let own_relays =
+            [self.home, self.standby.relay, self.previous_home.map(|(relay, _)| relay)];
+        let keepalive_interval = self.is_behind_nat().then_some(self.keepalive_interval);
         self.links.retain_mut(|link| {
-            let is_home = homes.contains(&Some(link.relay));
-            if !is_home && link.has_expired(&mut deadline) {
+            let is_own = own_relays.contains(&Some(link.relay));
+            if !is_own && link.has_expired(&mut deadline) {
                 return false;
             }
-            let keepalive_interval = keepalive_interval.filter(|_| is_home);
+            let keepalive_interval = keepalive_interval.filter(|_| is_own);
             link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval);
             true
         });
+        if self.is_behind_nat() {
+            self.stagger_keepalives(context, clock, &mut deadline);
+        }
         self.deadline = deadline.next;
+    }
+
+    fn poll_standby(&mut self, context: &Context<'_>, deadline: &mut Deadline) {
+        let mut link = self.links.iter_mut().find(|link| Some(link.relay) == self.standby.relay);
+        if let Some(link) = &mut link
+            && !link.is_querying()
+            && link.is_unused_for(CHECK_INTERVAL, deadline)
+        {
+            link.start_query();
+        }
+        let has_answered = link.is_some_and(|link| !link.is_querying());
+        let (home, is_behind_nat) = (self.home, self.is_behind_nat());
+        let candidates =
+            self.relays.iter().copied().filter(|&relay| is_behind_nat && Some(relay) != home);
+        let offset = context.view.local.id.0 as usize;
+        if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
+            self.get_link(relay, context.now).start_query();
+        }
+    }
+
+    /// Sends a keepalive to the home or the standby relay, whichever has waited longer, once
+    /// neither has had a frame for half of the interval.
+    fn stagger_keepalives(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        deadline: &mut Deadline,
+    ) {
+        let (relays, interval) = ([self.home, self.standby.relay], self.keepalive_interval / 2);
+        let get_send_time =
+            |link: &Link| link.get_last_send_time().filter(|_| relays.contains(&Some(link.relay)));
+        let Some(newest) = self.links.iter().filter_map(get_send_time).max() else { return };
+        let links = self.links.iter_mut().filter_map(|link| Some((get_send_time(link)?, link)));
+        if deadline.has_passed(newest + interval)
+            && let Some((_, link)) = links.min_by_key(|&(sent_at, _)| sent_at)
+        {
+            link.send_keepalive(context, clock);
+            deadline.record(Some(context.now + interval));
+        }
     }
 
     fn get_link(&mut self, relay: SocketAddr, now: Instant) -> &mut Link {
         let index = self.links.iter().position(|link| link.relay == relay).unwrap_or_else(|| {
             if self.links.len() >= MAX_LINK_COUNT {
-                let oldest = self.links.iter().position(|link| Some(link.relay) != self.home);
+                let oldest = self.links.iter().position(|link| !self.is_controller(link.relay));
                 self.links.remove(oldest.unwrap_or(0));
             }
             self.links.reserve_exact(1);

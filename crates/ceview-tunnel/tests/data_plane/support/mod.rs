@@ -4,7 +4,7 @@ mod nat;
 mod node;
 pub mod packets;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -22,8 +22,12 @@ pub use nat::{Nat, NatKind};
 pub use node::{Node, get_new_address, get_old_address};
 
 pub const ECHO_PORT: u16 = 7;
-pub const RELAY: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(RELAY_IP), 7000);
-const RELAY_IP: std::net::Ipv4Addr = std::net::Ipv4Addr::new(198, 51, 100, 1);
+pub const RELAYS: [SocketAddr; 3] = [build_relay(1), build_relay(2), build_relay(3)];
+pub const RELAY: SocketAddr = RELAYS[0];
+
+const fn build_relay(host: u8) -> SocketAddr {
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(198, 51, 100, host)), 7000)
+}
 
 pub const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -71,10 +75,13 @@ pub struct Network {
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
-    pub relay: Option<RelayServer>,
+    /// The relays that run.
+    pub relays: BTreeMap<SocketAddr, RelayServer>,
     pub rng: StdRng,
     started_at: Instant,
     in_flight: BTreeMap<(Instant, u64), Datagram>,
+    /// When each request from a controller reaches its node.
+    keepalive_requests: BTreeSet<(Instant, usize)>,
     datagram_count: u64,
 }
 
@@ -100,6 +107,12 @@ impl RelayDirectory for Network {
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
         self[first.0 as usize].view.peers.contains_key(&second)
     }
+
+    fn request_keepalive(&mut self, node_id: NodeId) {
+        if self[node_id.0 as usize].has_controller {
+            self.keepalive_requests.insert((self.now + self.delay, node_id.0 as usize));
+        }
+    }
 }
 
 impl Network {
@@ -116,7 +129,11 @@ impl Network {
             is_blocked: |_| false,
             step_time: Duration::from_micros(200),
             capture: None,
-            relay: Some(RelayServer::new(PrivateKey::from_bytes(rng.random()))),
+            relays: BTreeMap::from([(
+                RELAY,
+                RelayServer::new(PrivateKey::from_bytes(rng.random())),
+            )]),
+            keepalive_requests: BTreeSet::new(),
             rng,
             started_at: now,
             in_flight: BTreeMap::new(),
@@ -262,6 +279,11 @@ impl Network {
         });
     }
 
+    /// Starts the relay at `address` with a new key and no state.
+    pub fn restart_relay(&mut self, address: SocketAddr) {
+        self.relays.insert(address, RelayServer::new(PrivateKey::from_bytes(self.rng.random())));
+    }
+
     pub fn count_initiations(&self) -> u64 {
         self.nodes.iter().map(|node| node.data_plane.get_counters().initiation_count).sum()
     }
@@ -273,7 +295,9 @@ impl Network {
             let arrival = self.in_flight.first_key_value().map(|(&(at, _), _)| (at, None));
             let wakeups = (self.nodes.iter().enumerate())
                 .filter_map(|(index, node)| Some((node.get_wakeup()?, Some(index))));
-            let Some((at, index)) = wakeups.chain(arrival).min().filter(|&(at, _)| at <= end)
+            let request = self.keepalive_requests.first().map(|&(at, index)| (at, Some(index)));
+            let Some((at, index)) =
+                wakeups.chain(arrival).chain(request).min().filter(|&(at, _)| at <= end)
             else {
                 return self.now = end;
             };
@@ -353,7 +377,9 @@ impl Network {
 
     fn wake(&mut self, index: usize) {
         let (now, step_time, node) = (self.now, self.step_time, &mut self.nodes[index]);
-        if node.data_plane.has_handshake_work() && node.busy_until <= now {
+        if self.keepalive_requests.remove(&(now, index)) {
+            self.call(index, DataPlane::check_public_address);
+        } else if node.data_plane.has_handshake_work() && node.busy_until <= now {
             node.busy_until = now + step_time;
             self.call(index, DataPlane::step_handshake);
         } else {
@@ -364,13 +390,13 @@ impl Network {
     fn deliver_datagram(&mut self) {
         let Datagram { source, destination, bytes } = self.in_flight.pop_first().unwrap().1;
         let now = self.now;
-        if let Some(mut relay) = self.relay.take_if(|_| destination == RELAY) {
+        if let Some(mut relay) = self.relays.remove(&destination) {
             let mut output = Output::default();
             relay.handle_datagram(self, source, &bytes, now, &mut output);
-            self.relay = Some(relay);
+            self.relays.insert(destination, relay);
             for transmit in output.iter_transmits() {
                 assert!(transmit.contents.len() <= bytes.len(), "the relay amplifies");
-                self.inject(RELAY, transmit.destination, transmit.contents);
+                self.inject(destination, transmit.destination, transmit.contents);
             }
         } else if let Some(index) =
             self.nodes.iter().position(|node| node.accepts(source, destination, now))

@@ -1,0 +1,57 @@
+//! Notices that the machine has another address, which no byte on the network has to pay for.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use nix::sys::socket::{
+    AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType, bind, recv, socket,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::NodeHandle;
+
+const GROUPS: libc::c_int = libc::RTMGRP_IPV4_IFADDR
+    | libc::RTMGRP_IPV4_ROUTE
+    | libc::RTMGRP_IPV6_IFADDR
+    | libc::RTMGRP_IPV6_ROUTE;
+
+/// Tells `node` whenever the kernel's addresses or routes change. Returns only on an error.
+pub async fn watch_routes(node: &NodeHandle) -> io::Result<()> {
+    let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+    let netlink = socket(AddressFamily::Netlink, SockType::Raw, flags, SockProtocol::NetlinkRoute)?;
+    bind(netlink.as_raw_fd(), &NetlinkAddr::new(0, GROUPS as u32))?;
+    // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+    let netlink = unsafe { AsyncFd::register(netlink) }?;
+    loop {
+        let mut guard = netlink.ready(Interest::READABLE | Interest::ERROR).await?;
+        guard.clear_ready();
+        while discard_notification(netlink.get_ref())? {}
+        node.handle_route_change().await;
+    }
+}
+
+/// Returns false if there is none. The content does not matter, and neither does an overrun.
+fn discard_notification(netlink: &OwnedFd) -> io::Result<bool> {
+    match recv(netlink.as_raw_fd(), &mut [0], MsgFlags::empty()) {
+        Ok(_) | Err(nix::Error::ENOBUFS) => Ok(true),
+        Err(nix::Error::EAGAIN) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Returns the source address of the route to `remote`. It sends nothing.
+pub(crate) fn find_source_address(remote: SocketAddr) -> io::Result<IpAddr> {
+    let socket = bind_unspecified(remote)?;
+    socket.connect(remote)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+/// Binds a UDP socket of the family of `remote` to a free port.
+pub(crate) fn bind_unspecified(remote: SocketAddr) -> io::Result<UdpSocket> {
+    match remote {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }
+}
