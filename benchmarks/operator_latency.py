@@ -175,14 +175,14 @@ def plan_agents(node_count: int) -> dict[str, int]:
     return {f"n{index}": size for index, size in enumerate(sizes)} | {"gateway": gateway_count}
 
 
-def render_inventory(agents: dict[str, int]) -> str:
+def render_inventory(agents: dict[str, int], has_roles: bool) -> str:
     names = [f"{agent}-{number}" for agent, size in agents.items() for number in range(1, size + 1)]
     rows = ["name,address,tags"]
     for index, name in enumerate(names):
         site = index % SITE_COUNT
         role = "server" if index < len(names) * SITE_SERVER_SHARE else "scanner"
         role = "gateway" if name.startswith("gateway") else role
-        tags = f"tag:fleet tag:{role} tag:site-{site}-{role}"
+        tags = f"tag:fleet tag:{role} tag:site-{site}-{role}" if has_roles else "tag:fleet"
         rows.append(f"{name},10.10.{site}.{index // SITE_COUNT + 1},{tags}")
     return "\n".join(rows) + "\n"
 
@@ -236,7 +236,8 @@ def print_table(title: str, samples: dict[str, list[float]]) -> None:
 def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count: int) -> float:
     """Returns the time of the slowest read or dry run."""
     agents = plan_agents(node_count)
-    (cluster.directory / "inventory.csv").write_text(render_inventory(agents))
+    (cluster.directory / "reservations.csv").write_text(render_inventory(agents, has_roles=False))
+    (cluster.directory / "inventory.csv").write_text(render_inventory(agents, has_roles=True))
     (cluster.directory / "policy.hujson").write_text(render_policy(rule_count, 7000))
     (cluster.directory / "edited.hujson").write_text(render_policy(rule_count, 7001))
     (cluster.directory / "empty.hujson").write_text("{}")
@@ -245,13 +246,13 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
     def time_write(line: str) -> None:
         writes.setdefault(line, []).append(measure_ms(partial(cluster.run_command, line)))
 
-    time_write("inventory import inventory.csv")
+    time_write("inventory import reservations.csv")
     processes = {
         name: cluster.start_agent(name, size, index)
         for index, (name, size) in enumerate(agents.items())
     }
     cluster.wait_for_live_count(node_count)
-    time_write("policy apply policy.hujson --wait complete")
+    time_write("policy apply policy.hujson --inventory inventory.csv --wait complete")
     for _, line in itertools.product(range(run_count), WRITE_COMMANDS):
         time_write(line)
     processes["gateway"].kill()

@@ -65,11 +65,8 @@ search reports are declarations of routes and types.
 
 ## Left as it is
 
-- A removed node keeps its slot in the node table, and a revoked token its entry. A fleet of
-  short-lived nodes grows the state without bound.
 - A node without peers that renews its lease and never acknowledges keeps 16 bytes of history hash
   for each generation.
-- A token with tags can claim any imported row that has those tags and more (`docs/cli.md`).
 - The proxies and `--expose` limit their TCP connections only by the open-file limit, which the
   control connection shares.
 - 512 idle unauthenticated connections block a controller's API for 60 s at a time.

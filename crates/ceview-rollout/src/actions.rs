@@ -97,6 +97,12 @@ impl Mesh {
                 }
                 (None, self.set_settings(settings)?)
             }
+            Action::UpgradeToVersion2 => {
+                if !self.upgrade_to_version_2() {
+                    return Ok(None);
+                }
+                (None, "upgrade the mesh state to version 2".into())
+            }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {

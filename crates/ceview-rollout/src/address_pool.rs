@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{AddressPlan, ClusterTime, Refusal};
 
 const MAX_RETIRED_PLAN_COUNT: usize = 16;
+/// Above this count, the older half of the freed addresses counts as never used.
+const MAX_QUARANTINE_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AddressPool {
@@ -81,6 +83,14 @@ impl AddressPool {
     pub fn release(&mut self, address: Ipv4Addr, now: ClusterTime) {
         Arc::make_mut(&mut self.owners).remove(&address);
         Arc::make_mut(&mut self.quarantine).insert(address, now);
+    }
+
+    pub fn trim_quarantine(&mut self) {
+        if self.quarantine.len() > MAX_QUARANTINE_COUNT {
+            let mut freed = Vec::from_iter(self.quarantine.iter().map(|(&it, &at)| (it, at)));
+            freed.sort_by_key(|&(_, freed_at)| std::cmp::Reverse(freed_at));
+            self.quarantine = Arc::new(freed.into_iter().take(MAX_QUARANTINE_COUNT / 2).collect());
+        }
     }
 
     /// Finds an unowned address in `range` outside `excluded`, without assigning it.

@@ -36,6 +36,10 @@ impl AdmissionRequest {
     }
 
     pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
+        // A restore has replaced these controllers, so not even their revocations count (R21).
+        if let Some(head) = self.hello.head.filter(|head| head.epoch > mesh.head().epoch) {
+            return Admission::Reject(Rejection::DifferentHistory(head.generation));
+        }
         let Some(&node_id) =
             self.proven_keys.iter().find_map(|key| mesh.nodes.by_identity_key.get(key))
         else {
@@ -46,7 +50,7 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::Revoked);
         }
         // A head from an earlier epoch says nothing about this history.
-        let head = self.hello.head.filter(|head| head.epoch >= mesh.head().epoch);
+        let head = self.hello.head.filter(|head| head.epoch == mesh.head().epoch);
         if let Some(head) = head.filter(|&head| !is_compatible(mesh, head)) {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
@@ -125,8 +129,7 @@ impl AdmissionRequest {
 
 /// Returns whether this replica has reached `head`, and by the same history where it can tell.
 fn is_compatible(mesh: &Mesh, head: Head) -> bool {
-    head.epoch == mesh.head().epoch
-        && head.generation <= mesh.head().generation
+    head.generation <= mesh.head().generation
         && mesh.log.get_hash(head.generation).is_none_or(|hash| hash == head.hash)
 }
 

@@ -61,7 +61,7 @@ pub struct Change {
     pub is_cut_off_approved: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
-    /// `None` on a rule change that went straight to `Complete` past a silent node (R8).
+    /// Later than `ended_unix_ms` on a rule change that completed past a silent node (R8).
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
 }
@@ -146,6 +146,7 @@ impl Mesh {
             && let Some(&oldest) = changes.all.keys().find(|id| !changes.open.contains(id))
         {
             changes.all.remove(&oldest);
+            self.enforcements.remove(&oldest);
         }
         id
     }
@@ -156,18 +157,30 @@ impl Mesh {
         change.audience_count = self.log.get_pending(generation).len();
         change.started_unix_ms = Some(self.clock.unix_ms());
         self.advance_state(id, ChangeState::Running);
+        self.track_enforcement(id);
     }
 
     /// A change that is being undone never becomes enforced.
     pub(crate) fn mark_enforced(&mut self, id: ChangeId) {
         let change = self.changes.get(id);
-        if change.state < ChangeState::Enforced && !change.is_aborting {
-            self.changes.get_mut(id).enforced_unix_ms = Some(self.clock.unix_ms());
+        if change.enforced_unix_ms.is_some() || change.is_aborting {
+            return;
+        }
+        self.enforcements.remove(&id);
+        let change = self.changes.get_mut(id);
+        change.enforced_unix_ms = Some(self.clock.unix_ms());
+        if change.state < ChangeState::Enforced {
             self.advance_state(id, ChangeState::Enforced);
         }
     }
 
     pub(crate) fn mark_ended(&mut self, id: ChangeId) {
+        // Only a rule change can complete while a reachable node has not acknowledged it.
+        if self.changes.get(id).kind != ChangeKind::Policy
+            && self.enforcements.remove(&id).is_some()
+        {
+            self.mark_enforced(id);
+        }
         self.changes.open.remove(&id);
         let change = self.changes.get_mut(id);
         change.ended_unix_ms = Some(self.clock.unix_ms());

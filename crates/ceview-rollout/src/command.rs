@@ -183,6 +183,9 @@ pub enum Action {
     Refuse(Refusal),
     /// Only writes this message to the audit log, for a request about the controllers themselves.
     Audit(String),
+    /// Makes the state version 2. Every controller must support that version, because an earlier
+    /// release stops at this entry.
+    UpgradeToVersion2,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,6 +61,12 @@ impl Mesh {
         name: &str,
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
+        if self.find_node(name).is_err()
+            && let Some(removed) = self.find_awaited_removed_node(name)
+        {
+            self.nodes[removed].lease.is_released = true;
+            return Ok(());
+        }
         let node = self.find_node(name)?;
         if node.get_state(self.now()) == NodeState::Live {
             return Err(Refusal::conflict(format!("{name} is live, so it cannot be down")).with_help(

@@ -10,7 +10,9 @@ use smol_str::SmolStr;
 use crate::address_pool::validate_host;
 use crate::generations::Draft;
 use crate::node::Membership;
-use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
+use crate::{
+    Enrollment, EventKind, FormatVersion, Mesh, Node, Observer, Refusal, Reservation, TokenScope,
+};
 
 const MAX_TAG_COUNT: usize = 64;
 
@@ -195,7 +197,7 @@ impl Mesh {
                     Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
                 let identity = normalize_identity(&identity)?;
                 match self.find_node(name) {
-                    Ok(node) => validate_claim(node, &identity)?,
+                    Ok(node) => validate_claim(node, &identity, self.version)?,
                     Err(_) if named.names.contains(&identity.name) => {
                         let message = format!("the policy names {name}, a node that was removed");
                         return Err(Refusal::conflict(message).with_help(
@@ -250,7 +252,11 @@ impl Mesh {
 }
 
 /// Checks that a token which grants `granted` may enroll as the existing `node`.
-fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
+fn validate_claim(
+    node: &Node,
+    granted: &Identity,
+    version: FormatVersion,
+) -> Result<NodeId, Refusal> {
     let (name, reserved) = (node.name(), &node.record.identity);
     if node.membership != Membership::Reserved {
         return Err(Refusal::conflict(format!("a node named {name} is already enrolled"))
@@ -258,14 +264,15 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
                 "to replace it, use a token from `ceview token create --replace {name}`"
             )));
     }
-    // The empty set is a subset of any, and the weakest token must not claim every reservation.
-    let is_granted = if granted.tags.is_empty() {
-        reserved.tags.is_empty() && granted.user == reserved.user
-    } else {
-        granted.tags.iter().all(|tag| reserved.tags.contains(tag))
-            && (granted.user.is_none() || granted.user == reserved.user)
-    };
-    if !is_granted {
+    // Version 1 lets a token claim a reservation that has further tags.
+    let are_tags_granted = granted.tags == reserved.tags
+        || version == FormatVersion::V1
+            && !granted.tags.is_empty()
+            && granted.tags.iter().all(|tag| reserved.tags.contains(tag));
+    // Rules ignore the user of a tagged node.
+    let is_user_granted =
+        granted.user == reserved.user || granted.user.is_none() && !granted.tags.is_empty();
+    if !are_tags_granted || !is_user_granted {
         // The reservation's attributes stay private, because the token does not grant them.
         let user =
             granted.user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
@@ -273,7 +280,9 @@ fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
             "{name} is reserved with other tags or another user than the token's [{}]{user}",
             granted.tags.join(" ")
         ))
-        .with_help(format!("create a token with a tag that `ceview node show {name}` lists")));
+        .with_help(format!(
+            "create a token with exactly the tags that `ceview node show {name}` lists"
+        )));
     }
     Ok(node.id())
 }

@@ -1,6 +1,6 @@
 //! The state of the whole mesh, and the entry point that applies a log entry to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,33 +11,25 @@ use serde::{Deserialize, Serialize};
 use crate::actions::RequestCache;
 use crate::address_pool::AddressPool;
 use crate::change::ChangeLog;
+use crate::cleanup::TokenCleanup;
 use crate::clock::Clock;
+use crate::enforcement::Enforcement;
 use crate::events::EventLog;
 use crate::generations::GenerationLog;
 use crate::leases::ReplicaPresence;
-use crate::node::NodeTable;
+use crate::node_table::NodeTable;
 use crate::policy_store::PolicyStore;
 use crate::prepeering::Prepeering;
 use crate::renumber::Renumber;
 use crate::rotation::Rotation;
 use crate::rule_change::RuleChange;
 use crate::{
-    ClusterTime, Command, Entry, Node, Observer, Refusal, ReplicaId, Reply, Settings, Token,
-    TokenHash,
+    ClusterTime, Command, Entry, FormatVersion, Node, Observer, Refusal, ReplicaId, Reply,
+    Settings, Token, TokenHash,
 };
-
-const FORMAT_VERSION: u32 = 1;
 
 /// How often the work that is proportional to the node count runs.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Debug, thiserror::Error)]
-pub enum DecodeError {
-    #[error("mesh state has format_version={0}, and this release reads {FORMAT_VERSION}")]
-    UnknownVersion(u32),
-    #[error("mesh state is corrupt: {0}")]
-    Corrupt(String),
-}
 
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,6 +60,17 @@ pub struct Mesh {
     pub(crate) events: EventLog,
     next_timer_check_at: ClusterTime,
     next_sweep_at: ClusterTime,
+
+    // `Mesh::encode` writes these itself, because version 1 lacks them.
+    #[serde(skip)]
+    pub(crate) version: FormatVersion,
+    #[serde(skip)]
+    pub(crate) enforcements: BTreeMap<ChangeId, Enforcement>,
+    /// The peers that a revocation awaited when they were revoked themselves, while leased.
+    #[serde(skip)]
+    pub(crate) revoked_peers: BTreeSet<(ChangeId, NodeId)>,
+    #[serde(skip)]
+    pub(crate) token_cleanup: TokenCleanup,
 }
 
 impl Mesh {
@@ -112,30 +115,12 @@ impl Mesh {
             let active = self.nodes.iter().filter(|node| node.is_active());
             let oldest = active.map(|node| node.acked.max(node.snapshot_generation)).min();
             self.log.forget_hashes_before(oldest.unwrap_or(self.head().generation));
+            self.delete_obsolete_state();
         }
+        self.advance_enforcements();
         self.forget_dropped_peerings();
         self.reconcile_peerings(observer);
         true
-    }
-
-    /// Serializes the state. Equal states give equal bytes.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.encode_into(&mut bytes);
-        bytes
-    }
-
-    /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
-    pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
-        postcard::to_extend(&(FORMAT_VERSION, self), sink).expect("every field is serializable");
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let to_error = |error| DecodeError::Corrupt(format!("{error}"));
-        match postcard::take_from_bytes(bytes).map_err(to_error)? {
-            (FORMAT_VERSION, body) => postcard::from_bytes(body).map_err(to_error),
-            (version, _) => Err(DecodeError::UnknownVersion(version)),
-        }
     }
 
     pub fn head(&self) -> Head {
@@ -159,6 +144,7 @@ impl Mesh {
         &self.cluster
     }
 
+    /// Returns `None` also for a removed node that has been deleted.
     pub fn get_node(&self, node_id: NodeId) -> Option<&Node> {
         self.nodes.get(node_id)
     }

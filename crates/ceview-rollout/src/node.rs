@@ -1,13 +1,10 @@
 //! The replicated state of one node, and the table that holds all of them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
-use ceview_model::{
-    ChangeId, Endpoints, Generation, IdentityKey, Keys, NodeId, NodeRecord, Peer, WireguardKey,
-};
+use ceview_model::{ChangeId, Endpoints, Generation, IdentityKey, Keys, NodeId, NodeRecord, Peer};
 use derive_more::Display;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -188,7 +185,7 @@ impl Node {
         self.is_active() && self.replica.is_some() && self.is_leased(now)
     }
 
-    fn iter_keys(&self) -> impl Iterator<Item = PublicKeys> + use<> {
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = PublicKeys> + use<> {
         std::iter::once(self.keys).chain(self.new_keys)
     }
 
@@ -208,87 +205,6 @@ impl Node {
             record.keys = Keys::Single(record.keys.active());
         }
         Peer { record, endpoints: self.endpoints.clone() }
-    }
-}
-
-/// All nodes by ID, with their indexes. A clone shares each node until one side writes to it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct NodeTable {
-    nodes: Vec<Arc<Node>>,
-    pub by_name: imbl::OrdMap<SmolStr, NodeId>,
-    /// Keeps the keys of revoked nodes, so that those can be told.
-    pub by_identity_key: imbl::OrdMap<IdentityKey, NodeId>,
-    wireguard_keys: imbl::OrdSet<WireguardKey>,
-    /// The nodes for which [`Node::is_reachable`] holds.
-    pub reachable: RoaringBitmap,
-}
-
-impl NodeTable {
-    pub fn get_next_id(&self) -> NodeId {
-        NodeId(self.nodes.len() as u32)
-    }
-
-    pub fn insert(&mut self, node: Node) {
-        assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
-        self.by_name.insert(node.name().clone(), node.id());
-        self.nodes.push(Arc::new(node));
-    }
-
-    pub fn get(&self, node_id: NodeId) -> Option<&Node> {
-        self.nodes.get(node_id.0 as usize).map(Arc::as_ref)
-    }
-
-    /// Iterates over the nodes that are not removed.
-    pub fn iter(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter().map(Arc::as_ref).filter(|node| node.membership != Membership::Removed)
-    }
-
-    pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
-        self.iter().filter(|node| predicate(node)).map(Node::id).collect()
-    }
-
-    /// Call after a change to the membership, replica or lease of `node_id`.
-    pub fn refresh_reachable(&mut self, node_id: NodeId, now: ClusterTime) {
-        if self[node_id].is_reachable(now) {
-            self.reachable.insert(node_id.0);
-        } else {
-            self.reachable.remove(node_id.0);
-        }
-    }
-
-    /// Returns whether no node has either of `keys`. Peers identify a node by its WireGuard key,
-    /// so a node that claimed another's could have that node's packets attributed to it.
-    pub fn are_keys_unused(&self, keys: &PublicKeys) -> bool {
-        !self.by_identity_key.contains_key(&keys.identity)
-            && !self.wireguard_keys.contains(&keys.wireguard)
-    }
-
-    /// Replaces the keys of `node_id`. Identity keys that it no longer has stop authenticating.
-    pub fn set_keys(&mut self, node_id: NodeId, keys: PublicKeys, new_keys: Option<PublicKeys>) {
-        for previous in self[node_id].iter_keys() {
-            self.by_identity_key.remove(&previous.identity);
-            self.wireguard_keys.remove(&previous.wireguard);
-        }
-        let node = &mut self[node_id];
-        (node.keys, node.new_keys) = (keys, new_keys);
-        for current in self[node_id].iter_keys() {
-            self.by_identity_key.insert(current.identity, node_id);
-            self.wireguard_keys.insert(current.wireguard);
-        }
-    }
-}
-
-impl Index<NodeId> for NodeTable {
-    type Output = Node;
-
-    fn index(&self, node_id: NodeId) -> &Node {
-        &self.nodes[node_id.0 as usize]
-    }
-}
-
-impl IndexMut<NodeId> for NodeTable {
-    fn index_mut(&mut self, node_id: NodeId) -> &mut Node {
-        Arc::make_mut(&mut self.nodes[node_id.0 as usize])
     }
 }
 

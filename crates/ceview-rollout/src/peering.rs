@@ -24,7 +24,7 @@ impl PeeringDraft {
     }
 }
 
-fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
+pub(crate) fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
     (first.min(second), first.max(second))
 }
 

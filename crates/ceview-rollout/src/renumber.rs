@@ -231,11 +231,7 @@ impl Mesh {
         if renumber.retire.is_none() {
             self.switch_ready_nodes(&mut renumber, observer);
             renumber.waves.retain(|&wave| !self.log.get_pending(wave).is_empty());
-            if renumber.unswitched.is_disjoint(&self.nodes.reachable)
-                && renumber.waves.iter().all(|&wave| self.is_enforced(wave))
-            {
-                self.mark_enforced(renumber.id);
-            }
+            self.check_switch_enforced(renumber.id, [&renumber.unswitched], &renumber.waves);
             renumber.drain_ends_at = self
                 .are_old_addresses_unused(&renumber)
                 .then(|| renumber.drain_ends_at.unwrap_or(self.now() + self.settings.drain));
@@ -269,7 +265,9 @@ impl Mesh {
             old: addresses.original(),
             new: addresses.target(),
         });
-        renumber.waves.push(self.emit(draft, observer));
+        let wave = self.emit(draft, observer);
+        self.record_switch_wave(renumber.id, wave, &ready);
+        renumber.waves.push(wave);
         renumber.unswitched -= ready;
         renumber.wave_timer.record_wave(self.now());
     }

@@ -4,8 +4,11 @@ use ceview_model::{ChangeId, NodeId};
 use smol_str::SmolStr;
 
 use crate::node::Membership;
-use crate::peering::PeeringDraft;
-use crate::{ChangeKind, Mesh, Observer, PendingResponse, Refusal, ResponseKind};
+use crate::peering::{PeeringDraft, sort_pair};
+use crate::{
+    ChangeKind, ChangeState, FormatVersion, Mesh, Node, Observer, PendingResponse, Refusal,
+    ResponseKind,
+};
 
 impl Mesh {
     pub(crate) fn revoke_node(
@@ -54,6 +57,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, None);
+        self.keep_awaiting_peer(node_id);
         self.deactivate(node_id, membership, observer);
         if membership == Membership::Removed {
             let name = self.nodes[node_id].name().clone();
@@ -70,23 +74,68 @@ impl Mesh {
         id
     }
 
+    /// Keeps the revocations open that wait for `peer`, which is about to be revoked too. That does
+    /// not stop it from accepting their nodes: only the end of its lease is known to.
+    fn keep_awaiting_peer(&mut self, peer: NodeId) {
+        for (&id, &(revoked, _)) in &self.revocations {
+            if self.version >= FormatVersion::V2 && self.may_accept_revoked(peer, revoked) {
+                self.revoked_peers.insert((id, peer));
+            }
+        }
+    }
+
+    fn may_accept_revoked(&self, peer: NodeId, revoked: NodeId) -> bool {
+        let drop_generation = self.dropped_peerings.get(&sort_pair(peer, revoked));
+        drop_generation.is_some_and(|&generation| self.may_use_dropped_peering(peer, generation))
+    }
+
+    /// Iterates over the peers that were revoked after revocation `id` and may still forward.
+    fn iter_revoked_peers(&self, id: ChangeId) -> impl Iterator<Item = NodeId> {
+        self.revoked_peers.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|&(_, peer)| peer)
+    }
+
+    /// Returns a removed node named `name` for whose lease a revocation waits.
+    pub(crate) fn find_awaited_removed_node(&self, name: &str) -> Option<NodeId> {
+        let mut peers = self.revoked_peers.iter().map(|&(_, peer)| &self.nodes[peer]);
+        let node = peers.find(|node| {
+            node.membership == Membership::Removed && node.name().eq_ignore_ascii_case(name)
+        });
+        node.map(Node::id)
+    }
+
     pub(crate) fn advance_revocations(&mut self) {
+        let now = self.now();
+        self.revoked_peers.retain(|&(_, peer)| self.nodes[peer].is_leased(now));
         for (id, (node_id, generation)) in self.revocations.clone() {
-            if self.is_enforced(generation) {
+            if self.changes.get(id).state < ChangeState::Enforced
+                && self.have_awaited_nodes_acked(id, generation)
+                && !self.awaits_earlier_drop(id, node_id)
+            {
                 self.mark_enforced(id);
             }
-            if self.nodes[node_id].peerings.is_empty() {
+            if self.nodes[node_id].peerings.is_empty()
+                && self.iter_revoked_peers(id).next().is_none()
+            {
                 self.revocations.remove(&id);
                 self.mark_ended(id);
             }
         }
     }
 
+    /// A peer whose peering was dropped before revocation `id` is not in that change's audience.
+    fn awaits_earlier_drop(&self, id: ChangeId, revoked: NodeId) -> bool {
+        let (awaited, mut peers) =
+            (self.get_awaited_nodes(id), self.nodes[revoked].peerings.keys());
+        self.version >= FormatVersion::V2
+            && peers.any(|&peer| awaited.contains(peer.0) && self.may_accept_revoked(peer, revoked))
+    }
+
     /// Lists the peers that may still accept traffic from the revoked node.
     pub(crate) fn list_pending_revocation_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
         let (node_id, generation) = self.revocations[&id];
         let since = self.log.get_emitted_at(generation).unwrap_or(self.now());
-        let peers = self.nodes[node_id].peerings.keys();
-        peers.map(|&peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
+        let peers = self.nodes[node_id].peerings.keys().copied();
+        let peers = peers.chain(self.iter_revoked_peers(id));
+        peers.map(|peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
     }
 }

@@ -131,11 +131,7 @@ impl Mesh {
                     Arc::make_mut(flows).pop();
                 }
             }
-            // Applying the same policy again affects no node, and must not pass for its enforcement.
-            let has_audience = self.changes.get(change.id).audience_count > 0;
-            if self.is_enforced(change.generation) && (has_audience || is_enforced) {
-                self.mark_enforced(change.id);
-            }
+            self.check_rules_enforced(change.id, is_enforced);
             is_enforced = self.changes.get(change.id).enforced_unix_ms.is_some();
             // R8 needs no ack from a node that has just gone silent, and so still counts as live.
             // A silent replica is different: its nodes are up, and about to move to another.

@@ -30,9 +30,8 @@ pub struct Token {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TokenScope {
-    /// Enrolls nodes with `tags` and `user`. A reserved name takes the reservation's attributes
-    /// instead, and can be claimed if the reservation has all of `tags` and the same `user`, if any.
-    /// A token without tags claims only a reservation without tags that has the same `user`.
+    /// Enrolls nodes with `tags` and `user`. It claims a reserved name only if the reservation has
+    /// exactly those. With tags and without a user, it accepts any user that the reservation has.
     Enroll {
         tags: Vec<SmolStr>,
         user: Option<SmolStr>,

@@ -51,7 +51,8 @@ pub struct Change {
     pub is_aborting: bool,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
-    /// Stays null on a rule change that completed without the acknowledgement of a live node.
+    /// A rule change that completes past a silent node gets this time later, once that node has
+    /// acknowledged it or is offline.
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
     /// An estimate, which time without a controller majority postpones. Null once the change has ended.

@@ -36,6 +36,7 @@ impl Replica {
             self.compact_log(raft),
             self.run_cluster_duties(raft),
             self.detect_removal(),
+            self.upgrade_mesh(raft),
         )
         .map(drop)
     }
@@ -219,12 +220,16 @@ impl Replica {
         let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
         let expected = Some((term, describe_cluster(cluster)));
         if *announced != expected && !self.is_cluster_announced().await {
-            let action = Action::SetCluster(describe_cluster(cluster));
-            let request =
-                Request { idempotency_key: rand::random(), actor: "controller".into(), action };
-            self.propose(Command::Operate(request.into())).await?;
+            self.propose_action(Action::SetCluster(describe_cluster(cluster))).await?;
         }
         *announced = expected;
+        Ok(())
+    }
+
+    pub(super) async fn propose_action(&self, action: Action) -> Result<()> {
+        let request =
+            Request { idempotency_key: rand::random(), actor: "controller".into(), action };
+        self.propose(Command::Operate(request.into())).await?;
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
-use ceview_rollout::{Refusal, Reply};
+use ceview_rollout::{FormatVersion, Refusal, Reply};
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -81,6 +81,9 @@ pub enum Request {
     SnapshotChunk(Bytes),
     InstallSnapshot(Vote),
     Leader(LeaderRequest),
+    /// Asks for the newest version of the mesh state that the controller supports. Release 0.1.0
+    /// cannot decode this, and closes the connection.
+    GetFormatVersion,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +97,7 @@ pub enum Response {
     Leader(Result<LeaderResponse, AdminError>),
     /// The controller did nothing, for this reason.
     Refused(String),
+    FormatVersion(FormatVersion),
 }
 
 #[derive(Serialize, Deserialize)]

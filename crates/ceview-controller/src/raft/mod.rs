@@ -28,6 +28,7 @@ pub(crate) mod storage;
 mod storage_tests;
 mod transport;
 pub(crate) mod types;
+mod upgrade;
 
 pub(crate) use leader::to_unix_ms;
 pub use messages::AdminError;
@@ -35,5 +36,6 @@ pub(crate) use messages::{MAX_COMMAND_BYTES, PEER_PROTOCOL};
 pub(crate) use planning::describe_cluster;
 pub(crate) use replica::ReplicaOptions;
 pub use replica::{ProposeError, Replica, Unavailable};
+pub use snapshot::{decode_snapshot, encode_snapshot};
 pub use state_machine::CompactionLimits;
 pub use types::ControllerId;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_proto::MessageStream;
+use ceview_rollout::FormatVersion;
 use futures::StreamExt;
 use openraft::raft::VoteRequest;
 use tokio::net::{TcpListener, TcpStream};
@@ -126,6 +127,7 @@ async fn handle_request(
     Ok(match request {
         Request::Probe => Response::Probe(Box::new(replica.answer_probe(sender))),
         Request::GetStatus => Response::Status(Box::new(replica.get_status())),
+        Request::GetFormatVersion => Response::FormatVersion(FormatVersion::LATEST),
         Request::PreVote(request) => {
             Response::Vote(check_candidate(&request, replica).await?.pre_vote(request).await?)
         }

@@ -18,7 +18,7 @@ use super::replica::{Replica, get_leader_silence};
 use super::startup::RecoveryPhase;
 use super::types::{ControllerId, LogId, StoredMembership};
 
-const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 /// Warnings start in the last fifth of the authority's lifetime.
 const WARNING_DIVISOR: u32 = 5;
 
@@ -99,6 +99,7 @@ impl Replica {
                 },
             );
         warnings.extend(self.get_expiry_warning());
+        warnings.extend(self.get_upgrade_warning().await);
         ClusterStatus {
             leader,
             is_healthy,

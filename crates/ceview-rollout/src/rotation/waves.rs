@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::{Keys, NodeId, Operation};
+use ceview_model::{ChangeId, Keys, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::{AcceptWave, Rotation};
@@ -14,15 +14,11 @@ impl Mesh {
     pub(crate) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
         for (id, mut rotation) in std::mem::take(&mut self.rotations) {
             self.emit_accept_wave(&mut rotation, observer);
-            self.emit_switch_wave(&mut rotation, observer);
+            self.emit_switch_wave(id, &mut rotation, observer);
             self.emit_retire_wave(&mut rotation, observer);
             rotation.switch_waves.retain(|&wave| !self.log.get_pending(wave).is_empty());
             rotation.retire_waves.retain(|&wave| !self.is_enforced(wave));
-            if rotation.iter_unswitched().all(|nodes| nodes.is_disjoint(&self.nodes.reachable))
-                && rotation.switch_waves.iter().all(|&wave| self.is_enforced(wave))
-            {
-                self.mark_enforced(id);
-            }
+            self.check_switch_enforced(id, rotation.iter_unswitched(), &rotation.switch_waves);
             let mut sets =
                 rotation.iter_unswitched().chain([&rotation.switched, &rotation.confirmed]);
             let is_finished = sets.all(RoaringBitmap::is_empty) && rotation.retire_waves.is_empty();
@@ -60,7 +56,12 @@ impl Mesh {
         rotation.accept_timer.record_wave(now);
     }
 
-    fn emit_switch_wave(&mut self, rotation: &mut Rotation, observer: &mut dyn Observer) {
+    fn emit_switch_wave(
+        &mut self,
+        id: ChangeId,
+        rotation: &mut Rotation,
+        observer: &mut dyn Observer,
+    ) {
         let now = self.now();
         let is_ready =
             |wave: &mut AcceptWave| now >= wave.timeout_at || self.is_enforced(wave.generation);
@@ -93,6 +94,7 @@ impl Mesh {
                 Some(KeySwitch { generation, switched_at: now, unconfirmed });
             self.edit_record(&mut draft, Operation::SetKeys(node_id, Arc::new(keys)));
         }
+        self.record_switch_wave(id, generation, &nodes);
         rotation.switch_waves.push(self.emit(draft, observer));
     }
 

@@ -7,6 +7,10 @@ use ceview_rollout::*;
 use crate::fleet::{Fleet, REPLICA};
 
 fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
+    admit_key(fleet, IdentityKey(fleet.get_record(name).keys.active().0), head)
+}
+
+pub fn admit_key(fleet: &Fleet, identity_key: IdentityKey, head: Head) -> Admission {
     let hello = Hello {
         head: Some(head),
         proofs: Vec::new(),
@@ -15,8 +19,7 @@ fn admit(fleet: &Fleet, name: &str, head: Head) -> Admission {
         endpoints_version: 0,
         cluster_version: 0,
     };
-    AdmissionRequest::new(hello, IdentityKey(fleet.get_record(name).keys.active().0))
-        .admit(&fleet.mesh, REPLICA)
+    AdmissionRequest::new(hello, identity_key).admit(&fleet.mesh, REPLICA)
 }
 
 #[test]
@@ -147,4 +150,20 @@ fn a_session_bounds_each_report_and_loses_no_item() {
         }
     }
     assert_eq!(item_count, 3 * peers.len());
+}
+
+#[test]
+fn controllers_of_an_earlier_epoch_pass_no_verdict_on_a_node() {
+    let mut fleet = Fleet::new_site();
+    let restored = Head { epoch: fleet.mesh.head().epoch + 1, ..fleet.mesh.head() };
+    fleet.submit(Action::Revoke("scanner-1".into()));
+    fleet.take_offline("scanner-2");
+    fleet.operate(Action::ConfirmDown("scanner-2".into())).unwrap();
+    for name in ["scanner-1", "scanner-2", "server-1"] {
+        let admission = admit(&fleet, name, restored);
+        assert!(
+            matches!(admission, Admission::Reject(Rejection::DifferentHistory(_))),
+            "name={name}: {admission:?}"
+        );
+    }
 }

@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ceview_model::Identity;
 use ceview_rollout::*;
@@ -64,7 +65,8 @@ fn ephemeral_nodes_cycle_through_a_small_range_and_skip_addresses_that_rules_nam
     let mut fleet = Fleet::with_range("10.10.0.0/24", &["server-1", "admin-1"]);
     fleet.apply_grants(&[("10.10.0.2", "tag:server", "*")]);
     fleet.submit(Action::Remove("admin-1".into()));
-    let mut addresses = Vec::new();
+    fleet.edit_settings(|settings| settings.offline_deadline = Duration::from_secs(5));
+    let (mut addresses, mut node_ids) = (Vec::new(), Vec::new());
     for index in 0..1000 {
         let name = format!("job-{index}");
         let node_id = fleet.enroll(&name).unwrap();
@@ -72,8 +74,11 @@ fn ephemeral_nodes_cycle_through_a_small_range_and_skip_addresses_that_rules_nam
         assert!(fleet.get_view(&name).rules.as_slice().is_empty());
         fleet.submit(Action::Remove(name.into()));
         fleet.views.remove(&node_id);
-        fleet.run_for(std::time::Duration::from_millis(100));
+        node_ids.push(node_id);
+        fleet.run_for(Duration::from_millis(100));
     }
+    // Only the nodes of the last lease and sweep interval remain.
+    assert!(node_ids[..900].iter().all(|&node_id| fleet.mesh.get_node(node_id).is_none()));
     // Quarantine: an address returns only after all 251 others have been used.
     assert!(addresses.windows(252).all(|window| BTreeSet::from_iter(window).len() == 252));
 }
@@ -111,4 +116,25 @@ fn only_an_operator_can_reuse_a_name_that_the_policy_grants_access_to() {
     let rows = vec![reserve("admin-1", "tag:guest", "10.10.3.4")];
     fleet.operate(Action::ImportInventory(rows)).unwrap();
     fleet.enroll_with("admin-1", token).unwrap();
+}
+
+#[test]
+fn a_token_claims_only_a_reservation_with_exactly_its_tags() {
+    let test_cases = [
+        (&["tag:server"][..], false),
+        (&["tag:admin", "tag:gateway", "tag:server"], false),
+        (&["tag:server", "tag:admin", "tag:server"], true),
+    ];
+    for (tags, is_accepted) in test_cases {
+        let mut fleet = Fleet::new(&[]);
+        let mut row = reserve("server-1", "tag:server", "10.10.3.4");
+        row.identity.tags.push("tag:admin".into());
+        fleet.operate(Action::ImportInventory(vec![row])).unwrap();
+        let token = fleet.create_token(TokenScope::Enroll {
+            tags: tags.iter().map(|&tag| tag.into()).collect(),
+            user: None,
+            remaining_uses: None,
+        });
+        assert_eq!(fleet.enroll_with("server-1", token).is_ok(), is_accepted, "tags={tags:?}");
+    }
 }

@@ -215,7 +215,7 @@ impl Fleet {
             let head = self.mesh.head();
             let mut reports = Vec::new();
             for (&node_id, view) in &mut self.views {
-                let node = self.mesh.get_node(node_id).unwrap();
+                let Some(node) = self.mesh.get_node(node_id) else { continue };
                 if self.frozen.contains(&node_id)
                     || !node.is_active()
                     || node.acked == head.generation

@@ -1,10 +1,12 @@
 //! Drives the state machine with scripted nodes, one behavior in each test.
 
 mod admission;
+mod enforcement;
 mod enrollment;
 mod fleet;
 mod peering;
 mod renumber;
+mod revocation;
 mod rotation;
 mod rule_change;
 mod stored_entries;

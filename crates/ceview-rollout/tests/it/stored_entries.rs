@@ -114,6 +114,12 @@ fn list_entries() -> Vec<Entry> {
     commands.map(|command| Entry { stamp, command }).collect()
 }
 
+/// Version 2 of the mesh state added one action.
+#[test]
+fn the_upgrade_action_keeps_its_encoding() {
+    assert_eq!(postcard::from_bytes::<Action>(&[19]).unwrap(), Action::UpgradeToVersion2);
+}
+
 /// Run with `CEVIEW_WRITE_SAMPLES=1` when adding a format version. A released sample never changes.
 #[test]
 fn the_version_1_entries_decode_to_the_same_commands() {

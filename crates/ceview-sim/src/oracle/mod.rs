@@ -5,7 +5,7 @@
 
 mod nodes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
@@ -32,6 +32,16 @@ struct Member {
     joined: Generation,
 }
 
+/// What the `enforced` time of a started rule change will claim.
+#[derive(Clone, Debug, Hash)]
+struct EnforcementClaim {
+    version: usize,
+    /// `step_timeout` after the start, on the replicated clock.
+    exempts_from_ms: u64,
+    /// The nodes that have been disconnected or without a lease since then.
+    exempt_nodes: BTreeSet<NodeId>,
+}
+
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Oracle {
     queued: Vec<(ChangeId, RuleChange)>,
@@ -41,8 +51,10 @@ pub(crate) struct Oracle {
     oldest_version: usize,
     /// The changes that were open after the last entry.
     open_states: BTreeMap<ChangeId, ChangeState>,
-    /// The newest version that the last entry made `enforced`.
-    newly_enforced: Option<usize>,
+    /// The rule changes without an `enforced` time, complete ones included.
+    unenforced: Vec<EnforcementClaim>,
+    /// The rule changes to which the last entry gave one.
+    newly_enforced: Vec<EnforcementClaim>,
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
     members: BTreeMap<NodeId, Member>,
@@ -58,7 +70,8 @@ impl Default for Oracle {
             versions: vec![empty],
             oldest_version: 0,
             open_states: BTreeMap::new(),
-            newly_enforced: None,
+            unenforced: Vec::new(),
+            newly_enforced: Vec::new(),
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
             members: BTreeMap::new(),
@@ -115,7 +128,7 @@ impl Oracle {
         {
             self.start_rule_change(mesh, generation)?;
         }
-        self.newly_enforced = None;
+        self.follow_enforcement(mesh);
         for (id, previous) in std::mem::take(&mut self.open_states) {
             let change = mesh.get_change(id)?;
             ensure!(
@@ -134,14 +147,28 @@ impl Oracle {
             }
             let index = self.versions.iter().rposition(|version| version.id == id);
             ensure!(index.is_some(), "P1: change={id} started before an earlier one");
-            if previous < ChangeState::Enforced && change.enforced_unix_ms.is_some() {
-                self.newly_enforced = index;
-            }
             if change.state == ChangeState::Complete {
                 self.oldest_version = self.oldest_version.max(index.unwrap_or(0));
             }
         }
         Ok(())
+    }
+
+    fn follow_enforcement(&mut self, mesh: &Mesh) {
+        let now = mesh.now();
+        for claim in self.unenforced.iter_mut().filter(|claim| now.0 >= claim.exempts_from_ms) {
+            let absent = mesh.iter_nodes().filter(|it| it.replica.is_none() || !it.is_leased(now));
+            claim.exempt_nodes.extend(absent.map(|node| node.id()));
+        }
+        let is_enforced = |claim: &mut EnforcementClaim| {
+            let change = mesh.get_change(self.versions[claim.version].id);
+            change.is_ok_and(|change| change.enforced_unix_ms.is_some())
+        };
+        self.newly_enforced = self.unenforced.extract_if(.., is_enforced).collect();
+    }
+
+    pub fn has_newly_enforced_change(&self) -> bool {
+        !self.newly_enforced.is_empty()
     }
 
     fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation) -> Result<()> {
@@ -155,14 +182,19 @@ impl Oracle {
             self.oldest_version = self.get_newest_version();
         }
         self.versions.push(Version { id, generation, rules });
+        self.unenforced.push(EnforcementClaim {
+            version: self.get_newest_version(),
+            exempts_from_ms: (mesh.now() + mesh.settings().step_timeout).0,
+            exempt_nodes: BTreeSet::new(),
+        });
         Ok(())
     }
 
     fn follow_members(&mut self, mesh: &Mesh, previous_change: ChangeId) {
         for (&node_id, member) in &mut self.members {
-            let node = mesh.get_node(node_id).expect("nodes are never deleted");
-            member.is_active &= node.is_active();
-            if !node.is_member() {
+            let node = mesh.get_node(node_id);
+            member.is_active &= node.is_some_and(|node| node.is_active());
+            if !node.is_some_and(|node| node.is_member()) {
                 self.revocations
                     .entry(node_id)
                     .or_insert(ChangeId(previous_change.0 + 1)..=self.last_change);
@@ -180,10 +212,13 @@ impl Oracle {
         }
     }
 
-    fn is_revocation_complete(&self, node_id: NodeId) -> bool {
-        self.revocations
-            .get(&node_id)
-            .is_some_and(|ids| !self.open_states.keys().any(|id| ids.contains(id)))
+    /// Returns whether a complete revocation of `revoked` claims that `peer` refuses it. It does if
+    /// `peer` was a member when it started.
+    fn must_refuse(&self, peer: NodeId, revoked: NodeId) -> bool {
+        self.revocations.get(&revoked).is_some_and(|ids| {
+            !self.open_states.keys().any(|id| ids.contains(id))
+                && self.revocations.get(&peer).is_none_or(|own_ids| own_ids.start() > ids.end())
+        })
     }
 
     pub fn get_newest_version(&self) -> usize {

@@ -77,8 +77,10 @@ impl Oracle {
 
     fn check_forwarding_node(&self, mesh: &Mesh, node: &RunningNode) -> Result<()> {
         let (view, name) = (node.view, &node.view.local.identity.name);
-        let (state, generation) =
-            (mesh.get_node(view.local.id).expect("nodes are never deleted"), view.head.generation);
+        let Some(state) = mesh.get_node(view.local.id) else {
+            bail!("R17: {name} forwards after it was deleted");
+        };
+        let generation = view.head.generation;
         ensure!(
             state.acked <= generation,
             "P5: {name} forwards at generation={generation} after acked={}",
@@ -86,11 +88,12 @@ impl Oracle {
         );
         let own_version = self.get_version_at(generation);
         let is_live = state.get_state(mesh.now()) == NodeState::Live;
-        let enforced_version = self.newly_enforced.filter(|_| is_live);
+        let claims = self.newly_enforced.iter();
+        let claims = claims.filter(|claim| is_live && !claim.exempt_nodes.contains(&state.id()));
         for peer in view.peers.values().map(|peer| &peer.record) {
             let peer_id = peer.id;
             ensure!(
-                !self.is_revocation_complete(peer_id) || !is_member(mesh, &view.local),
+                !self.must_refuse(view.local.id, peer_id),
                 "P2: {name} still accepts the revoked node={peer_id}"
             );
             for (source, destination) in [(&view.local, peer), (peer, &view.local)] {
@@ -105,11 +108,11 @@ impl Oracle {
                         "P6: {name} has is_allowed={is_allowed} for flow={flow:?}, unlike version={own_version}"
                     );
                     // `enforced` speaks of the flows that the change itself opens or closes.
-                    if let Some(version) = enforced_version.filter(|_| is_member(mesh, peer))
-                        && !matches(version..=self.get_newest_version())
-                        && matches(version - 1..=version - 1)
-                    {
-                        bail!(
+                    for version in claims.clone().map(|claim| claim.version) {
+                        ensure!(
+                            !is_member(mesh, peer)
+                                || matches(version..=self.get_newest_version())
+                                || !matches(version - 1..=version - 1),
                             "P5: version={version} is enforced, but not for flow={flow:?} on the live node {name}"
                         );
                     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
 
-use ceview_rollout::{Mesh, NodeState, ReplicaId, Reply, Settings};
+use ceview_rollout::{Change, ChangeKind, Mesh, NodeState, ReplicaId, Reply, Settings};
 use rand::SeedableRng;
 
 use self::cluster::{Cluster, Proposal};
@@ -100,6 +100,12 @@ impl Simulation {
         self.mesh().find_node(&format_name(slot)).ok().map(|node| node.get_state(self.mesh().now()))
     }
 
+    /// Returns whether the node that runs on `slot` was removed, and has since been deleted.
+    fn is_deleted(&self, slot: Slot) -> bool {
+        let view = self.machines[slot].get_view();
+        view.is_some_and(|view| self.mesh().get_node(view.local.id).is_none())
+    }
+
     fn build_proposal(
         &mut self,
         operation: Operation,
@@ -172,7 +178,16 @@ impl Simulation {
     /// working.
     pub fn find_unfinished_work(&self) -> Option<String> {
         let (mesh, oracle) = (self.mesh(), &self.cluster.oracle);
-        if let Some(change) = mesh.iter_open_changes().next() {
+        // Only the end of a lease, which can take a day, ends the wait for a revoked peer.
+        let awaits_only_revoked_peers = |id| {
+            let responses = mesh.get_progress(id).pending_responses;
+            let mut awaited = responses.iter().filter_map(|it| mesh.get_node(it.node_id));
+            !responses.is_empty() && awaited.all(|node| !node.is_member())
+        };
+        let is_unfinished = |change: &&Change| {
+            change.kind != ChangeKind::Revocation || !awaits_only_revoked_peers(change.id)
+        };
+        if let Some(change) = mesh.iter_open_changes().find(is_unfinished) {
             return Some(format!(
                 "change {} is {}: {:?}",
                 change.id,
@@ -256,6 +271,10 @@ impl Simulation {
 
     fn commit(&mut self, proposal: Proposal) -> Result<Reply> {
         let reply = self.cluster.commit(&self.environment, proposal)?;
+        if self.cluster.oracle.has_newly_enforced_change() {
+            // The `enforced` time of a complete change comes without an event.
+            self.checked_state.clear();
+        }
         if !self.has_lost_history {
             self.check_invariants()?;
         }

@@ -352,7 +352,9 @@ impl Schedule {
             result.map_err(|error| error.context(format!("while {work}")))?;
             let Some(slot) = find_rejected(&self.simulation) else { break };
             let is_justified = match self.simulation.machines[slot].rejection {
-                Some(Rejection::UnknownKey) => self.has_old_disk[slot],
+                Some(Rejection::UnknownKey) => {
+                    self.has_old_disk[slot] || self.simulation.is_deleted(slot)
+                }
                 // The name was revoked or removed before the node could claim it.
                 Some(Rejection::Enrollment(_)) => self.has_removals,
                 _ => true,

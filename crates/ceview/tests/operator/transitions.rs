@@ -125,3 +125,25 @@ fn a_deadline_that_would_cut_off_the_fleet_waits_for_approval() {
     assert_eq!(cluster.get_json("change approve-cut-off 1 --wait complete")["state"], "complete");
     assert_eq!(count_nodes("cut_off"), 101);
 }
+
+#[test]
+fn an_address_that_still_drains_cannot_be_pinned_to_another_node() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.write_file("row.csv", "name,address,tags\nprinter,10.10.1.5,tag:printer\n");
+    let assert_import_refused =
+        || cluster.refuse("inventory import row.csv", 1, "10.10.1.5 of printer belongs to server");
+    assert_import_refused();
+    cluster.refuse("renumber --node scanner=10.10.1.5", 1, "both scanner and server");
+
+    cluster.succeed("renumber --node server=10.10.9.9 --manual-retire");
+    assert_eq!(
+        cluster.get_json("node show server")["addresses"],
+        json!(["10.10.9.9", "10.10.1.5"])
+    );
+    assert_import_refused();
+    cluster.refuse("renumber --node scanner=10.10.1.5", 1, "change 2 is still renumbering");
+
+    cluster.succeed("change approve-retire 2 --wait complete");
+    cluster.succeed("renumber --node scanner=10.10.1.5 --wait complete");
+    assert_eq!(cluster.get_json("node show scanner")["addresses"], json!(["10.10.1.5"]));
+}

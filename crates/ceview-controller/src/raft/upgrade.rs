@@ -1,0 +1,67 @@
+//! Upgrades the mesh state to the newest version, once every controller supports that version.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use ceview_rollout::{Action, FormatVersion};
+
+use super::messages::{Request, Response};
+use super::replica::Replica;
+use super::state_machine::StateMachine;
+use super::status::STATUS_TIMEOUT;
+use super::types::{ControllerId, Raft};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Replica {
+    /// Returns once the mesh has the newest version.
+    pub(super) async fn upgrade_mesh(&self, raft: &Raft) -> Result<()> {
+        while self.read_format_version().await? < FormatVersion::LATEST {
+            if raft.is_leader()
+                && self.list_unconfirmed_controllers().await.is_empty()
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion2).await
+            {
+                tracing::info!("the upgrade of the mesh failed and will be repeated: {error:#}");
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn get_upgrade_warning(&self) -> Option<String> {
+        let version = self.read_format_version().await.ok()?;
+        if version == FormatVersion::LATEST {
+            return None;
+        }
+        let ids = self.list_unconfirmed_controllers().await;
+        let ids = Vec::from_iter(ids.iter().map(ControllerId::to_string));
+        (!ids.is_empty()).then(|| {
+            format!(
+                "the mesh state stays at version {version} while controllers [{}] are unreachable \
+                 or run an earlier release; upgrade or remove them",
+                ids.join(" ")
+            )
+        })
+    }
+
+    async fn read_format_version(&self) -> std::io::Result<FormatVersion> {
+        let read = |machine: StateMachine| Ok(machine.get_shared_state().read().format_version());
+        self.machine.run_blocking(read).await
+    }
+
+    /// Lists the other members, voting or not, that do not answer that they support
+    /// [`FormatVersion::LATEST`].
+    async fn list_unconfirmed_controllers(&self) -> Vec<ControllerId> {
+        let ask = async |id| match self
+            .transport
+            .call(id, &Request::GetFormatVersion, STATUS_TIMEOUT)
+            .await
+        {
+            Ok(Response::FormatVersion(version)) if version >= FormatVersion::LATEST => None,
+            _ => Some(id),
+        };
+        let membership = self.get_membership();
+        let others = membership.nodes().map(|(&id, _)| id).filter(|&id| id != self.id);
+        futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! When a change counts as `enforced` while nodes go silent and return.
+
+use std::time::Duration;
+
+use ceview_model::ChangeId;
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+
+const SECOND: Duration = Duration::from_secs(1);
+const ONLY_HTTPS: &[(&str, &str, &str)] = &[("tag:scanner", "tag:server", "tcp:443")];
+
+/// Each function submits one kind of change that affects every scanner.
+const SUBMITTERS: [fn(&mut Fleet) -> ChangeId; 4] = [
+    |fleet| fleet.apply_grants(ONLY_HTTPS),
+    |fleet| fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None }),
+    |fleet| {
+        fleet.submit(Action::Renumber(RenumberRequest {
+            range: "100.64.0.0/10".parse().unwrap(),
+            explicit_addresses: Default::default(),
+            is_retire_manual: false,
+            deadline: None,
+        }))
+    },
+    |fleet| fleet.submit(Action::Revoke("server-1".into())),
+];
+
+fn is_enforced(fleet: &Fleet, id: ChangeId) -> bool {
+    fleet.mesh.get_change(id).unwrap().enforced_unix_ms.is_some()
+}
+
+#[test]
+fn a_change_is_enforced_once_its_silent_nodes_answer_or_are_offline() {
+    let remedies = [Fleet::bring_online, Fleet::take_offline];
+    for (submit, remedy) in
+        SUBMITTERS.into_iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = Fleet::new_site();
+        fleet.freeze("scanner-1");
+        let id = submit(&mut fleet);
+        let kind = fleet.mesh.get_change(id).unwrap().kind;
+        fleet.run_for(9 * SECOND);
+        assert!(!is_enforced(&fleet, id), "kind={kind}");
+        remedy(&mut fleet, "scanner-1");
+        fleet.run_for(SECOND);
+        assert!(is_enforced(&fleet, id), "kind={kind}");
+    }
+}
+
+#[test]
+fn a_node_that_returns_delays_enforced_only_within_the_step_timeout() {
+    for (absence, is_awaited) in [(SECOND, true), (3 * SECOND, false)] {
+        for submit in SUBMITTERS {
+            let mut fleet = Fleet::new_site();
+            fleet.freeze("scanner-1");
+            fleet.take_offline("scanner-2");
+            let id = submit(&mut fleet);
+            let kind = fleet.mesh.get_change(id).unwrap().kind;
+            fleet.run_for(absence);
+            // The node connects, and goes silent again before it has applied its backlog.
+            fleet.report("scanner-2", Report::Online);
+            fleet.run_for(5 * SECOND);
+            fleet.take_offline("scanner-1");
+            fleet.run_for(SECOND);
+            assert_eq!(is_enforced(&fleet, id), !is_awaited, "kind={kind} absence={absence:?}");
+        }
+    }
+}
+
+#[test]
+fn the_switch_of_a_node_that_returns_later_does_not_delay_enforced() {
+    for submit in &SUBMITTERS[1..3] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-2");
+        fleet.freeze("scanner-1");
+        let id = submit(&mut fleet);
+        let kind = fleet.mesh.get_change(id).unwrap().kind;
+        fleet.run_for(5 * SECOND);
+        // The server has switched, and leaves only the wave of the returning node unacknowledged.
+        fleet.freeze("server-1");
+        fleet.bring_online("scanner-2");
+        fleet.run_for(5 * SECOND);
+        fleet.take_offline("scanner-1");
+        fleet.run_for(SECOND);
+        assert!(is_enforced(&fleet, id), "kind={kind}");
+    }
+}
+
+#[test]
+fn a_repeated_policy_is_not_enforced_before_a_first_that_has_completed() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let first = fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(3 * SECOND);
+    assert_eq!(fleet.get_state(first), ChangeState::Complete);
+    let ids = [first, fleet.apply_grants(ONLY_HTTPS)];
+    fleet.run_for(3 * SECOND);
+    assert_eq!(ids.map(|id| is_enforced(&fleet, id)), [false; 2]);
+    fleet.bring_online("scanner-1");
+    fleet.run_for(SECOND);
+    assert_eq!(ids.map(|id| is_enforced(&fleet, id)), [true; 2]);
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}
+
+#[test]
+fn a_revocation_is_not_enforced_before_a_live_peer_has_acked_an_earlier_drop() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    fleet.apply_grants(&[]);
+    fleet.run_for(SECOND);
+    let id = fleet.submit(Action::Revoke("server-1".into()));
+    assert!(!is_enforced(&fleet, id));
+    fleet.take_offline("scanner-1");
+    assert!(is_enforced(&fleet, id));
+}

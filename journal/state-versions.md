@@ -1,0 +1,72 @@
+# Changing the state machine after a release
+
+## Problem
+
+Five fixes change what `Mesh::apply` does: which token may claim a reservation, when a change is
+`enforced`, when a revocation completes, and the deletion of removed nodes and of invalid tokens.
+Two releases apply one log during a rolling upgrade, and a restarted controller applies the tail of
+its old log again. If the new code refuses an enrollment that the old code accepted, every later node
+ID and history hash differs, and the controller turns away every node with `DifferentHistory`.
+
+## Options
+
+| option | result |
+|---|---|
+| Change `apply`, and rely on such entries being rare | Rejected. The cost of the rare case is a forked history |
+| Check outside `apply`, at admission | Works only for the token rule, and not fully: a lagging replica does not see a row that was just imported, proposes the enrollment, and `apply` accepts it |
+| A new command variant for each new behavior | An old controller stops at the first such entry, in the middle of the upgrade |
+| A version in the state, raised by a log entry | Chosen |
+
+A version 1 state behaves as in release 0.1.0, and encodes to the same bytes, so an old controller can
+still install a new leader's snapshot. The leader asks each member once a second whether it supports
+version 2, and proposes `UpgradeToVersion2` when all do. An old controller cannot decode the question
+and closes the connection, which counts as no. Version 2 appends its fields to the encoding, so there
+is no second set of types. The price: the fixes start only when the last controller is upgraded or
+removed, and `controller status` says so.
+
+## Evidence
+
+Release 0.1.0 wrote 1,563 logs with their final states: 1,500 simulation seeds, and the state machine's
+tests, including the new ones that fail on it. The new code replays each to the same bytes. Eight of
+them are the sample `replay-v1.bin`.
+
+## What version 2 changes
+
+**A token claims only a row with exactly its tags.** Before, a row needed only to include them, so a
+token for `tag:gateway` could become a gateway that also has `tag:admin`. Accepting rows whose tags are
+a subset of the token's was considered, for one token that enrolls everything. It would widen tokens
+that are already issued, and a mistyped name would enroll a new node with every tag.
+
+**Removed nodes are deleted** once their lease has ended and nothing refers to them. Until then the key
+has to stay: a node that is told `Revoked` stops, but one whose key is merely unknown keeps its lease,
+since the controllers may be at fault. IDs are not reused. An offline peer can receive the removal and
+the new owner of an ID in one update, and would keep the old owner's flows. What remains is 8 bytes of
+memory in the node table for each ID, and nothing in a snapshot. The quarantine of freed addresses grew
+in the same way in a /10, and now keeps between 65,536 and 131,072 of them.
+
+**Invalid tokens are deleted** by two passes a week apart on the replicated clock. Deleting at expiry
+was rejected, because expiry reads the wall clock: one leader with a wrong date would delete every
+admin token that has an expiry.
+
+**Revoking the awaited peer no longer completes a revocation.** A stolen scanner and a server were both
+offline. The scanner's revocation waited for the server. Revoking or removing the server completed both
+changes, and nothing had changed on either machine. The first revocation now waits for the server's
+lease, or for `confirm-down`. The second does not wait for the scanner, which was no member by then.
+Keeping the peering itself would have been less code, but it would also hold the rule changes (R9).
+
+`gates.md` has the change to `enforced`.
+
+## The recovery epoch has no signature
+
+R21 first asked for a signed epoch. The only key that nodes trust is the authority's, and every
+controller and every backup holds it, because each controller issues its own certificate. An epoch
+reaches a node only in a snapshot, on a TLS connection that the same key authenticates; peers never
+relay it. Whoever can open that connection can therefore sign, and whoever cannot has no way to deliver
+a signature. A separate offline key would stop a thief of a backup from starting an epoch, but not from
+serving the current epoch with any updates, which gains the same. It would also be one more thing to
+find on the day of a restore.
+
+Checking that a node never follows an earlier epoch found one exception. Admission looked at the
+node's membership before its epoch, so old controllers that were still running could tell a node
+`Revoked` for a revocation that the restore had undone, and the node then stopped for good. The epoch
+is now checked first (`controllers_of_an_earlier_epoch_pass_no_verdict_on_a_node`).
