@@ -22,13 +22,21 @@ pub(super) struct Proposal {
     pub proposer: Option<ReplicaId>,
 }
 
+#[derive(Clone)]
+pub(super) struct Commit {
+    pub time_ms: u64,
+    pub entry: Entry,
+    /// The head after `entry`.
+    pub head: Head,
+    pub proposer: Option<ReplicaId>,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Cluster {
     /// The state after the last committed entry.
     pub mesh: Mesh,
     pub oracle: Oracle,
-    /// Each entry with its commit time, the head after it and its proposer.
-    pub log: Vec<(u64, Entry, Head, Option<ReplicaId>)>,
+    pub log: Vec<Commit>,
     pub has_quorum_from_ms: u64,
     /// The chance that a proposal commits a second time, later.
     pub duplicate_rate: f64,
@@ -83,7 +91,7 @@ impl Cluster {
             return Some(self.proposals.remove(index));
         }
         let tick_ms = Command::TICK_INTERVAL.as_millis() as u64;
-        let is_idle = self.log.last().is_none_or(|entry| now_ms >= entry.0 + tick_ms);
+        let is_idle = self.log.last().is_none_or(|commit| now_ms >= commit.time_ms + tick_ms);
         is_idle.then_some(Proposal {
             due_ms: now_ms,
             command: Command::Tick,
@@ -120,7 +128,7 @@ impl Cluster {
             environment
                 .trace(|| format!("event at generation={}: {}", head.generation, event.message));
         }
-        self.log.push((now_ms, entry, head, proposal.proposer));
+        self.log.push(Commit { time_ms: now_ms, entry, head, proposer: proposal.proposer });
         for change in mesh.iter_open_changes() {
             let remaining_ms = change.deadline.0.saturating_sub(mesh.now().0);
             self.deadlines_ms.entry(change.id).or_insert(now_ms + remaining_ms * 99 / 100);

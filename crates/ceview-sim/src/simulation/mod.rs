@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
-
 use ceview_rollout::{Change, ChangeKind, Mesh, NodeState, ReplicaId, Reply, Settings};
 use rand::SeedableRng;
 
@@ -164,7 +163,7 @@ impl Simulation {
             let mut mesh = replica.mesh.clone();
             self.cluster.log[replica.applied_count..]
                 .iter()
-                .for_each(|entry| drop(mesh.apply(&entry.1, &mut ())));
+                .for_each(|commit| drop(mesh.apply(&commit.entry, &mut ())));
             ensure!(
                 mesh.encode() == self.cluster.mesh.encode(),
                 "P1: {:?} has another state than the leader",

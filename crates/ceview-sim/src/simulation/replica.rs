@@ -13,7 +13,7 @@ use ceview_rollout::{
 };
 
 use super::HEARTBEAT_TIMEOUT_MS;
-use super::cluster::{Cluster, Proposal};
+use super::cluster::{Cluster, Commit, Proposal};
 use super::machine::Machine;
 use super::network::{Environment, Stream};
 use crate::Slot;
@@ -151,8 +151,9 @@ impl Replica {
 
     fn apply_entries(&mut self, cluster: &Cluster, now_ms: u64) -> Result<Vec<(NodeId, Notice)>> {
         let mut notices = Vec::new();
-        while let Some((committed_ms, entry, head, proposer)) = cluster.log.get(self.applied_count)
-            && now_ms >= committed_ms + self.lag_ms
+        while let Some(Commit { time_ms, entry, head, proposer }) =
+            cluster.log.get(self.applied_count)
+            && now_ms >= time_ms + self.lag_ms
         {
             self.mesh.apply(entry, &mut notices);
             ensure!(

@@ -1,34 +1,27 @@
 //! Derives a whole run from a seed: settings, operations and faults, then a phase without faults in
 //! which everything has to converge.
 
-use std::net::Ipv4Addr;
+mod faults;
+mod operations;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
-use ceview_rollout::{Action, ChangeKind, ChangeState, Reservation, Settings};
-use ipnet::Ipv4Net;
+use ceview_rollout::{ChangeKind, ChangeState, Settings};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
 use super::{Flow, Machine, Simulation};
-use crate::operation::INITIAL_RANGE;
-use crate::policy::{
-    TAG_COUNT, create_identity, format_name, format_tag, get_initial_tag, get_slot,
-};
-use crate::{Grant, Operation, PORTS, RuleChange, Selector, Slot};
+use crate::policy::{TAG_COUNT, format_tag};
+use crate::{Grant, Operation, PORTS, RuleChange, Slot};
 
 const FAULT_PHASE_MS: u64 = 20_000;
 const MAX_REPLACEMENT_COUNT: usize = 100;
 const MAX_FAULT_MS: u64 = 12_000;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
-const RANGES: [Ipv4Net; 3] = [
-    INITIAL_RANGE,
-    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
-    Ipv4Net::new_assert(Ipv4Addr::new(10, 20, 0, 0), 28),
-];
 
 /// What runs reached, so that a schedule that stops exercising something fails its test.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
@@ -151,8 +144,16 @@ impl Schedule {
         self.simulation.environment.draw(0..=max)
     }
 
+    fn draw_index(&mut self, length: usize) -> usize {
+        self.simulation.environment.draw_index(length)
+    }
+
+    fn choose<T: Copy>(&mut self, items: &[T]) -> T {
+        items[self.draw_index(items.len())]
+    }
+
     fn draw_slot(&mut self) -> Slot {
-        self.draw(self.simulation.machines.len() as u64 - 1) as Slot
+        self.draw_index(self.simulation.machines.len())
     }
 
     fn run_fault_phase(&mut self) -> Result<()> {
@@ -185,139 +186,6 @@ impl Schedule {
             }
         }
         Ok(())
-    }
-
-    fn draw_operation(&mut self) -> Option<Operation> {
-        let (kind, slot) = (self.draw(17), self.draw_slot());
-        let change_kind = [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]
-            [self.draw(2) as usize];
-        let range = self.simulation.mesh().get_range()?;
-        let last_slot = self.simulation.machines.len() - 1;
-        let operation = match kind {
-            0..=4 => Operation::ChangeRules(self.draw_rule_change()),
-            5 | 6 => Operation::Renumber(RANGES[self.draw(2) as usize]),
-            7 => Operation::Move(
-                slot,
-                Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.draw(8) as u32),
-            ),
-            8 | 9 => Operation::Rotate(None),
-            10 => Operation::Rotate(Some(slot)),
-            11 | 12 => Operation::Abort(change_kind),
-            13 if !self.has_offline_start => Operation::ConfirmDown(slot),
-            14 if self.draw(2) == 0 => Operation::Revoke(slot),
-            15 if self.draw(4) == 0 => {
-                self.simulation.record_controller_fault(MAX_FAULT_MS);
-                Operation::Other(Action::StartRecoveryEpoch)
-            }
-            16 if self.has_removals => Operation::Other(Action::Remove(format_name(last_slot))),
-            17 if self.has_removals => {
-                let identity = create_identity(last_slot, get_initial_tag(last_slot));
-                Operation::Other(Action::ImportInventory(vec![Reservation {
-                    identity,
-                    address: None,
-                }]))
-            }
-            _ => return None,
-        };
-        (self.operation_mask >> kind & 1 == 1).then_some(operation)
-    }
-
-    fn draw_rule_change(&mut self) -> RuleChange {
-        let draw_grant = |schedule: &mut Self| {
-            let port = PORTS.start + schedule.draw(PORTS.len() as u64 - 1) as u16;
-            Grant { source: schedule.draw_selector(), destination: schedule.draw_selector(), port }
-        };
-        let mut grants: Vec<_> = (0..self.draw(4)).map(|_| draw_grant(self)).collect();
-        grants.extend((self.draw(1) == 0).then(|| Grant::allow_all(PORTS.start)));
-        let retag_count = self.draw(4).saturating_sub(2);
-        let mut retags: Vec<_> = (0..retag_count)
-            .map(|_| (self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8))
-            .collect();
-        retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
-        let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
-        RuleChange { grants, retags, is_overlapping: self.draw(5) == 0 }
-    }
-
-    fn draw_selector(&mut self) -> Selector {
-        let (kind, slot, tag) =
-            (self.draw(6), self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8);
-        let mesh = self.simulation.mesh();
-        let Ok(node) = mesh.find_node(&format_name(slot)) else { return Selector::Any };
-        let pair = Ipv4Net::new_assert(node.record.addresses.target(), 31).trunc();
-        let members =
-            mesh.iter_nodes().filter(|node| pair.contains(&node.record.addresses.target()));
-        let members: Vec<_> = members.map(|node| get_slot(&node.record)).collect();
-        match kind {
-            0 => Selector::Name(slot),
-            1 | 2 if self.has_removals => Selector::Name(slot),
-            1 => Selector::Network(node.record.addresses.active().into(), vec![slot]),
-            // A network with a free address would also select a node that enrolls later.
-            2 if members.len() == 2 => Selector::Network(pair, members),
-            2..=4 => Selector::Tag(tag),
-            _ => Selector::Any,
-        }
-    }
-
-    fn inject_fault(&mut self) -> Result<()> {
-        let (kind, slot, other) = (self.draw(18), self.draw_slot(), self.draw_slot());
-        let max_ms = [500, 4000, MAX_FAULT_MS * self.time_scale][self.draw(2) as usize];
-        let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(7_200_000));
-        if self.fault_mask >> kind & 1 == 0 {
-            return Ok(());
-        }
-        let simulation = &mut self.simulation;
-        simulation.environment.trace(|| {
-            format!("fault kind={kind} slot={slot} other={other} duration_ms={duration_ms}")
-        });
-        let until_ms = simulation.now_ms() + duration_ms;
-        let machine = &mut simulation.machines[slot];
-        let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
-        match kind {
-            0 | 1 => {
-                for slot in [slot, other].into_iter().take(1 + kind as usize) {
-                    let machine = &mut simulation.machines[slot];
-                    machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
-                }
-            }
-            2 => extend(&mut machine.uplink_blocked_until_ms),
-            3 => extend(&mut machine.downlink_blocked_until_ms),
-            4 => extend(&mut machine.tunnel_egress_blocked_until_ms),
-            5 => extend(&mut machine.tunnel_ingress_blocked_until_ms),
-            6 => {
-                machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
-                machine.block_tunnels(until_ms.max(machine.get_tunnel_fault_end_ms()));
-            }
-            7 => extend(&mut machine.paused_until_ms),
-            8 => extend(&mut machine.disk_full_until_ms),
-            9 => {
-                extend(&mut machine.down_until_ms);
-                machine.shut_down();
-            }
-            10 => simulation.crash_machine(slot, duration_ms),
-            11 => simulation.reboot_machine(slot, duration_ms),
-            12 if !self.has_offline_start && self.backups[slot].checkpoint.is_some() => {
-                simulation.crash_machine(slot, duration_ms);
-                simulation.machines[slot].disk = self.backups[slot].clone();
-                self.has_old_disk[slot] = true;
-            }
-            13 if !self.has_offline_start => {
-                machine.unix_offset_ms = machine.unix_offset_ms + step_ms - 3_600_000
-            }
-            14 => simulation.stop_controllers(duration_ms),
-            15 => simulation.crash_replica(slot % 2, duration_ms)?,
-            16 => simulation.isolate_replica(slot % 2, duration_ms),
-            17 if slot != other => simulation.idle_peering(slot, other, duration_ms),
-            18 if self.is_replaceable(slot) => self.replace_machine(slot)?,
-            _ => return Ok(()),
-        }
-        self.fault_count += 1;
-        Ok(())
-    }
-
-    fn is_replaceable(&self, slot: Slot) -> bool {
-        let simulation = &self.simulation;
-        simulation.machines[slot].disk.checkpoint.is_some()
-            && simulation.cluster.has_quorum(simulation.now_ms())
     }
 
     fn replace_machine(&mut self, slot: Slot) -> Result<()> {

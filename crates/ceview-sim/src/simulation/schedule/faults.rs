@@ -1,0 +1,121 @@
+//! Draws and injects faults.
+
+use anyhow::Result;
+
+use super::{MAX_FAULT_MS, Schedule};
+use crate::Slot;
+
+/// In either direction.
+const MAX_CLOCK_STEP_MS: u64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    BlockControl,
+    BlockControlOfTwo,
+    BlockUplink,
+    BlockDownlink,
+    BlockTunnelEgress,
+    BlockTunnelIngress,
+    Offline,
+    Pause,
+    DiskFull,
+    ShutDown,
+    Crash,
+    Reboot,
+    OldDisk,
+    ClockStep,
+    StopControllers,
+    CrashReplica,
+    IsolateReplica,
+    IdlePeering,
+    Replace,
+}
+
+/// Each entry has a bit in `Schedule::fault_mask`.
+const KINDS: [Kind; 19] = [
+    Kind::BlockControl,
+    Kind::BlockControlOfTwo,
+    Kind::BlockUplink,
+    Kind::BlockDownlink,
+    Kind::BlockTunnelEgress,
+    Kind::BlockTunnelIngress,
+    Kind::Offline,
+    Kind::Pause,
+    Kind::DiskFull,
+    Kind::ShutDown,
+    Kind::Crash,
+    Kind::Reboot,
+    Kind::OldDisk,
+    Kind::ClockStep,
+    Kind::StopControllers,
+    Kind::CrashReplica,
+    Kind::IsolateReplica,
+    Kind::IdlePeering,
+    Kind::Replace,
+];
+
+impl Schedule {
+    pub(super) fn inject_fault(&mut self) -> Result<()> {
+        let index = self.draw_index(KINDS.len());
+        let (kind, slot, other) = (KINDS[index], self.draw_slot(), self.draw_slot());
+        let max_ms = self.choose(&[500, 4000, MAX_FAULT_MS * self.time_scale]);
+        let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(2 * MAX_CLOCK_STEP_MS));
+        if self.fault_mask >> index & 1 == 0 {
+            return Ok(());
+        }
+        let simulation = &mut self.simulation;
+        simulation.environment.trace(|| {
+            format!("fault kind={kind:?} slot={slot} other={other} duration_ms={duration_ms}")
+        });
+        let until_ms = simulation.now_ms() + duration_ms;
+        let machine = &mut simulation.machines[slot];
+        let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
+        match kind {
+            Kind::BlockControl | Kind::BlockControlOfTwo => {
+                let count = if kind == Kind::BlockControl { 1 } else { 2 };
+                for slot in [slot, other].into_iter().take(count) {
+                    let machine = &mut simulation.machines[slot];
+                    machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
+                }
+            }
+            Kind::BlockUplink => extend(&mut machine.uplink_blocked_until_ms),
+            Kind::BlockDownlink => extend(&mut machine.downlink_blocked_until_ms),
+            Kind::BlockTunnelEgress => extend(&mut machine.tunnel_egress_blocked_until_ms),
+            Kind::BlockTunnelIngress => extend(&mut machine.tunnel_ingress_blocked_until_ms),
+            Kind::Offline => {
+                machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
+                machine.block_tunnels(until_ms.max(machine.get_tunnel_fault_end_ms()));
+            }
+            Kind::Pause => extend(&mut machine.paused_until_ms),
+            Kind::DiskFull => extend(&mut machine.disk_full_until_ms),
+            Kind::ShutDown => {
+                extend(&mut machine.down_until_ms);
+                machine.shut_down();
+            }
+            Kind::Crash => simulation.crash_machine(slot, duration_ms),
+            Kind::Reboot => simulation.reboot_machine(slot, duration_ms),
+            Kind::OldDisk if !self.has_offline_start && self.backups[slot].checkpoint.is_some() => {
+                simulation.crash_machine(slot, duration_ms);
+                simulation.machines[slot].disk = self.backups[slot].clone();
+                self.has_old_disk[slot] = true;
+            }
+            Kind::ClockStep if !self.has_offline_start => {
+                machine.unix_offset_ms = machine.unix_offset_ms + step_ms - MAX_CLOCK_STEP_MS
+            }
+            Kind::StopControllers => simulation.stop_controllers(duration_ms),
+            Kind::CrashReplica => simulation.crash_replica(slot % 2, duration_ms)?,
+            Kind::IsolateReplica => simulation.isolate_replica(slot % 2, duration_ms),
+            Kind::IdlePeering if slot != other => simulation.idle_peering(slot, other, duration_ms),
+            Kind::Replace if self.is_replaceable(slot) => self.replace_machine(slot)?,
+            _ => return Ok(()),
+        }
+        self.fault_count += 1;
+        Ok(())
+    }
+
+    fn is_replaceable(&self, slot: Slot) -> bool {
+        let simulation = &self.simulation;
+        simulation.machines[slot].disk.checkpoint.is_some()
+            && simulation.cluster.has_quorum(simulation.now_ms())
+    }
+}

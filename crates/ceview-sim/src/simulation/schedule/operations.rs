@@ -1,0 +1,129 @@
+//! Draws what the operator asks for.
+
+use std::net::Ipv4Addr;
+
+use ceview_rollout::{Action, ChangeKind, Reservation};
+use ipnet::Ipv4Net;
+
+use super::{MAX_FAULT_MS, Schedule};
+use crate::operation::INITIAL_RANGE;
+use crate::policy::{TAG_COUNT, create_identity, format_name, get_initial_tag, get_slot};
+use crate::{Grant, Operation, PORTS, RuleChange, Selector};
+
+const RANGES: [Ipv4Net; 3] = [
+    INITIAL_RANGE,
+    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
+    Ipv4Net::new_assert(Ipv4Addr::new(10, 20, 0, 0), 28),
+];
+
+#[derive(Clone, Copy)]
+enum Kind {
+    ChangeRules,
+    Renumber,
+    Move,
+    RotateAll,
+    RotateOne,
+    Abort,
+    ConfirmDown,
+    Revoke,
+    StartRecoveryEpoch,
+    Remove,
+    Reserve,
+}
+
+/// A repeated kind is drawn more often. Each entry has a bit in `Schedule::operation_mask`.
+const KINDS: [Kind; 18] = [
+    Kind::ChangeRules,
+    Kind::ChangeRules,
+    Kind::ChangeRules,
+    Kind::ChangeRules,
+    Kind::ChangeRules,
+    Kind::Renumber,
+    Kind::Renumber,
+    Kind::Move,
+    Kind::RotateAll,
+    Kind::RotateAll,
+    Kind::RotateOne,
+    Kind::Abort,
+    Kind::Abort,
+    Kind::ConfirmDown,
+    Kind::Revoke,
+    Kind::StartRecoveryEpoch,
+    Kind::Remove,
+    Kind::Reserve,
+];
+
+impl Schedule {
+    pub(super) fn draw_operation(&mut self) -> Option<Operation> {
+        let (index, slot) = (self.draw_index(KINDS.len()), self.draw_slot());
+        let change_kind =
+            self.choose(&[ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]);
+        let range = self.simulation.mesh().get_range()?;
+        let last_slot = self.simulation.machines.len() - 1;
+        let operation = match KINDS[index] {
+            Kind::ChangeRules => Operation::ChangeRules(self.draw_rule_change()),
+            Kind::Renumber => Operation::Renumber(self.choose(&RANGES)),
+            Kind::Move => Operation::Move(
+                slot,
+                Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.draw(8) as u32),
+            ),
+            Kind::RotateAll => Operation::Rotate(None),
+            Kind::RotateOne => Operation::Rotate(Some(slot)),
+            Kind::Abort => Operation::Abort(change_kind),
+            Kind::ConfirmDown if !self.has_offline_start => Operation::ConfirmDown(slot),
+            Kind::Revoke if self.draw(2) == 0 => Operation::Revoke(slot),
+            Kind::StartRecoveryEpoch if self.draw(4) == 0 => {
+                self.simulation.record_controller_fault(MAX_FAULT_MS);
+                Operation::Other(Action::StartRecoveryEpoch)
+            }
+            Kind::Remove if self.has_removals => {
+                Operation::Other(Action::Remove(format_name(last_slot)))
+            }
+            Kind::Reserve if self.has_removals => {
+                let identity = create_identity(last_slot, get_initial_tag(last_slot));
+                Operation::Other(Action::ImportInventory(vec![Reservation {
+                    identity,
+                    address: None,
+                }]))
+            }
+            _ => return None,
+        };
+        (self.operation_mask >> index & 1 == 1).then_some(operation)
+    }
+
+    fn draw_rule_change(&mut self) -> RuleChange {
+        let draw_grant = |schedule: &mut Self| {
+            let port = PORTS.start + schedule.draw(PORTS.len() as u64 - 1) as u16;
+            Grant { source: schedule.draw_selector(), destination: schedule.draw_selector(), port }
+        };
+        let mut grants: Vec<_> = (0..self.draw(4)).map(|_| draw_grant(self)).collect();
+        grants.extend((self.draw(1) == 0).then(|| Grant::allow_all(PORTS.start)));
+        let retag_count = self.draw(4).saturating_sub(2);
+        let mut retags: Vec<_> = (0..retag_count)
+            .map(|_| (self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8))
+            .collect();
+        retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
+        let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
+        RuleChange { grants, retags, is_overlapping: self.draw(5) == 0 }
+    }
+
+    fn draw_selector(&mut self) -> Selector {
+        let (kind, slot, tag) =
+            (self.draw(6), self.draw_slot(), self.draw(u64::from(TAG_COUNT) - 1) as u8);
+        let mesh = self.simulation.mesh();
+        let Ok(node) = mesh.find_node(&format_name(slot)) else { return Selector::Any };
+        let pair = Ipv4Net::new_assert(node.record.addresses.target(), 31).trunc();
+        let members =
+            mesh.iter_nodes().filter(|node| pair.contains(&node.record.addresses.target()));
+        let members: Vec<_> = members.map(|node| get_slot(&node.record)).collect();
+        match kind {
+            0 => Selector::Name(slot),
+            1 | 2 if self.has_removals => Selector::Name(slot),
+            1 => Selector::Network(node.record.addresses.active().into(), vec![slot]),
+            // A network with a free address would also select a node that enrolls later.
+            2 if members.len() == 2 => Selector::Network(pair, members),
+            2..=4 => Selector::Tag(tag),
+            _ => Selector::Any,
+        }
+    }
+}
