@@ -10,6 +10,7 @@ use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::controllers::{ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest};
 use crate::failover::Failover;
 use crate::operation::{encode_segment, to_json};
 use crate::transport::{Call, Transport};
@@ -186,6 +187,39 @@ impl Client {
                 return Ok(events);
             }
         }
+    }
+
+    /// Returns every controller as one of them sees it, which needs no majority.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus, ClientError> {
+        self.get("/v1/controllers", &()).await
+    }
+
+    /// Returns the ID of the new controller.
+    pub async fn add_controller(&self, request: &JoinRequest) -> Result<u64, ClientError> {
+        self.post("/v1/controllers", request).await.map(|JoinResponse { id }| id)
+    }
+
+    pub async fn remove_controller(&self, id: u64) -> Result<(), ClientError> {
+        self.post(&format!("/v1/controllers/{id}/remove"), &()).await
+    }
+
+    pub async fn transfer_leadership(&self, id: u64) -> Result<(), ClientError> {
+        self.post(&format!("/v1/controllers/{id}/lead"), &()).await
+    }
+
+    pub async fn rotate_authority(
+        &self,
+        request: &RotateAuthorityRequest,
+    ) -> Result<(), ClientError> {
+        self.post("/v1/authority/rotate", request).await
+    }
+
+    pub async fn retire_previous_authorities(&self) -> Result<(), ClientError> {
+        self.post("/v1/authority/retire", &()).await
+    }
+
+    pub async fn download_backup(&self) -> Result<Bytes, ClientError> {
+        self.download("/v1/backup").await
     }
 
     /// Reads `path`. `query` is a struct of query parameters, or `()`.

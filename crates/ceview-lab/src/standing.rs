@@ -174,9 +174,7 @@ impl Starter {
             self.lab.agents.push(process);
             self.save()?;
         }
-        while client.get_overview().await?.node_counts.get(&NodeState::Live).copied().unwrap_or(0)
-            < node_count as u64
-        {
+        while client.get_overview().await?.count_nodes(NodeState::Live) < node_count as u64 {
             for child in &mut self.children.0 {
                 if let Some(status) = child.try_wait()? {
                     bail!("the process with pid={} ended ({status})", child.id());

@@ -33,6 +33,12 @@ pub struct Overview {
     pub last_event_sequence: u64,
 }
 
+impl Overview {
+    pub fn count_nodes(&self, state: NodeState) -> u64 {
+        self.node_counts.get(&state).copied().unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {

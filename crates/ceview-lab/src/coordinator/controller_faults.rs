@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ceview_api::ChangeState;
-use ceview_api::controllers::ClusterStatus;
 use ceview_checker::{Event, FaultKind as RecordedKind, HistoryWriter};
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -193,7 +192,7 @@ impl Coordinator {
     pub(super) async fn find_leader(&self) -> Result<usize> {
         let config = &self.operator.get().context("the controllers are not started")?.0;
         loop {
-            let status: ClusterStatus = self.get_client().get("/v1/controllers", &()).await?;
+            let status = self.get_client().get_cluster_status().await?;
             {
                 let mut state = self.controller_faults.lock();
                 for member in &status.controllers {

@@ -89,17 +89,8 @@ impl Coordinator {
         let requests = tokens_by_machine
             .into_iter()
             .map(|(machine, tokens)| (machine, MachineRequest::Enroll(tokens)));
-        let count_live = async || {
-            anyhow::Ok(
-                client
-                    .get_overview()
-                    .await?
-                    .node_counts
-                    .get(&NodeState::Live)
-                    .copied()
-                    .unwrap_or(0),
-            )
-        };
+        let count_live =
+            async || anyhow::Ok(client.get_overview().await?.count_nodes(NodeState::Live));
         let print_progress = async {
             loop {
                 tokio::time::sleep(PROGRESS_INTERVAL).await;

@@ -14,7 +14,7 @@ use ceview_controller::config::CONFIG_FILE_NAME;
 use ceview_controller::provision::SavedState;
 use serde_json::json;
 
-use self::status::{fetch_status, refresh_config};
+use self::status::refresh_config;
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::print_result;
@@ -74,28 +74,28 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
         Command::Status { wait } => status::show_status(wait, options),
         Command::Backup { file } => write_backup(file, options),
         Command::Remove { id } => administer(options, async |client| {
-            remove_controller(client, id).await?;
+            client.remove_controller(id).await?;
             Ok(format!(
                 "removed controller {id}\nits disk holds the authority's key: if that is out of your \
                  control, run `ceview controller rotate-ca` and then `retire-ca`"
             ))
         }),
         Command::TransferLeader { id } => administer(options, async |client| {
-            client.post::<()>(&format!("/v1/controllers/{id}/lead"), &()).await?;
+            client.transfer_leadership(id).await?;
             Ok(format!("controller {id} is the leader"))
         }),
         Command::RotateCa { lifetime } => administer(options, async |client| {
-            let replaces = fetch_status(client).await?.authority.name;
+            let replaces = client.get_cluster_status().await?.authority.name;
             let request = RotateAuthorityRequest {
                 replaces,
                 lifetime_seconds: lifetime.map(|it| it.as_secs()),
             };
-            client.post::<()>("/v1/authority/rotate", &request).await?;
+            client.rotate_authority(&request).await?;
             Ok("rotated the authority; `ceview controller retire-ca` ends the trust in the old one"
                 .into())
         }),
         Command::RetireCa => administer(options, async |client| {
-            client.post::<()>("/v1/authority/retire", &()).await?;
+            client.retire_previous_authorities().await?;
             Ok("only the current authority is trusted".into())
         }),
         Command::RefreshConfig => options.run_with_client(async |client| {
@@ -128,13 +128,8 @@ fn administer(
     })
 }
 
-async fn remove_controller(client: &Client, id: u64) -> Result<()> {
-    Ok(client.post(&format!("/v1/controllers/{id}/remove"), &()).await?)
-}
-
 fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {
-    let bytes =
-        options.run_with_client(async |client| Ok(client.download("/v1/backup").await?))?;
+    let bytes = options.run_with_client(async |client| Ok(client.download_backup().await?))?;
     let generation = SavedState::decode(&bytes).context("invalid backup")?.mesh.head().generation;
     ceview_proto::write_secret_file(&file, &bytes)
         .with_context(|| format!("cannot write {file:?}"))?;

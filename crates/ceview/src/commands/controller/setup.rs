@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ceview_api::controllers::{JoinRequest, JoinResponse};
+use ceview_api::controllers::JoinRequest;
 use ceview_controller::config::{ControllerConfig, Listener};
 use ceview_controller::provision::{
     NewCluster, SavedState, create_data_directory, prepare_data_directory,
@@ -123,11 +123,11 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
     };
     let id = options.run_with_client(async |client| {
         if let Some(replaced) = arguments.replace {
-            super::remove_controller(client, replaced).await?;
+            client.remove_controller(replaced).await?;
         }
-        let JoinResponse { id } = client.post("/v1/controllers", &request).await?;
+        let id = client.add_controller(&request).await?;
         let copy_state = async {
-            let backup = client.download("/v1/backup").await?;
+            let backup = client.download_backup().await?;
             create_data_directory(data_directory, &config, ControllerId(id), &backup)
         };
         copy_state.await.map_err(|error| {

@@ -18,15 +18,11 @@ use crate::output::{print_result, warn};
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub async fn fetch_status(client: &Client) -> Result<ClusterStatus> {
-    Ok(client.get("/v1/controllers", &()).await?)
-}
-
 pub fn show_status(should_wait: bool, options: &GlobalOptions) -> Result<()> {
     let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(Client::DEFAULT_TIMEOUT));
     let status = options.run_with_client(async |client| {
         loop {
-            let status = fetch_status(client).await?;
+            let status = client.get_cluster_status().await?;
             if !should_wait || status.is_healthy || start.elapsed() >= timeout {
                 return Ok(status);
             }
@@ -79,7 +75,7 @@ pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<
     directory.lock()?;
     // A linearizable read makes the controller that answers next a current one.
     client.get_settings().await?;
-    let status = fetch_status(client).await?;
+    let status = client.get_cluster_status().await?;
     let anchors: Vec<_> = status
         .trust_anchors
         .iter()
