@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 use tokio::process::Child;
 use tokio::sync::{mpsc, oneshot};
 
@@ -83,6 +83,13 @@ pub async fn run_to_completion(argv: &[OsString]) -> Result<Vec<u8>> {
 
 pub fn send_signal(pid: u32, signal: Signal) -> Result<()> {
     Ok(rustix::process::kill_process(convert_pid(pid)?, signal)?)
+}
+
+/// Blocks until every thread of the child `pid` has obeyed a SIGSTOP, or until it has exited.
+pub fn wait_until_suspended(pid: u32) -> Result<()> {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    let id = WaitId::Pid(convert_pid(pid)?);
+    Ok(rustix::io::retry_on_intr(|| rustix::process::waitid(id.clone(), options)).map(drop)?)
 }
 
 /// Makes every file write of process `pid` fail, or lifts that limit.

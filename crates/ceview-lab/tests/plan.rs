@@ -132,6 +132,15 @@ fn invalid_scenarios_name_the_cause() {
             "controller=3 does not exist",
         ),
         ("faults = [{ name = 'f', kind = 'churn', nodes = 'a' }]", "mean_online"),
+        ("rules = [{ name = 'r', src = '10.10.0.1', dst = '*', ip = '*' }]", "or a CIDR"),
+        ("rules = [{ name = 'r', src = 'autogroup:tagged', dst = '*', ip = '*' }]", "or a CIDR"),
+        ("faults = [{ name = 'f', kind = 'kill', nodes = [] }]", "selects no node"),
+        ("faults = [{ name = 'f', kind = 'kill', controllers = [] }]", "names no controller"),
+        ("faults = [{ name = 'f', kind = 'kill', nodes = 'a', disk = 'old' }]", "needs a restart"),
+        ("faults = [{ name = 'f', kind = 'kill', nodes = 'a', disk_from = '1s' }]", "needs disk"),
+        ("faults = [{ name = 'f', kind = 'isolate', nodes = 'a', links = 'peers' }]", "and links"),
+        ("expectations = [{ name = 'e', nodes = [], state = 'live' }]", "selects no node"),
+        ("expectations = [{ name = 'e', unavailable = true, state = 'live' }]", "neither state"),
         ("expectations = [{ name = 'e', nodes = 'a', state = 'up' }]", "state=\"up\""),
     ];
     for (line, expected_error) in test_cases {

@@ -97,6 +97,19 @@ expectations = [{ name = "refused", at = "pause.start", unavailable = true }]"#;
 }
 
 #[test]
+fn copying_the_disk_of_a_paused_controller_does_not_resume_it() {
+    let timeline = r#"
+controllers = 1
+faults = [
+  { name = "pause", kind = "pause", controllers = 0, until = "refused.done" },
+  { name = "old", kind = "kill", controllers = 0, disk = "old", disk_from = "pause.start", at = "pause.done", for = "100ms" },
+]
+expectations = [{ name = "refused", at = "pause.start", unavailable = true, within = "0s", for = "2s" }]"#;
+    let run = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}"));
+    RunningProcess::spawn(&mut run.build_run_command("run")).wait_for_line("refused: as expected");
+}
+
+#[test]
 fn report_has_the_time_for_which_a_change_was_queued() {
     let timeline = r#"
 controllers = 1

@@ -15,6 +15,7 @@ mod timeline;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ceview_api::{Client, Config};
 use ceview_checker::{Event, HistoryWriter};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -227,7 +229,7 @@ impl Coordinator {
     fn spawn_background(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
         let coordinator = self.clone();
         self.background_tasks.lock().spawn(async move {
-            if let Err(error) = task.await {
+            if let Err(error) = catch_panic(task).await {
                 coordinator.add_failure(format!("{error:#}"));
             }
         });
@@ -252,4 +254,10 @@ impl Coordinator {
             self.started_at.elapsed().as_secs_f64()
         ));
     }
+}
+
+/// A build that unwinds would otherwise lose the task, and could pass the run without its checks.
+async fn catch_panic(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let result = AssertUnwindSafe(task).catch_unwind().await;
+    result.unwrap_or_else(|_| Err(anyhow::anyhow!("a task of the lab panicked")))
 }

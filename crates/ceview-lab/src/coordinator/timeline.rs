@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
-use super::Coordinator;
+use super::{Coordinator, catch_panic};
 use crate::plan::ALL_CHANGES;
 use crate::scenario::Trigger;
 
@@ -22,7 +22,7 @@ impl Coordinator {
         let mut spawn_item = |name: &str, item: BoxFuture<'static, Result<()>>| {
             pending_names.insert(name.to_owned());
             let name = name.to_owned();
-            tasks.spawn(item.map(|result| (name, result)));
+            tasks.spawn(catch_panic(item).map(|result| (name, result)));
         };
         for (index, change) in scenario.changes.iter().enumerate() {
             let this = self.clone();

@@ -12,7 +12,7 @@ use ceview_checker::{
 use super::Coordinator;
 use super::changes::SubmittedChange;
 use crate::plan::{Flow, Plan, count_hub_pairs, list_pairs, list_steps};
-use crate::scenario::{Action, FaultKind, Protocol, Settings};
+use crate::scenario::{FaultKind, Protocol, Scenario, Settings};
 
 /// The share of the scheduled probes that the hosts must have sent.
 const MIN_SENT_FRACTION: f64 = 0.9;
@@ -90,11 +90,6 @@ impl Coordinator {
         tunnels =
             list_pairs(awaited_flows.iter().filter(|flow| flow.interval * 2 <= scenario.warmup));
         tunnels.retain(|ends| !ends.iter().any(|end| faulty_nodes.contains(end)));
-        let changed_settings = scenario.changes.iter().filter_map(|change| match &change.action {
-            Action::Settings(settings) => Some(settings),
-            _ => None,
-        });
-        let all_settings = Vec::from_iter(changed_settings.chain([&scenario.settings]));
         let transitions =
             scenario.changes.iter().filter(|change| !list_steps(&change.action).is_empty());
         // A degraded link has no window, and whether a node churns is up to chance.
@@ -106,17 +101,11 @@ impl Coordinator {
             name: self.options.name.clone(),
             seed: plan.seed,
             range: scenario.range,
-            offline_deadline: all_settings
-                .iter()
-                .flat_map(|settings| list_lease_durations(settings))
-                .min()
-                .unwrap_or(DEFAULT_OFFLINE_DEADLINE),
-            step_timeout: (all_settings.iter())
-                .filter_map(|settings| parse_duration(settings.get("step_timeout")?))
-                .fold(DEFAULT_STEP_TIMEOUT, Duration::min),
+            offline_deadline: find_shortest_lease(scenario),
+            step_timeout: find_shortest_setting(scenario, "step_timeout", DEFAULT_STEP_TIMEOUT),
             recovery_timeout: scenario.recovery_timeout,
-            has_automatic_rotation: all_settings
-                .iter()
+            has_automatic_rotation: scenario
+                .iter_settings()
                 .any(|settings| settings.contains_key("key_lifetime")),
             min_node_count: plan.fleet.nodes.len() as u64,
             min_tunnel_count: tunnels.len() as u64,
@@ -170,15 +159,44 @@ fn select_faulty_nodes(
     Ok(nodes)
 }
 
-fn list_lease_durations(settings: &Settings) -> impl Iterator<Item = Duration> {
-    let by_tag = settings.get("offline_deadline_by_tag").and_then(|value| value.as_object());
-    let values = by_tag
-        .into_iter()
-        .flat_map(|deadlines| deadlines.values())
-        .chain(settings.get("offline_deadline"));
-    values.filter_map(parse_duration)
+/// Returns the shortest value that the setting `name` has at any time of the run.
+fn find_shortest_setting(scenario: &Scenario, name: &str, default: Duration) -> Duration {
+    let get_value = |settings: &Settings| parse_duration(settings.get(name)?);
+    let initial = get_value(&scenario.settings).unwrap_or(default);
+    scenario.iter_settings().filter_map(get_value).fold(initial, Duration::min)
+}
+
+fn find_shortest_lease(scenario: &Scenario) -> Duration {
+    let default = find_shortest_setting(scenario, "offline_deadline", DEFAULT_OFFLINE_DEADLINE);
+    let by_tag = scenario
+        .iter_settings()
+        .filter_map(|settings| settings.get("offline_deadline_by_tag")?.as_object());
+    by_tag
+        .flat_map(|by_tag| by_tag.values())
+        .filter_map(parse_duration)
+        .fold(default, Duration::min)
 }
 
 fn parse_duration(value: &serde_json::Value) -> Option<Duration> {
     humantime::parse_duration(value.as_str()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_default_counts_only_if_the_scenario_starts_with_it() {
+        let test_cases = [
+            ("", 2),
+            ("settings.step_timeout = '60s'", 60),
+            ("changes = [{ name = 'c', action.settings.step_timeout = '60s' }]", 2),
+            ("changes = [{ name = 'c', action.settings.step_timeout = '1s' }]", 1),
+        ];
+        for (text, expected_seconds) in test_cases {
+            let scenario = Scenario::parse(text).unwrap();
+            let actual = find_shortest_setting(&scenario, "step_timeout", DEFAULT_STEP_TIMEOUT);
+            assert_eq!(actual.as_secs(), expected_seconds, "text={text}");
+        }
+    }
 }

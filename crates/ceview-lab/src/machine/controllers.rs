@@ -1,11 +1,12 @@
 //! The controller processes of one machine.
 
 use std::collections::BTreeMap;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::Mutex;
@@ -20,7 +21,49 @@ pub struct Controllers {
     pub launcher: ControllerLauncher,
     log_directory: PathBuf,
     /// Has an entry for each controller of this machine.
-    pub processes: BTreeMap<usize, Mutex<Option<Child>>>,
+    pub processes: BTreeMap<usize, Mutex<ControllerProcess>>,
+}
+
+#[derive(Default)]
+pub struct ControllerProcess {
+    /// `None` while the lab has it stopped.
+    child: Option<Child>,
+    is_paused: bool,
+}
+
+impl ControllerProcess {
+    fn get_pid(&self) -> Option<u32> {
+        self.child.as_ref()?.id()
+    }
+
+    fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.get_pid().map_or(Ok(()), |pid| process::send_signal(pid, signal))
+    }
+
+    fn set_paused(&mut self, is_paused: bool) -> Result<()> {
+        self.is_paused = is_paused;
+        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+    }
+
+    /// The files of a suspended process are what a crash would leave. A pause fault goes on.
+    fn run_while_paused(&mut self, action: impl FnOnce() -> Result<()>) -> Result<()> {
+        let was_paused = self.is_paused;
+        self.set_paused(true)?;
+        let result = self.get_pid().map_or(Ok(()), process::wait_until_suspended);
+        let result = result.and_then(|()| action());
+        self.set_paused(was_paused).and(result)
+    }
+
+    /// Returns the exit status if the process ended in another way than it was asked to.
+    async fn stop(&mut self, is_clean: bool) -> Result<Option<ExitStatus>> {
+        let signal = if is_clean { Signal::TERM } else { Signal::KILL };
+        self.send_signal(signal)?;
+        let Some(mut child) = std::mem::take(self).child else { return Ok(None) };
+        let status = child.wait().await?;
+        // A process that has only just started has no handler for SIGTERM yet.
+        let is_expected = is_clean && status.success() || status.signal() == Some(signal.as_raw());
+        Ok((!is_expected).then_some(status))
+    }
 }
 
 impl Controllers {
@@ -51,58 +94,49 @@ impl Controllers {
             .get(&index)
             .with_context(|| format!("controller={index} is on another machine"))?;
         let slot = &mut *slot.lock().await;
-        let exit_status = slot.as_mut().map(Child::try_wait).transpose()?.flatten();
-        let pid = slot.as_ref().and_then(Child::id);
-        let send_signal = |signal| pid.map_or(Ok(()), |pid| process::send_signal(pid, signal));
-        let data_directory = self.launcher.get_data_directory(index);
+        let describe_exit =
+            |status| format!("{status}; see {}", self.get_log_path(index).display());
+        let exit_status = slot.child.as_mut().map(Child::try_wait).transpose()?.flatten();
+        let (scenario, launcher) = (&self.plan.scenario, &self.launcher);
+        let data_directory = launcher.get_data_directory(index);
         let get_copy_directory = |fault| data_directory.with_extension(format!("copy-{fault}"));
         match operation {
+            ControllerOperation::Inspect => {
+                let peak_memory = slot.get_pid().and_then(process::read_peak_memory);
+                let exit = exit_status.map(describe_exit);
+                return Ok(MachineReply::Inspection(exit.map_or(Ok(peak_memory), Err)));
+            }
+            // Stopping or restarting it would hide the exit from the next inspection.
+            _ if let Some(status) = exit_status => {
+                bail!("controller {index} exited: {}", describe_exit(status))
+            }
             ControllerOperation::Initialize => {
-                return self
-                    .launcher
-                    .initialize(self.plan.scenario.range)
-                    .await
-                    .map(MachineReply::Config);
+                return launcher.initialize(scenario.range).await.map(MachineReply::Config);
             }
             ControllerOperation::Join { config, replaced_id } => {
-                self.launcher
-                    .join(index, &config, index < self.plan.scenario.controllers, replaced_id)
-                    .await?;
+                launcher.join(index, &config, index < scenario.controllers, replaced_id).await?;
             }
-            ControllerOperation::Start if pid.is_some() => {}
-            ControllerOperation::Start => *slot = Some(self.spawn(index).await?),
+            ControllerOperation::Start if slot.child.is_some() => {}
+            ControllerOperation::Start => slot.child = Some(self.spawn(index).await?),
             ControllerOperation::Stop { is_clean } => {
-                send_signal(if is_clean { Signal::TERM } else { Signal::KILL })?;
-                if let Some(mut child) = slot.take() {
-                    child.wait().await?;
+                if let Some(status) = slot.stop(is_clean).await? {
+                    bail!("controller {index} did not stop cleanly: {}", describe_exit(status));
                 }
             }
-            ControllerOperation::SetPaused(is_paused) => {
-                send_signal(if is_paused { Signal::STOP } else { Signal::CONT })?
-            }
+            ControllerOperation::SetPaused(is_paused) => slot.set_paused(is_paused)?,
             ControllerOperation::SetDiskFull(is_full) => {
-                pid.map_or(Ok(()), |pid| process::set_writes_failing(pid, is_full))?
+                slot.get_pid().map_or(Ok(()), |pid| process::set_writes_failing(pid, is_full))?
             }
-            ControllerOperation::CopyDisk { fault } => {
-                // The copy of a suspended process's files is what a crash would leave.
-                send_signal(Signal::STOP)?;
-                let result = tokio::task::block_in_place(|| {
+            ControllerOperation::CopyDisk { fault } => tokio::task::block_in_place(|| {
+                slot.run_while_paused(|| {
                     copy_directory(&data_directory, &get_copy_directory(fault))
-                });
-                send_signal(Signal::CONT).and(result)?;
-            }
+                })
+            })?,
             ControllerOperation::RestoreDisk { fault } => {
                 std::fs::remove_dir_all(&data_directory)?;
                 copy_directory(&get_copy_directory(fault), &data_directory)?;
             }
             ControllerOperation::EraseDisk => std::fs::remove_dir_all(&data_directory)?,
-            ControllerOperation::Inspect => {
-                let exit = exit_status
-                    .map(|status| format!("{status}; see {}", self.get_log_path(index).display()));
-                return Ok(MachineReply::Inspection(
-                    exit.map_or(Ok(pid.and_then(process::read_peak_memory)), Err),
-                ));
-            }
         }
         Ok(MachineReply::Done)
     }

@@ -72,7 +72,7 @@ impl Plan {
         let site_count = expander.scale_count(scenario.sites.count, scenario.sites.min_count);
         ensure!(site_count <= MAX_SITE_COUNT, "there are over {MAX_SITE_COUNT} sites");
         let fleet = Fleet::expand(&expander, site_count.max(1))?;
-        let rules = RuleCatalog::expand(&scenario.rules, fleet.site_count)?;
+        let rules = RuleCatalog::expand(&scenario.rules, &fleet)?;
         let flows = flows::expand_flows(&expander, &fleet)?;
         let has_shared_addresses = (2..controller_count).contains(&machine_count);
         ensure!(

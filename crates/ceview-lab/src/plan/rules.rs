@@ -7,7 +7,7 @@ use ceview_checker::{Grant, Policy, Protocol, Selector, Service};
 use ipnet::Ipv4Net;
 use serde_json::json;
 
-use super::fill_template;
+use super::{Fleet, fill_template};
 use crate::scenario::RuleTemplate;
 
 const MAX_GRANT_COUNT: usize = 1_000_000;
@@ -23,10 +23,10 @@ pub struct RuleCatalog {
 }
 
 impl RuleCatalog {
-    pub(super) fn expand(templates: &[RuleTemplate], site_count: usize) -> Result<Self> {
+    pub(super) fn expand(templates: &[RuleTemplate], fleet: &Fleet) -> Result<Self> {
         let mut catalog = Self::default();
         for template in templates {
-            let result = catalog.add_rule(template, site_count);
+            let result = catalog.add_rule(template, fleet);
             result.with_context(|| format!("in rule {:?}", template.name))?;
         }
         Ok(catalog)
@@ -50,7 +50,8 @@ impl RuleCatalog {
         Policy { grants: enabled.map(|(grant, _)| grant.clone()).collect() }
     }
 
-    fn add_rule(&mut self, template: &RuleTemplate, site_count: usize) -> Result<()> {
+    fn add_rule(&mut self, template: &RuleTemplate, fleet: &Fleet) -> Result<()> {
+        let site_count = fleet.site_count;
         let instance_count = if template.per_site { site_count } else { template.repeat };
         let total = template.repeat.saturating_mul(if template.per_site { site_count } else { 1 });
         ensure!(total > 0, "repeat must be at least 1");
@@ -66,7 +67,7 @@ impl RuleCatalog {
                 let values = [("{site}", site), ("{index}", Some(index))];
                 texts
                     .iter()
-                    .map(|text| Ok(parse_selector(&fill_template(text, &values)?)))
+                    .map(|text| parse_selector(&fill_template(text, &values)?, fleet))
                     .collect()
             };
             instances[site.unwrap_or(index)].push(self.grants.len());
@@ -87,13 +88,15 @@ impl RuleCatalog {
     }
 }
 
-fn parse_selector(text: &str) -> Selector {
-    match text.parse::<Ipv4Net>() {
+/// Refuses what the product accepts and the checker does not model, such as an autogroup.
+fn parse_selector(text: &str, fleet: &Fleet) -> Result<Selector> {
+    Ok(match text.parse::<Ipv4Net>() {
         Ok(network) => Selector::Network(network.trunc()),
         Err(_) if text == "*" => Selector::Any,
         Err(_) if text.starts_with("tag:") => Selector::Tag(text.into()),
-        Err(_) => Selector::Name(text.into()),
-    }
+        Err(_) if fleet.find_node(text).is_ok() => Selector::Name(text.into()),
+        Err(_) => bail!("{text:?} is not *, a tag, a node's name or a CIDR"),
+    })
 }
 
 fn parse_service(text: &str, port_offset: usize) -> Result<Service> {

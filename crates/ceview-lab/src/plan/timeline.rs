@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, RuleCatalog};
 use crate::scenario::{
-    Action, Change, ControllerTarget, Disk, Expectation, Fault, FaultKind, Link, Scenario, Trigger,
+    Action, Change, ControllerTarget, Direction, Disk, Expectation, Fault, FaultKind, Link, Links,
+    Scenario, Trigger,
 };
 
 /// The name whose `done` event follows the `done` event of every change.
@@ -113,6 +114,12 @@ impl Validator<'_> {
         Ok(())
     }
 
+    /// An item without nodes would do nothing, or always hold.
+    fn validate_selection(&self, names: &[String]) -> Result<()> {
+        ensure!(!self.fleet.select(names)?.is_empty(), "{names:?} selects no node");
+        Ok(())
+    }
+
     fn validate_change_name(&self, name: &str) -> Result<()> {
         let mut changes = self.scenario.changes.iter();
         let is_known =
@@ -133,15 +140,13 @@ impl Validator<'_> {
                 for pattern in edit.add.iter().chain(edit.remove.iter()).chain(edit.toggle.iter()) {
                     self.rules.select(pattern, 0)?;
                 }
-                edit.retag.iter().try_for_each(|retag| self.fleet.select(&retag.nodes).map(drop))
+                edit.retag.iter().try_for_each(|retag| self.validate_selection(&retag.nodes))
             }
             Action::RotateKeys { tag: Some(_), node: Some(_), .. } => {
                 bail!("give tag or node, not both")
             }
             Action::RotateKeys { node: Some(node), .. } => self.fleet.find_node(node).map(drop),
-            Action::Revoke(nodes) | Action::ConfirmDown(nodes) => {
-                self.fleet.select(nodes).map(drop)
-            }
+            Action::Revoke(nodes) | Action::ConfirmDown(nodes) => self.validate_selection(nodes),
             Action::Abort(name) | Action::ApproveRetire(name) | Action::ApproveCutOff(name) => {
                 self.validate_change_name(name)
             }
@@ -150,33 +155,19 @@ impl Validator<'_> {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        use FaultKind::{Churn, Degrade, Isolate, Kill, Pause, Stop, Stuck};
+        use FaultKind::{Churn, Degrade, Isolate, Pause, Stuck};
         let kind = fault.kind;
         self.validate_trigger(&fault.at, true)?;
         self.validate_trigger(&fault.disk_from, false)?;
         fault.until.iter().try_for_each(|trigger| self.validate_trigger(trigger, false))?;
-        ensure!(
-            fault.duration.is_none() || fault.until.is_none(),
-            "give `for` or `until`, not both"
-        );
-        let is_restart = matches!(kind, Kill | Stop);
-        ensure!(is_restart || fault.disk == Disk::Current, "only kill and stop take a disk");
-        ensure!(
-            fault.link.is_some() == (kind == Degrade),
-            "degrade, and no other kind, takes a link"
-        );
-        let means = [fault.mean_online, fault.mean_offline].map(|mean| mean.unwrap_or_default());
-        let has_means = means.iter().all(|mean| !mean.is_zero());
-        ensure!(
-            has_means == (kind == Churn),
-            "churn, and no other kind, takes mean_online and mean_offline"
-        );
+        validate_fault_keys(fault)?;
         match (&fault.controllers, &fault.nodes) {
             (Some(targets), None) => {
                 ensure!(
                     !matches!(kind, Isolate | Stuck | Degrade | Churn),
                     "kind={kind} applies only to nodes"
                 );
+                ensure!(!targets.is_empty(), "`controllers` names no controller");
                 let count = self.scenario.controllers + self.scenario.non_voters;
                 for target in targets.iter() {
                     if let ControllerTarget::Index(index) = *target {
@@ -193,7 +184,7 @@ impl Validator<'_> {
                     kind != Pause,
                     "kind=pause applies only to controllers; use stuck or partition"
                 );
-                self.fleet.select(nodes).map(drop)
+                self.validate_selection(nodes)
             }
             _ => bail!("give either controllers or nodes"),
         }
@@ -205,8 +196,12 @@ impl Validator<'_> {
             (Some(change), None, false) => {
                 self.validate_change_name(change).map(|()| CHANGE_STATES)?
             }
-            (None, Some(nodes), false) => self.fleet.select(nodes).map(|_| NODE_STATES)?,
-            (None, None, true) => return Ok(()),
+            (None, Some(nodes), false) => self.validate_selection(nodes).map(|()| NODE_STATES)?,
+            (None, None, true) => {
+                let is_alone = expectation.state.is_empty() && expectation.waits_for.is_none();
+                ensure!(is_alone, "unavailable takes neither state nor waits_for");
+                return Ok(());
+            }
             _ => bail!("give one of change, nodes and unavailable"),
         };
         ensure!(!expectation.state.is_empty(), "give a state: {}", states.join(", "));
@@ -219,8 +214,39 @@ impl Validator<'_> {
         }
         if let Some(nodes) = &expectation.waits_for {
             ensure!(expectation.change.is_some(), "waits_for needs a change");
-            self.fleet.select(nodes)?;
+            self.validate_selection(nodes)?;
         }
         Ok(())
     }
+}
+
+/// Refuses the keys that would have no effect on a fault of this kind.
+fn validate_fault_keys(fault: &Fault) -> Result<()> {
+    use FaultKind::{Churn, Degrade, External, Kill, Partition, Stop};
+    let kind = fault.kind;
+    ensure!(fault.duration.is_none() || fault.until.is_none(), "give `for` or `until`, not both");
+    let is_restart = matches!(kind, Kill | Stop);
+    ensure!(is_restart || fault.disk == Disk::Current, "only kill and stop take a disk");
+    ensure!(fault.link.is_some() == (kind == Degrade), "degrade, and no other kind, takes a link");
+    let means = [fault.mean_online, fault.mean_offline].map(|mean| mean.unwrap_or_default());
+    let has_means = means.iter().all(|mean| !mean.is_zero());
+    ensure!(
+        has_means == (kind == Churn),
+        "churn, and no other kind, takes mean_online and mean_offline"
+    );
+    let has_end = fault.duration.is_some() || fault.until.is_some();
+    ensure!(
+        has_end || fault.disk == Disk::Current,
+        "a disk needs a restart; give `for` or `until`"
+    );
+    ensure!(
+        fault.disk == Disk::Old || fault.disk_from == Trigger::default(),
+        "disk_from needs disk = \"old\""
+    );
+    ensure!(
+        matches!(kind, Partition | External)
+            || (fault.direction, fault.links) == (Direction::Both, Links::All),
+        "only partition and external take direction and links"
+    );
+    Ok(())
 }

@@ -97,6 +97,15 @@ impl Scenario {
             .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
     }
 
+    /// Iterates over the initial settings, and then over those that changes set.
+    pub fn iter_settings(&self) -> impl Iterator<Item = &Settings> {
+        let changed = self.changes.iter().filter_map(|change| match &change.action {
+            Action::Settings(settings) => Some(settings),
+            _ => None,
+        });
+        std::iter::once(&self.settings).chain(changed)
+    }
+
     pub fn iter_triggers(&self) -> impl Iterator<Item = &Trigger> {
         let faults = self
             .faults
