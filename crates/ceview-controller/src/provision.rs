@@ -36,6 +36,9 @@ pub struct SavedState {
 }
 
 impl SavedState {
+    /// The first bytes of a backup of any version.
+    pub const BACKUP_PREFIX: &[u8] = crate::raft::snapshot::MAGIC_WITHOUT_VERSION;
+
     pub fn decode(backup: &[u8]) -> Result<Self> {
         decode_snapshot(backup).map(|(cluster, mesh)| Self { cluster, mesh })
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::types::{ControllerId, LogId, StoredMembership, encode};
 
 const MAGIC: &[u8] = b"ceview snapshot 1\n";
-const MAGIC_WITHOUT_VERSION: &[u8] = b"ceview snapshot ";
+pub const MAGIC_WITHOUT_VERSION: &[u8] = b"ceview snapshot ";
 
 /// The replicated state that is not part of the mesh.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 mod setup;
 mod status;
 
+use std::fs::File;
+use std::io::Read;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -128,7 +130,23 @@ fn administer(
     })
 }
 
+/// A mistyped name must not destroy a file such as the operator's, which may hold the only token.
+fn validate_backup_path(path: &Path) -> Result<()> {
+    let mut prefix = Vec::new();
+    if path.is_file() {
+        let length = SavedState::BACKUP_PREFIX.len() as u64;
+        let result = File::open(path).and_then(|file| file.take(length).read_to_end(&mut prefix));
+        result.with_context(|| format!("cannot read {path:?}"))?;
+    }
+    if SavedState::BACKUP_PREFIX.starts_with(&prefix) {
+        return Ok(());
+    }
+    let failure = Failure::failed(format!("{path:?} exists, and is not a backup"));
+    Err(failure.with_help("choose another name, or delete that file").into())
+}
+
 fn write_backup(file: PathBuf, options: &GlobalOptions) -> Result<()> {
+    validate_backup_path(&file)?;
     let bytes = options.run_with_client(async |client| Ok(client.download_backup().await?))?;
     let generation = SavedState::decode(&bytes).context("invalid backup")?.mesh.head().generation;
     ceview_proto::write_secret_file(&file, &bytes)

@@ -11,6 +11,7 @@ use ceview_lab::{ClusterOptions, Plan, PlanOptions, RunOptions, Scenario, Standi
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
+use crate::operator::format::quote_path;
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result};
 
@@ -118,7 +119,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
                 }
             })?;
             note(&format!("{controllers} controllers and {nodes} nodes are up"));
-            print_result(options.json, &lab, |lab| format!("export CEVIEW_CONFIG={:?}", lab.config))
+            print_result(options.json, &lab, |lab| {
+                format!("export CEVIEW_CONFIG={}", quote_path(&lab.config))
+            })
         }
         Command::Down { dir } => {
             let stopped_count = block_on(StandingLab::load(&dir)?.stop())?;

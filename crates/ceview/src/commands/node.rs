@@ -41,6 +41,7 @@ pub enum Arguments {
     /// Show a node's state, lease, keys and peers
     Show {
         /// A node name or address
+        #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
         name: String,
     },
     /// Change a node's tags or user, as a rule change
@@ -75,15 +76,16 @@ pub enum Arguments {
 #[group(required = true, multiple = true)]
 pub struct TagEdit {
     /// The complete new set of tags
-    #[arg(value_name = "TAG", value_delimiter = ',')]
+    // Without the conflict, `--add a b` would make `b` the whole set and drop the other tags.
+    #[arg(value_name = "TAG", value_delimiter = ',', conflicts_with_all = ["add", "remove"])]
     tags: Vec<String>,
     /// The same as the positional tags
     #[arg(long, visible_alias = "tag", value_name = "TAG", value_delimiter = ',', num_args = 1..)]
     set: Vec<String>,
-    /// Add a tag, and keep the others
+    /// Add tags, separated by commas, and keep the others
     #[arg(long, value_name = "TAG", value_delimiter = ',')]
     add: Vec<String>,
-    /// Remove a tag, and keep the others
+    /// Remove tags, separated by commas, and keep the others
     #[arg(long, value_name = "TAG", value_delimiter = ',')]
     remove: Vec<String>,
     /// Remove every tag

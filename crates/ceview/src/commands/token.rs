@@ -67,8 +67,13 @@ pub struct CreateArguments {
 #[derive(Clone, Copy)]
 struct Lifetime(Option<Duration>);
 
-fn parse_lifetime(text: &str) -> Result<Lifetime, humantime::DurationError> {
-    Ok(Lifetime(if text == "never" { None } else { Some(humantime::parse_duration(text)?) }))
+fn parse_lifetime(text: &str) -> anyhow::Result<Lifetime> {
+    if text == "never" {
+        return Ok(Lifetime(None));
+    }
+    let lifetime = humantime::parse_duration(text)?;
+    anyhow::ensure!(!lifetime.is_zero(), "the token would be expired; `never` sets no expiry");
+    Ok(Lifetime(Some(lifetime)))
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -150,11 +155,8 @@ fn describe_scope(scope: &TokenScope) -> String {
             let nodes = remaining_uses
                 .map_or("any number of nodes".into(), |it| format_quantity(it.into(), "node"));
             let attributes: Vec<_> = tags.iter().chain(user).map(String::as_str).collect();
-            let attributes = if attributes.is_empty() {
-                "any imported name, or untagged".into()
-            } else {
-                attributes.join(" ")
-            };
+            let attributes =
+                if attributes.is_empty() { "untagged".into() } else { attributes.join(" ") };
             format!("enrolls {nodes} as {attributes}")
         }
         TokenScope::Replace { name } => format!("replaces {name}"),

@@ -1,6 +1,7 @@
 //! Formats counts, times and tables for people.
 
 use std::fmt::Display;
+use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// RFC 3339 has no year after 9999.
@@ -61,6 +62,12 @@ pub fn format_omitted(shown_count: usize, total_count: u64) -> String {
     }
 }
 
+/// Quotes `path` as one word of a shell command.
+pub fn quote_path(path: &Path) -> String {
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    quoter.quote(&path.to_string_lossy()).expect("only a NUL can be refused").into()
+}
+
 pub fn indent(text: &str) -> String {
     text.lines().flat_map(|line| ["  ", line, "\n"]).collect()
 }
@@ -110,6 +117,11 @@ mod tests {
         let rows = [["a\nforged".into(), "\u{1b}[2J".into()], ["é".into(), String::new()]];
         let expected = "NAME       ERROR\na\\nforged  \\u{1b}[2J\né\n";
         assert_eq!(format_table(["NAME", "ERROR"], rows), expected);
+    }
+
+    #[test]
+    fn a_shell_does_not_expand_a_quoted_path() {
+        assert_eq!(quote_path(Path::new("/tmp/$(id) x")), "'/tmp/$(id) x'");
     }
 
     #[test]

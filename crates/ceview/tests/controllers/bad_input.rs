@@ -120,3 +120,22 @@ fn bad_arguments_and_damaged_files_are_refused_with_the_cause() {
         std::fs::write(&path, original).unwrap();
     }
 }
+
+#[test]
+fn a_refused_replacement_reports_the_removal_and_can_be_repeated() {
+    let cluster = Cluster::start(3);
+    let taken_address = format!("--peer-address {}:{PEER_PORT}", cluster.get_ip(1));
+    let join = format!("{} {taken_address}", cluster.format_creation(3, "join --replace 3"));
+    cluster.assert_fails(&join, 1, "controller 3 was removed, and the join failed");
+    assert_eq!(cluster.create(3, "join --replace 3"), 4);
+}
+
+#[test]
+fn a_backup_replaces_an_empty_file_and_an_earlier_backup() {
+    let cluster = Cluster::start(1);
+    std::fs::write(cluster.get_path("backup"), "").unwrap();
+    cluster.run("controller backup backup");
+    let first = std::fs::read(cluster.get_path("backup")).unwrap();
+    cluster.run("controller backup backup");
+    assert_ne!(std::fs::read(cluster.get_path("backup")).unwrap(), first);
+}

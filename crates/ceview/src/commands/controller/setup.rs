@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ceview_api::controllers::JoinRequest;
+use ceview_api::{Client, ClientError};
 use ceview_controller::config::{ControllerConfig, Listener};
 use ceview_controller::provision::{
     NewCluster, SavedState, create_data_directory, prepare_data_directory,
@@ -17,7 +18,7 @@ use serde_json::json;
 
 use super::status::try_refresh_config;
 use crate::exit::Failure;
-use crate::operator::format::format_timestamp;
+use crate::operator::format::{format_timestamp, quote_path};
 use crate::options::{GlobalOptions, get_default_config_path};
 use crate::output::{note, print_result};
 
@@ -122,10 +123,10 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
         join_key: rand::random(),
     };
     let id = options.run_with_client(async |client| {
-        if let Some(replaced) = arguments.replace {
-            client.remove_controller(replaced).await?;
-        }
-        let id = client.add_controller(&request).await?;
+        let id = match arguments.replace {
+            Some(replaced_id) => replace_controller(client, replaced_id, &request).await?,
+            None => client.add_controller(&request).await?,
+        };
         let copy_state = async {
             let backup = client.download_backup().await?;
             create_data_directory(data_directory, &config, ControllerId(id), &backup)
@@ -140,6 +141,25 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
         Ok(ControllerId(id))
     })?;
     report_created(id, data_directory, options)
+}
+
+/// The removal comes first, because the new controller may have the same addresses.
+async fn replace_controller(
+    client: &Client,
+    replaced_id: u64,
+    request: &JoinRequest,
+) -> Result<u64> {
+    client.remove_controller(replaced_id).await?;
+    note(&format!("removed controller {replaced_id}"));
+    let to_failure = |error| {
+        let message = format!("controller {replaced_id} was removed, and the join failed: {error}");
+        let failure = match error {
+            ClientError::Refused(_) | ClientError::Unreachable(_) => Failure::failed(message),
+            ClientError::OutcomeUnknown(_) | ClientError::Response(_) => Failure::unknown(message),
+        };
+        failure.with_help("check `ceview controller status`, and join again")
+    };
+    Ok(client.add_controller(request).await.map_err(to_failure)?)
 }
 
 pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<()> {
@@ -217,7 +237,7 @@ fn save_new_cluster(
 fn report_created(id: ControllerId, data_directory: &Path, options: &GlobalOptions) -> Result<()> {
     note(&format!(
         "created controller {id}; start it with `ceview controller run --data-dir {}`",
-        data_directory.display()
+        quote_path(data_directory)
     ));
     print_result(options.json, &json!({ "id": id }), |_| id.to_string())
 }
