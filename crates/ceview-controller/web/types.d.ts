@@ -9,6 +9,7 @@ export interface Page<T> {
 export interface Overview {
   version: string;
   range: string | null;
+  epoch: number;
   generation: number;
   policy_id: number;
   rule_count: number;

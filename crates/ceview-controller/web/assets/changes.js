@@ -3,8 +3,8 @@
 import { fetchJson } from "./api.js";
 import {
   PAGE_SIZE,
-  renderBadge,
   renderCard,
+  renderChangeBadge,
   renderChangeLink,
   renderFields,
   renderLink,
@@ -45,7 +45,7 @@ export function renderChangeTable(changes) {
     renderChangeLink(change.id),
     formatLabel(change.kind),
     change.description,
-    renderBadge(change.state),
+    renderChangeBadge(change),
     change.actor,
     renderTime(change.saved_unix_ms),
     formatCount(change.audience_count),

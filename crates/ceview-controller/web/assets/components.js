@@ -4,7 +4,7 @@ import { formatQuery } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatLabel, formatRelativeTime, formatTimestamp } from "./format.js";
 
-/** @import { Content, Page } from "../types.d.ts" */
+/** @import { Change, Content, Page } from "../types.d.ts" */
 
 export const PAGE_SIZE = 50;
 
@@ -34,6 +34,11 @@ export function renderChangeLink(id) {
 /** @param {string} state The state of a node or a change, or the role of a controller. */
 export function renderBadge(state) {
   return createElement("span.badge", formatLabel(state), { "data-state": state });
+}
+
+/** @param {Change} change */
+export function renderChangeBadge({ state, is_aborting }) {
+  return renderBadge(is_aborting && state !== "aborted" ? "aborting" : state);
 }
 
 /** @param {number | null} unixMs */

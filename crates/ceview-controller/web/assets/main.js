@@ -67,7 +67,7 @@ function showError(error) {
     showConnection("disconnected", error.message);
   } else {
     patchChildren(getElement("content"), null);
-    showConnection("live", error.message);
+    showConnection(error.code === "unavailable" ? "stale" : "live", error.message);
   }
 }
 

@@ -17,18 +17,31 @@ import { formatCount, formatQuantity } from "./format.js";
 const VERSION_PAGE_SIZE = 15;
 const MAX_LINE_COUNT = 2000;
 const MAX_SERVICE_COUNT = 8;
+const DIFF_LIFETIME_MS = 30_000;
 
 /** @type {Record<string, string>} */
 const LINE_SELECTORS = { "+": "ins", "-": "del", "@": "span.muted" };
 
+/** @type {{diff: PolicyDiff, epoch: number, expiresAt: number} | null} */
+let cached = null;
+
 /**
- * A diff is costly for the controller, so it is not fetched again on each refresh.
- * @type {PolicyDiff | null}
+ * A diff is costly for the controller, so it is not fetched again on each refresh. Its flows
+ * follow the nodes, and a restore from backup reuses IDs in a new epoch.
+ * @param {number} id
+ * @param {number} epoch
  */
-let lastDiff = null;
+async function fetchDiff(id, epoch) {
+  if (cached?.diff.to !== id || cached.epoch !== epoch || performance.now() >= cached.expiresAt) {
+    /** @type {PolicyDiff} */
+    const diff = await fetchJson("policy/diff", { to: id });
+    cached = { diff, epoch, expiresAt: performance.now() + DIFF_LIFETIME_MS };
+  }
+  return cached.diff;
+}
 
 /** @type {View} */
-export async function renderPolicy(parameters) {
+export async function renderPolicy(parameters, overview) {
   const after = parameters.get("after");
   /** @type {Page<PolicyVersion>} */
   const page = await fetchJson("policy/versions", { limit: VERSION_PAGE_SIZE, after });
@@ -39,10 +52,7 @@ export async function renderPolicy(parameters) {
     );
   }
   const selectedId = Number(parameters.get("id") ?? page.items[0].id);
-  /** @type {PolicyDiff} */
-  const diff =
-    lastDiff?.to === selectedId ? lastDiff : await fetchJson("policy/diff", { to: selectedId });
-  lastDiff = diff;
+  const diff = await fetchDiff(selectedId, overview.epoch);
   const versions = page.items.map(({ id, change }) => {
     const origin =
       change &&

@@ -3,6 +3,7 @@
 import {
   renderBadge,
   renderCard,
+  renderChangeBadge,
   renderLink,
   renderNodeLink,
   renderTable,
@@ -21,7 +22,7 @@ import { renderPipeline } from "./pipeline.js";
 export function renderProgress(change, tagLimit) {
   const title = [
     renderLink(`${formatLabel(change.kind)} #${change.id}`, "changes", { id: change.id }),
-    renderBadge(change.is_aborting && change.state !== "aborted" ? "aborting" : change.state),
+    renderChangeBadge(change),
     createElement("span.description", change.description),
   ];
   const aside = [
