@@ -24,6 +24,9 @@ use super::recorder::Recorder;
 
 /// The sender wakes at most this often, and sends everything that is due.
 const TICK: Duration = Duration::from_millis(2);
+/// Probes that are later than this and than their interval are skipped. Others are sent late, so
+/// that the load does not depend on how promptly the thread is scheduled.
+const MAX_CATCH_UP: Duration = Duration::from_millis(100);
 /// Up to this many flows of one node fall due together and share a batch.
 const MAX_BUNDLE_LENGTH: usize = 4;
 /// A flow looks up its addresses again after this long without a reply, beyond its interval.
@@ -192,9 +195,9 @@ impl Wheel {
         self.cycle_start + self.bundles[self.cursor].phase
     }
 
-    /// Sends what is due at `now`. After a stall each bundle is sent once, not once per cycle.
+    /// Sends what is due at `now`. A long stall causes no burst beyond [`MAX_CATCH_UP`].
     fn advance(&mut self, now: Timestamp, runtime: &tokio::runtime::Handle) {
-        while self.get_deadline() + self.interval <= now {
+        while self.get_deadline() + self.interval.max(MAX_CATCH_UP) <= now {
             self.cycle_start = self.cycle_start + self.interval;
         }
         while self.get_deadline() <= now {
