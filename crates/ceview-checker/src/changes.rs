@@ -42,6 +42,11 @@ impl Change<'_> {
         self.reads.iter().find(|read| implies(read.2)).map(|read| read.1)
     }
 
+    /// Returns a time by which the change was complete or aborted.
+    pub fn find_end(&self) -> Option<Timestamp> {
+        self.reads.iter().find(|read| read.2 >= ChangeState::Complete).map(|read| read.1)
+    }
+
     /// Returns the latest time at which the change had certainly not reached `state`.
     pub fn get_last_time_before(&self, state: ChangeState) -> Timestamp {
         let earlier = self.reads.iter().filter(|read| read.2 < state);
@@ -177,7 +182,7 @@ impl<'a> Changes<'a> {
         {
             findings.add(Promise::P1, || format!("change={id} was {}, and later {state}", read.2));
         }
-        if kind == ChangeKind::Policy
+        if matches!(kind, ChangeKind::Policy | ChangeKind::Revocation)
             && let Some(generation) = generation
             && let Some(earlier) = change.generation.replace(generation)
             && earlier != generation

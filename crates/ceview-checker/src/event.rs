@@ -179,6 +179,13 @@ pub struct FlowDeclaration {
     pub retired_by: Option<RequestId>,
 }
 
+impl FlowDeclaration {
+    /// Returns the two ends in ascending order, which identifies their tunnel.
+    pub(crate) fn get_pair(&self) -> [NodeIndex; 2] {
+        [self.source.min(self.destination), self.source.max(self.destination)]
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     ApplyPolicy {

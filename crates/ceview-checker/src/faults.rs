@@ -68,14 +68,18 @@ impl History {
         self.get_node(node).faults.iter().map(|&index| &self.faults[index])
     }
 
-    pub(crate) fn has_fault_before(
+    /// Returns the last fault of `kind` that `node` had at some time from `from` to `to`.
+    pub(crate) fn find_fault(
         &self,
         node: NodeIndex,
         kind: FaultKind,
-        time: Timestamp,
-    ) -> bool {
-        self.iter_faults(node)
-            .any(|fault| fault.kind == kind && fault.start <= time + self.clock_error)
+        from: Timestamp,
+        to: Timestamp,
+    ) -> Option<&Fault> {
+        let overlaps = |fault: &Fault| {
+            fault.start <= to + self.clock_error && from <= fault.end + self.clock_error
+        };
+        self.iter_faults(node).filter(|fault| fault.kind == kind && overlaps(fault)).last()
     }
 
     /// Returns whether `node` could follow the controllers at all times from `from` to `to`.

@@ -86,6 +86,12 @@ impl History {
         &self.nodes[node as usize]
     }
 
+    /// Returns the largest one-way delay between the ends of `flow`.
+    pub(crate) fn get_path_delay(&self, flow: &FlowDeclaration) -> Duration {
+        let get_delay = |node| self.get_node(node).get_declaration().max_delay;
+        get_delay(flow.source) + get_delay(flow.destination)
+    }
+
     /// Formats `time` relative to the start of the run.
     pub(crate) fn format_time(&self, time: Timestamp) -> String {
         format!("{:.3}s", time.since(self.start).as_secs_f64())

@@ -1,6 +1,6 @@
 //! What one node recorded, and questions about its state at a given time.
 
-use crate::{NodeDeclaration, NodeEvent, NodeState, Timestamp};
+use crate::{ChangeKind, NodeDeclaration, NodeEvent, NodeState, Timestamp};
 
 /// One of the two things that a node replaces with an overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
@@ -11,6 +11,15 @@ pub(crate) enum Credential {
 }
 
 impl Credential {
+    /// Returns what a change of `kind` replaces.
+    pub fn from_kind(kind: ChangeKind) -> Option<Self> {
+        match kind {
+            ChangeKind::Renumber => Some(Self::Address),
+            ChangeKind::KeyRotation => Some(Self::Key),
+            ChangeKind::Policy | ChangeKind::Revocation => None,
+        }
+    }
+
     /// Returns the active and the standby value if `event` sets this credential.
     pub fn read_values(self, event: &NodeEvent) -> Option<(u64, Option<u64>)> {
         match (self, event) {
@@ -40,6 +49,8 @@ pub(crate) struct NodeHistory {
     peaks: Vec<(Timestamp, u64)>,
     /// Each time at which the API or the node showed that the node had been cut off.
     pub cut_off_times: Vec<Timestamp>,
+    /// Each time at which the running node stopped forwarding.
+    pub stop_times: Vec<Timestamp>,
 }
 
 impl NodeHistory {
@@ -54,6 +65,10 @@ impl NodeHistory {
                 }
                 NodeEvent::CutOff => {
                     self.cut_off_times.push(*time);
+                    continue;
+                }
+                NodeEvent::Forwarding(false) => {
+                    self.stop_times.push(*time);
                     continue;
                 }
                 _ => continue,
@@ -80,6 +95,12 @@ impl NodeHistory {
     pub fn find_time_of(&self, generation: u64) -> Option<Timestamp> {
         let index = self.peaks.partition_point(|&(_, peak)| peak < generation);
         self.peaks.get(index).map(|&(time, _)| time)
+    }
+
+    /// Returns the highest generation that the node had enforced by `time`.
+    pub fn get_peak_generation(&self, time: Timestamp) -> u64 {
+        let count = self.peaks.partition_point(|&(at, _)| at <= time);
+        self.peaks[..count].last().map_or(0, |&(_, peak)| peak)
     }
 
     /// Returns the lowest generation that the node used between `from` and `to`.

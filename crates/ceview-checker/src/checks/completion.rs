@@ -1,6 +1,9 @@
 //! P6: every change takes effect on all of its live audience. Also measures how long that took.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
+
+use ipnet::Ipv4Net;
 
 use super::Context;
 use crate::changes::Change;
@@ -25,28 +28,19 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
             Action::RotateKeys { nodes: Some(nodes), .. } => (change, nodes.clone()),
             _ => (change, (0..history.nodes.len() as NodeIndex).collect()),
         }));
-    for (change, mut audience) in audiences {
-        audience.retain(|node| !context.changes.revoked_at.contains_key(node));
-        check_stragglers(history, change, &audience, findings);
+    for (change, audience) in audiences {
+        check_stragglers(context, change, &audience, findings);
         if change.requested_at < history.steady {
             continue;
         }
-        check_progress(history, change, findings);
-        check_final_values(history, change, &audience, findings);
-        let latencies = measure_audience(history, change, &audience, findings);
+        check_final_values(context, change, &audience, findings);
+        let latencies = measure_audience(context, change, &audience, findings);
         report.changes.push(build_report(history, change, latencies));
     }
+    context.changes.saved.values().for_each(|change| check_progress(history, change, findings));
     report.changes.sort_by_key(|change| change.id);
     report.overdue_change_count =
         report.changes.iter().filter(|change| change.is_overdue).count() as u64;
-}
-
-fn get_credential(change: &Change) -> Option<Credential> {
-    match change.get_kind() {
-        ChangeKind::Renumber => Some(Credential::Address),
-        ChangeKind::KeyRotation => Some(Credential::Key),
-        _ => None,
-    }
 }
 
 /// A change may stay open only for a fault, or for an operator who has to approve the retirement.
@@ -60,83 +54,114 @@ fn check_progress(history: &History, change: &Change, findings: &mut Findings) {
         });
     }
     let seen_at = change.get_last_time_before(ChangeState::Complete);
-    let has_straggler = history
-        .faults
-        .iter()
-        .any(|fault| fault.blocks_control() && fault.end + history.run.recovery_timeout > seen_at);
-    let is_stuck = match state {
-        ChangeState::Queued => !has_straggler,
-        ChangeState::Running => {
-            !has_straggler || seen_at > change.saved_at + history.run.recovery_timeout
+    if state >= ChangeState::Complete {
+        return;
+    }
+    let nodes = 0..history.nodes.len() as NodeIndex;
+    let straggler_count = nodes.filter(|&node| !history.is_live(node, seen_at, seen_at)).count();
+    let is_stuck = match (change.get_kind(), state) {
+        (ChangeKind::Renumber, ChangeState::Enforced) => false,
+        (ChangeKind::Revocation, _) => straggler_count == 0,
+        (_, ChangeState::Running) => {
+            straggler_count == 0 || seen_at > change.saved_at + history.run.recovery_timeout
         }
-        ChangeState::Enforced => !has_straggler && change.get_kind() != ChangeKind::Renumber,
-        ChangeState::Complete | ChangeState::Aborted => false,
+        // One acknowledged end closes a flow, so it takes two stragglers to hold a rule change (R8).
+        (ChangeKind::Policy, _) => straggler_count < 2,
+        _ => straggler_count == 0,
     };
     if is_stuck {
         findings.add(Promise::P6, || format!("change={} is still {state} at the end", change.id));
     }
 }
 
-/// Checks that the nodes which are live at the end have caught up with a change that was enforced
-/// without them.
+/// Returns whether `node` was live from `from` to `to`, and not revoked.
+fn is_member_live(context: &Context, node: NodeIndex, from: Timestamp, to: Timestamp) -> bool {
+    context.history.is_live(node, from, to) && !is_revoked(context, node, to)
+}
+
+fn is_revoked(context: &Context, node: NodeIndex, time: Timestamp) -> bool {
+    context.changes.revoked_at.get(&node).is_some_and(|&revoked_at| revoked_at <= time)
+}
+
+/// Returns when `node` has to have caught up with `time`, unless the run or the node ends earlier.
+fn find_due_time(context: &Context, node: NodeIndex, time: Timestamp) -> Option<Timestamp> {
+    let due_at = context.history.get_recovery_deadline(&[node], time);
+    (due_at <= context.history.draining && !is_revoked(context, node, due_at)).then_some(due_at)
+}
+
+/// Checks that a node catches up with a change that was enforced without it, once it has returned.
 fn check_stragglers(
-    history: &History,
+    context: &Context,
     change: &Change,
     audience: &[NodeIndex],
     findings: &mut Findings,
 ) {
-    let (id, end) = (change.id, history.draining);
+    let history = context.history;
     let enforced_at = change.find_time_of(ChangeState::Enforced).filter(|_| !change.is_aborted());
-    if enforced_at.is_none_or(|time| time + history.run.recovery_timeout > end) {
-        return;
-    }
+    let Some(enforced_at) = enforced_at else { return };
     for &index in audience {
         let node = history.get_node(index);
-        if node.declared_at < change.requested_at.max(history.steady)
-            && get_credential(change)
+        let effect_at = find_effect_time(node, change).unwrap_or(Timestamp::MAX);
+        if effect_at > enforced_at
+            && node.declared_at < change.requested_at.max(history.steady)
+            && Credential::from_kind(change.get_kind())
                 .is_none_or(|it| node.get_values(it, change.requested_at).is_some())
-            && find_effect_time(node, change).is_none()
-            && history.is_live(index, end, end)
+            && let Some(due_at) = find_due_time(context, index, enforced_at)
+            && effect_at > due_at + history.clock_error
         {
             findings.add(Promise::P6, || {
-                format!("node={} is live at the end, but has missed change={id}", node.get_name())
+                let (name, time) = (node.get_name(), history.format_time(due_at));
+                format!("node={name} is live at {time}, but has missed change={}", change.id)
             });
         }
     }
 }
 
-/// Checks that live nodes hold only the new value once a change is complete, and only the old one
-/// some time after a renumber was aborted.
+/// Checks that a node holds only the new value once a change is complete, and only the old one
+/// once a renumber is aborted. A node that was not live has until its recovery.
 fn check_final_values(
-    history: &History,
+    context: &Context,
     change: &Change,
     audience: &[NodeIndex],
     findings: &mut Findings,
 ) {
-    let Some(credential) = get_credential(change) else { return };
-    let is_aborted = change.is_aborted();
-    let state = if is_aborted { ChangeState::Aborted } else { ChangeState::Complete };
-    let Some(final_at) =
-        change.find_time_of(state).filter(|_| !is_aborted || credential == Credential::Address)
+    let history = context.history;
+    let (Some(credential), Some(final_at)) =
+        (Credential::from_kind(change.get_kind()), change.find_end())
     else {
         return;
     };
+    let aborted_range = match *change.action {
+        Action::Renumber { range, .. } if change.is_aborted() => Some(range),
+        _ if change.is_aborted() => return,
+        _ => None,
+    };
     let final_at = final_at + history.clock_error;
-    for &index in
-        audience.iter().filter(|&&node| history.is_live(node, change.requested_at, final_at))
-    {
+    let is_failing_over = is_controller_failing_over(history, final_at);
+    for &index in audience {
         let node = history.get_node(index);
-        let (Some((old, _)), Some((active, standby))) = (
+        let due_at = match is_member_live(context, index, change.requested_at, final_at) {
+            true if !is_failing_over => Some(final_at),
+            _ => find_due_time(context, index, final_at),
+        };
+        let (Some(due_at), Some((old, _)), Some(current)) = (
+            due_at,
             node.get_values(credential, change.requested_at),
             node.get_values(credential, final_at),
         ) else {
             continue;
         };
-        let is_final =
-            if is_aborted { active == old } else { active != old && standby != Some(old) };
-        if !is_final && !is_controller_failing_over(history, final_at) {
+        let is_in = |range: Ipv4Net, value: u64| range.contains(&Ipv4Addr::from_bits(value as u32));
+        let is_final = |(active, standby): (u64, Option<u64>)| match aborted_range {
+            None => active != old && standby != Some(old),
+            Some(range) if is_in(range, old) => active == old,
+            Some(range) => !standby.into_iter().chain([active]).any(|value| is_in(range, value)),
+        };
+        let later = node.iter_values(credential).filter(|it| (final_at..=due_at).contains(&it.0));
+        if !later.map(|it| (it.1, it.2)).chain([current]).any(is_final) {
             findings.add(Promise::P6, || {
                 let (id, name) = (change.id, node.get_name());
+                let state = if change.is_aborted() { "aborted" } else { "complete" };
                 format!("change={id} is {state}, but the {credential} of node={name} is not final")
             });
         }
@@ -153,7 +178,7 @@ fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
 
 /// Returns when `node` enforced the rules of `change`, or switched its address or key.
 fn find_effect_time(node: &NodeHistory, change: &Change) -> Option<Timestamp> {
-    let Some(credential) = get_credential(change) else {
+    let Some(credential) = Credential::from_kind(change.get_kind()) else {
         return node.find_time_of(change.generation?);
     };
     let (old, _) = node.get_values(credential, change.requested_at)?;
@@ -163,19 +188,22 @@ fn find_effect_time(node: &NodeHistory, change: &Change) -> Option<Timestamp> {
 
 /// Returns the sorted latencies of the live nodes, and checks the API's claim of `enforced`.
 fn measure_audience(
-    history: &History,
+    context: &Context,
     change: &Change,
     audience: &[NodeIndex],
     findings: &mut Findings,
 ) -> Vec<Duration> {
+    let history = context.history;
     let enforced_at = change.find_time_of(ChangeState::Enforced);
-    // An overdue change claims nothing about live nodes, but they still have to apply it.
-    let extension = history.run.recovery_timeout * u32::from(change.is_overdue);
+    // Such a change claims nothing about some live nodes, but they still have to apply it.
+    let is_extended =
+        change.is_overdue || enforced_at.is_some_and(|at| is_controller_failing_over(history, at));
+    let extension = history.run.recovery_timeout * u32::from(is_extended);
     let mut latencies = Vec::new();
     for &index in audience {
         let node = history.get_node(index);
         let effect_at = find_effect_time(node, change);
-        let is_live_until = |time| history.is_live(index, change.requested_at, time);
+        let is_live_until = |time| is_member_live(context, index, change.requested_at, time);
         let measured_at = effect_at.filter(|&time| is_live_until(time));
         latencies.extend(measured_at.map(|time| time.since(change.requested_at)));
         let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + extension)) else {
@@ -185,10 +213,7 @@ fn measure_audience(
         match effect_at {
             None => findings
                 .add(Promise::P6, || format!("change={id} never took effect on node={name}")),
-            Some(time)
-                if time > enforced_at + extension + history.clock_error
-                    && !is_controller_failing_over(history, enforced_at) =>
-            {
+            Some(time) if time > enforced_at + extension + history.clock_error => {
                 let delay = time.since(enforced_at);
                 findings.add(Promise::P5, || {
                     format!(

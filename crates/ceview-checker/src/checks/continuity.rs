@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use foldhash::HashMap;
+
 use super::Context;
-use super::cut_off::find_exemption_start;
-use crate::history::{Delivery, FlowHistory};
+use super::segments::{Segment, list_segments};
+use crate::history::FlowHistory;
 use crate::report::{Findings, Promise, to_millis};
-use crate::{FaultKind, FlowDeclaration, GapOrigin, History, Report, Timestamp};
+use crate::{FlowDeclaration, GapOrigin, History, NodeIndex, Report, Timestamp};
 
 const MAX_GAP: Duration = Duration::from_secs(2);
 /// Flows with at most this interval are the ones that `max_gap_ms` covers.
@@ -15,26 +17,16 @@ const SAMPLING_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_LOSS_RUN_PROBABILITY: f64 = 1e-9;
 /// TCP repairs a loss within one probe timeout (RFC 8985): two round trips and this delay of an ack.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
-/// After an outage, TCP may wait this fraction of the time without progress before it probes again.
-const PROBE_BACKOFF_DIVISOR: u32 = 4;
 
-/// A time in which a fault exempts the flow.
-struct Outage {
-    start: Timestamp,
-    end: Timestamp,
-    /// An end may need a lease or a resync afterwards.
-    needs_controller: bool,
-}
-
-/// A time in which the flow has to work: once it has delivered, and at the latest from `deadline`.
-struct Segment {
-    start: Timestamp,
-    deadline: Timestamp,
-    end: Timestamp,
-}
+/// The flows between each two nodes, which share a tunnel.
+type FlowsByPair<'a> = HashMap<[NodeIndex; 2], Vec<&'a FlowHistory>>;
 
 pub(super) fn check_continuity(context: &Context, findings: &mut Findings, report: &mut Report) {
     let history = context.history;
+    let mut flows_by_pair = FlowsByPair::default();
+    for record in &history.flows {
+        flows_by_pair.entry(record.get_declaration().get_pair()).or_default().push(record);
+    }
     for record in &history.flows {
         let flow = record.get_declaration();
         let mut add_violation = |message: String| {
@@ -43,20 +35,22 @@ pub(super) fn check_continuity(context: &Context, findings: &mut Findings, repor
         for &time in &record.corruptions {
             add_violation(format!("a payload was corrupt at {}", history.format_time(time)));
         }
-        if flow.retired_by.is_some() {
-            continue;
-        }
-        for segment in list_segments(context, record) {
+        for mut segment in list_segments(context, record) {
+            if !flow.is_stream {
+                let siblings = &flows_by_pair[&flow.get_pair()];
+                segment.deadline = segment.deadline.min(find_first_reply(siblings, &segment));
+            }
             for is_reply in [false, true].into_iter().take(1 + usize::from(flow.has_replies)) {
                 if let Err(message) = check_segment(history, record, is_reply, &segment, report) {
                     add_violation(message);
                     break;
                 }
             }
-            let deliveries = slice_deliveries(&record.deliveries[0], &segment);
-            let Some(first) = deliveries.first() else { continue };
-            let connected = first.delivered_at + history.clock_error..segment.end;
-            for &time in record.resets.iter().filter(|time| connected.contains(time)) {
+            let first = segment.slice_deliveries(&record.deliveries[0]).first();
+            let first_time = first.map(|first| first.delivered_at + history.clock_error);
+            let Some(connected_at) = segment.connected_since.or(first_time) else { continue };
+            for &time in record.resets.iter().filter(|it| (connected_at..segment.end).contains(it))
+            {
                 report.stream_reset_count += 1;
                 add_violation(format!("the connection was reset at {}", history.format_time(time)));
             }
@@ -64,12 +58,15 @@ pub(super) fn check_continuity(context: &Context, findings: &mut Findings, repor
     }
 }
 
-/// Returns the deliveries of `segment`, from the first one that was also sent in it.
-fn slice_deliveries<'a>(deliveries: &'a [Delivery], segment: &Segment) -> &'a [Delivery] {
-    let count_before = |time| deliveries.partition_point(|delivery| delivery.delivered_at < time);
-    let inside = &deliveries[count_before(segment.start)..count_before(segment.end)];
-    let first = inside.iter().position(|delivery| delivery.sent_at >= segment.start);
-    &inside[first.unwrap_or(inside.len())..]
+/// Returns when a probe that one of `flows` sent in `segment` and a later reply had both arrived.
+/// The tunnel works from then on, so nothing is left of its recovery or first contact.
+fn find_first_reply(flows: &[&FlowHistory], segment: &Segment) -> Timestamp {
+    let times = flows.iter().filter_map(|flow| {
+        let [probe, reply] =
+            flow.deliveries.each_ref().map(|it| segment.slice_deliveries(it).first());
+        Some(probe?.delivered_at.max(reply?.delivered_at))
+    });
+    times.min().unwrap_or(Timestamp::MAX)
 }
 
 fn check_segment(
@@ -81,7 +78,7 @@ fn check_segment(
 ) -> Result<(), String> {
     let flow = record.get_declaration();
     let packet = if is_reply { "reply" } else { "probe" };
-    let deliveries = slice_deliveries(&record.deliveries[usize::from(is_reply)], segment);
+    let deliveries = segment.slice_deliveries(&record.deliveries[usize::from(is_reply)]);
     let times = deliveries.iter().map(|delivery| delivery.delivered_at).chain([segment.end]);
     let first_time = times.clone().next().unwrap_or(segment.end);
     let max_gap = get_max_gap(history, flow, is_reply);
@@ -125,7 +122,7 @@ fn check_segment(
 fn get_max_gap(history: &History, flow: &FlowDeclaration, is_reply: bool) -> Duration {
     let links = [flow.source, flow.destination].map(|end| history.get_node(end).get_declaration());
     let pass_count = 1 + u32::from(is_reply || flow.is_stream);
-    let delay = (links[0].max_delay + links[1].max_delay) * pass_count;
+    let delay = history.get_path_delay(flow) * pass_count;
     let success_rate =
         ((1.0 - links[0].loss_rate) * (1.0 - links[1].loss_rate)).powi(pass_count as i32);
     let loss_run_length =
@@ -139,70 +136,4 @@ fn get_max_gap(history: &History, flow: &FlowDeclaration, is_reply: bool) -> Dur
     let resolution =
         if flow.interval <= SAMPLING_INTERVAL { Duration::ZERO } else { 2 * flow.interval };
     MAX_GAP + resolution + delay + loss_time
-}
-
-fn list_segments(context: &Context, record: &FlowHistory) -> Vec<Segment> {
-    let (history, flow) = (context.history, record.get_declaration());
-    let ends = [flow.source, flow.destination];
-    let outages = list_outages(context, ends);
-    let revocations = ends.iter().filter_map(|end| context.changes.revoked_at.get(end));
-    let last_time = revocations.chain(&record.stopped_at).fold(history.draining, |a, &b| a.min(b));
-    let mut segments = Vec::new();
-    for (opening, closing) in context.reference.verdicts[flow.flow as usize].iter_open_ranges() {
-        // P6 checks that live nodes apply the rule. P3 starts once both ends have.
-        let opened_at = ends.iter().fold(record.declared_at, |latest, &end| {
-            let node = history.get_node(end);
-            let applied_at = node.find_time_of(context.versions.get_generation(opening));
-            latest.max(node.declared_at).max(applied_at.unwrap_or(Timestamp::MAX))
-        });
-        let closed_at = closing.map_or(last_time, |version| {
-            context.versions.get_earliest_start(version).min(last_time)
-        });
-        let first_contact = record.deliveries[0].iter().find(|one| one.sent_at >= opened_at);
-        let (mut start, mut backoff, mut needs_controller) = (opened_at, Duration::ZERO, true);
-        // The start of the first outage since the last delivery.
-        let mut stalled_at = None;
-        let final_outage = Outage { start: closed_at, end: Timestamp::MAX, needs_controller };
-        for outage in
-            outages.iter().filter(|outage| outage.start < closed_at).chain([&final_outage])
-        {
-            let end = outage.start - history.clock_error;
-            if start < end {
-                let deadline = match needs_controller {
-                    true => history.get_recovery_deadline(&ends, start),
-                    false => start + history.run.recovery_timeout,
-                };
-                let segment = Segment { start, deadline: deadline + backoff, end };
-                let deliveries = &record.deliveries[usize::from(flow.has_replies)];
-                stalled_at =
-                    stalled_at.filter(|_| slice_deliveries(deliveries, &segment).is_empty());
-                segments.push(segment);
-                needs_controller = first_contact.is_none_or(|first| first.delivered_at > end);
-            }
-            if outage.end > start {
-                start = outage.end + history.clock_error;
-                needs_controller |= outage.needs_controller;
-                let stall = outage.end.since(*stalled_at.get_or_insert(outage.start));
-                backoff = stall / PROBE_BACKOFF_DIVISOR * u32::from(flow.is_stream);
-            }
-        }
-    }
-    segments.retain(|segment| segment.end > history.steady);
-    segments
-}
-
-/// Lists the outages of the tunnel between `ends` in the order of their start.
-fn list_outages(context: &Context, ends: [u32; 2]) -> Vec<Outage> {
-    let mut outages = Vec::new();
-    for node in ends {
-        for fault in context.history.iter_faults(node) {
-            let (start, needs_controller) = match fault.blocks_tunnel(ends) {
-                true => (Some(fault.start), fault.kind != FaultKind::TunnelPartition),
-                false => (find_exemption_start(context, node, fault), true),
-            };
-            outages.extend(start.map(|start| Outage { start, end: fault.end, needs_controller }));
-        }
-    }
-    outages.sort_by_key(|outage| outage.start);
-    outages
 }

@@ -9,17 +9,18 @@ use crate::{FaultKind, Head, History, NodeEvent, NodeIndex, Timestamp};
 pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
     let history = context.history;
     let mut hashes = HashMap::default();
+    let rollback_generations = list_rollback_generations(history);
     for (index, node) in (0..).zip(&history.nodes) {
         let mut add_violation = |promise, time, message: String| {
             let time = history.format_time(time);
             findings.add(promise, || format!("node={} at {time}: {message}", node.get_name()));
         };
-        let mut replay = Replay { history, node: index, head: None, incarnation: None, acked: 0 };
+        let mut replay = Replay::new(history, index, &rollback_generations);
         for &(time, ref event) in &node.events {
             if let Err((promise, message)) = replay.check_event(time, event) {
                 add_violation(promise, time, message);
             }
-            replay.apply_event(event);
+            replay.apply_event(time, event);
             if let Some(head) = replay.head
                 && *hashes.entry((head.epoch, head.generation)).or_insert(head.hash) != head.hash
             {
@@ -48,6 +49,15 @@ pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
     }
 }
 
+/// Returns, by the start of each disk rollback, the newest generation that any node had by then.
+fn list_rollback_generations(history: &History) -> HashMap<i64, u64> {
+    let rollbacks = history.faults.iter().filter(|fault| fault.kind == FaultKind::DiskRollback);
+    let get_newest = |time| history.nodes.iter().map(|node| node.get_peak_generation(time)).max();
+    rollbacks
+        .map(|fault| (fault.start.0, get_newest(fault.start - history.clock_error).unwrap_or(0)))
+        .collect()
+}
+
 /// One node's state, as far as its events have been read.
 struct Replay<'a> {
     history: &'a History,
@@ -56,14 +66,37 @@ struct Replay<'a> {
     incarnation: Option<u32>,
     /// The highest acknowledgement since the last snapshot.
     acked: u64,
+    /// When `acked` was first sent. A rollback before that explains no later loss.
+    acked_at: Timestamp,
+    /// The first acknowledgement after the last snapshot. A reason to resync has to be later.
+    resynced_at: Timestamp,
+    rollback_generations: &'a HashMap<i64, u64>,
 }
 
-impl Replay<'_> {
+impl<'a> Replay<'a> {
+    fn new(
+        history: &'a History,
+        node: NodeIndex,
+        rollback_generations: &'a HashMap<i64, u64>,
+    ) -> Self {
+        let (head, incarnation, [acked_at, resynced_at]) = (None, None, [Timestamp::MIN; 2]);
+        Self {
+            history,
+            node,
+            head,
+            incarnation,
+            acked: 0,
+            acked_at,
+            resynced_at,
+            rollback_generations,
+        }
+    }
+
     fn check_event(&self, time: Timestamp, event: &NodeEvent) -> Result<(), (Promise, String)> {
         let (current, acked) = (self.head, self.acked);
         let enforced = current.map_or(0, |head| head.generation);
-        let has_old_disk =
-            || self.history.has_fault_before(self.node, FaultKind::DiskRollback, time);
+        let find_rollback =
+            |from| self.history.find_fault(self.node, FaultKind::DiskRollback, from, time);
         match *event {
             NodeEvent::Applied { from, to }
                 if current != Some(from)
@@ -85,7 +118,8 @@ impl Replay<'_> {
                 format!("acknowledged generation={generation} at generation={enforced}"),
             )),
             NodeEvent::Started { head }
-                if head.map_or(0, |head| head.generation) < acked && !has_old_disk() =>
+                if head.map_or(0, |head| head.generation) < acked
+                    && find_rollback(self.acked_at).is_none() =>
             {
                 Err((
                     Promise::P5,
@@ -96,6 +130,19 @@ impl Replay<'_> {
                 Promise::P5,
                 format!("forwards at generation={enforced} after acknowledging generation={acked}"),
             )),
+            // R19. Other restarts are not judged, because the history does not show `offline_start`.
+            NodeEvent::Forwarding(true)
+                if let Some(rollback) = find_rollback(Timestamp::MIN)
+                    && let newest = self.rollback_generations[&rollback.start.0]
+                    && enforced < newest =>
+            {
+                Err((
+                    Promise::P2,
+                    format!(
+                        "forwards at generation={enforced} after a restart at generation={newest}"
+                    ),
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -103,9 +150,10 @@ impl Replay<'_> {
     /// A node that has a view replays every generation, unless it must resync (R18, R19, R21).
     fn allows_snapshot(&self, time: Timestamp, head: Head, incarnation: u32) -> bool {
         let Some(current) = self.head else { return true };
-        let has_fault = |kind| self.history.has_fault_before(self.node, kind, time);
-        let was_cut_off =
-            self.history.get_node(self.node).cut_off_times.first().is_some_and(|&at| at <= time);
+        let has_fault =
+            |kind| self.history.find_fault(self.node, kind, self.resynced_at, time).is_some();
+        let mut cut_off_times = self.history.get_node(self.node).cut_off_times.iter();
+        let was_cut_off = cut_off_times.any(|at| (self.resynced_at..=time).contains(at));
         // A resync is repeated if the node crashes before the snapshot is on its disk.
         let is_new_incarnation = self.incarnation.is_none_or(|previous| {
             incarnation > previous || (incarnation == previous && has_fault(FaultKind::NodeDown))
@@ -117,14 +165,19 @@ impl Replay<'_> {
                 && (was_cut_off || has_fault(FaultKind::DiskRollback)))
     }
 
-    fn apply_event(&mut self, event: &NodeEvent) {
+    fn apply_event(&mut self, time: Timestamp, event: &NodeEvent) {
         match *event {
             NodeEvent::Started { head } => self.head = head,
             NodeEvent::Applied { to, .. } => self.head = Some(to),
             NodeEvent::Snapshot { head, incarnation } => {
                 (self.head, self.incarnation, self.acked) = (Some(head), Some(incarnation), 0);
             }
-            NodeEvent::Acked { generation } => self.acked = self.acked.max(generation),
+            NodeEvent::Acked { generation } if generation > self.acked => {
+                if self.acked == 0 {
+                    self.resynced_at = time;
+                }
+                (self.acked, self.acked_at) = (generation, time);
+            }
             _ => {}
         }
     }

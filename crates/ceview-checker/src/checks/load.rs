@@ -36,8 +36,7 @@ fn count_load(history: &History, report: &mut Report) {
         report.delivered_count += record.deliveries.iter().map(Vec::len).sum::<usize>() as u64;
         let measured = history.steady..=history.draining;
         if record.deliveries[0].iter().any(|delivery| measured.contains(&delivery.delivered_at)) {
-            let flow = record.get_declaration();
-            tunnels.insert((flow.source.min(flow.destination), flow.source.max(flow.destination)));
+            tunnels.insert(record.get_declaration().get_pair());
         }
     }
     report.tunnel_count = tunnels.len() as u64;

@@ -7,6 +7,7 @@ mod generations;
 mod isolation;
 mod load;
 mod retirement;
+mod segments;
 
 use crate::addresses::AddressPlans;
 use crate::changes::Changes;

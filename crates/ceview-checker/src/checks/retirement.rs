@@ -1,10 +1,11 @@
 //! P4, first half: an old address or key is retired only after its users have the new one.
 
 use super::Context;
+use super::cut_off::is_cut_off_between;
 use crate::history::FlowHistory;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
-use crate::{NodeEvent, NodeIndex, Timestamp};
+use crate::{ChangeKind, NodeEvent, NodeIndex, Timestamp};
 
 /// A node dropped an old address or key while replaying generations.
 struct Retirement {
@@ -66,11 +67,26 @@ fn is_stranded(
     let verdicts = &context.reference.verdicts[flow.get_declaration().flow as usize];
     let is_user = flow.stopped_at.is_none_or(|time| time > retired_at)
         && flow.deliveries[0].first().is_some_and(|first| first.delivered_at < switched_at)
-        && verdicts.allows_any(context.versions.get_range(retired_at, retired_at));
-    // A cut-off shows late if nobody asked the API, at the latest when the node returns.
-    let is_cut_off = node.cut_off_times.last().is_some_and(|&time| time > switched_at);
+        && verdicts.allows_any(context.versions.get_range(retired_at, retired_at))
+        && !has_missed_aborted_renumber(context, node, retirement);
     let is_revoked = context.changes.revoked_at.get(&peer).is_some_and(|&time| time < retired_at);
-    is_user && !is_cut_off && !is_revoked
+    is_user && !is_revoked && !is_cut_off_between(context, peer, switched_at, retired_at)
+}
+
+/// An abort retires the new addresses, to which a peer that never switched has never sent (R14).
+fn has_missed_aborted_renumber(
+    context: &Context,
+    peer: &NodeHistory,
+    retirement: &Retirement,
+) -> bool {
+    let get_active = |time| peer.get_values(Credential::Address, time).map(|values| values.0);
+    let renumbers = context.changes.iter_kind(ChangeKind::Renumber);
+    let renumber = renumbers.filter(|change| change.requested_at < retirement.retired_at).last();
+    retirement.credential == Credential::Address
+        && renumber.is_some_and(|change| {
+            change.is_aborted()
+                && get_active(change.requested_at) == get_active(retirement.retired_at)
+        })
 }
 
 fn list_retirements(node: &NodeHistory, credential: Credential) -> Vec<Retirement> {
@@ -81,14 +97,17 @@ fn list_retirements(node: &NodeHistory, credential: Credential) -> Vec<Retiremen
     for &(time, ref event) in &node.events {
         match event {
             NodeEvent::Applied { from, .. } => first_generation = Some(from.generation + 1),
-            NodeEvent::Started { .. } | NodeEvent::Snapshot { .. } => {
-                (first_generation, switch) = (None, None)
-            }
+            NodeEvent::Started { .. } => first_generation = None,
+            NodeEvent::Snapshot { .. } => (first_generation, switch) = (None, None),
             _ => {}
         }
         let Some((active, standby)) = credential.read_values(event) else { continue };
         let has_switched = previous_active.replace(active).is_some_and(|old| old != active);
-        let Some(generation) = first_generation else { continue };
+        let Some(generation) = first_generation else {
+            // A switch outlasts a restart, unless the disk is from before it.
+            switch = switch.filter(|_| !has_switched);
+            continue;
+        };
         let retirement = |switch| Retirement { credential, retired_at: time, switch };
         match (has_switched, standby) {
             (true, Some(_)) => switch = Some((time, generation)),

@@ -66,9 +66,20 @@ fn stuck_change_fails_unless_a_fault_explains_it() {
         fixture
     };
     create_fixture().assert_fails(Promise::P6, "change=5 is still queued");
-    let mut fixture = create_fixture();
-    fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 39_000..END_MS);
-    fixture.assert_passes();
+    let test_cases: [(&[NodeIndex], _); 2] = [(&[GATEWAY], 1), (&[GATEWAY, SERVER], 0)];
+    for (stragglers, violation_count) in test_cases {
+        let mut fixture = create_fixture();
+        fixture.add_fault(FaultKind::ControlPartition, stragglers, 39_000..END_MS);
+        assert_eq!(fixture.check().violation_count, violation_count, "stragglers={stragglers:?}");
+    }
+}
+
+#[test]
+fn stuck_revocation_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
+    fixture.add_read(5, 41_000, ChangeState::Running, Some(10));
+    fixture.assert_fails(Promise::P6, "change=5 is still running");
 }
 
 #[test]

@@ -156,9 +156,14 @@ impl Fixture {
     }
 
     pub fn add_read(&mut self, id: ChangeId, ms: i64, state: ChangeState, generation: Option<u64>) {
-        let kind = match id {
-            3 => ChangeKind::Renumber,
-            4 => ChangeKind::KeyRotation,
+        let action = self.events.iter().find_map(|(_, event)| match event {
+            Event::Requested { request, action } if u64::from(*request) == id => Some(&**action),
+            _ => None,
+        });
+        let kind = match action {
+            Some(Action::Renumber { .. }) => ChangeKind::Renumber,
+            Some(Action::RotateKeys { .. }) => ChangeKind::KeyRotation,
+            Some(Action::Revoke(_)) => ChangeKind::Revocation,
             _ => ChangeKind::Policy,
         };
         let is_enforced = matches!(state, ChangeState::Enforced | ChangeState::Complete);
@@ -252,6 +257,20 @@ impl Fixture {
             ms,
             |event| matches!(event, Event::Delivered { flow, .. } if *flow == expected),
         );
+    }
+
+    /// Removes the deliveries of every flow from the scanner.
+    pub fn stop_scanner_tunnel(&mut self, ms: Range<i64>) {
+        for flow in [KEPT_FLOW, CLOSED_FLOW, OPENED_FLOW] {
+            self.remove_deliveries(flow, ms.clone());
+        }
+    }
+
+    /// Adds change 5 at 40 s (generation 10), which affects the gateway and the server.
+    pub fn add_gateway_rule(&mut self) {
+        let mut policy = create_policy(80, "100.64.2.0/24");
+        policy.grants[2].services.push(Service::from_port(Protocol::Tcp, 444));
+        self.add_rule_change(5, 40_000, create_rule_change(policy, false), 10);
     }
 
     /// Moves the events of `expected` from the range `ms` to its end.

@@ -88,51 +88,199 @@ fn retirement_before_a_straggler_confirms_fails() {
     }
 }
 
-/// The gateway misses the rotation, whose deadline is at 40 s, and is back at 45 s.
-fn create_cut_off(cut_off_ms: i64) -> Fixture {
+/// The gateway misses the rotation, whose deadline is at 40 s, and is back at 45 s. The others
+/// retire their keys at `retired_ms`, and the rotation is complete at 41 s.
+fn create_cut_off(cut_off_ms: i64, retired_ms: i64) -> Fixture {
     let mut fixture = Fixture::new();
     fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 29_000..45_000);
     fixture.remove_events(29_000..END_MS, |event| {
         matches!(event, Event::Node { node: GATEWAY, .. } | Event::Reported { node: GATEWAY, .. })
     });
-    fixture.add(
-        cut_off_ms,
-        Event::Reported { node: GATEWAY, generation: 6, state: NodeState::CutOff },
-    );
+    fixture.remove_events(32_000..END_MS, |event| matches!(event, Event::Observed { .. }));
+    fixture.add_read(4, 41_000, ChangeState::Complete, None);
+    [SCANNER, SERVER].into_iter().for_each(|node| fixture.delay_node(node, 32_000..retired_ms));
+    fixture.add(1000, Event::Reported { node: SERVER, generation: 2, state: NodeState::Live });
+    add_cut_off_report(&mut fixture, cut_off_ms);
     fixture.remove_deliveries(STREAM_FLOW, cut_off_ms..46_000);
+    fixture
+}
+
+fn add_cut_off_report(fixture: &mut Fixture, ms: i64) {
+    fixture.add(ms, Event::Reported { node: GATEWAY, generation: 6, state: NodeState::CutOff });
+}
+
+fn add_resync(mut fixture: Fixture) -> Fixture {
+    let snapshot = NodeEvent::Snapshot { head: create_head(9), incarnation: 1 };
+    fixture.add_node_event(45_500, GATEWAY, snapshot);
+    fixture.add_node_event(45_500, GATEWAY, NodeEvent::Keys { active: 200, standby: None });
+    fixture.add_node_event(45_501, GATEWAY, NodeEvent::Acked { generation: 9 });
     fixture
 }
 
 #[test]
 fn cut_off_needs_a_passed_deadline_and_a_resync() {
-    let add_resync = |mut fixture: Fixture| {
-        let snapshot = NodeEvent::Snapshot { head: create_head(9), incarnation: 1 };
-        fixture.add_node_event(45_500, GATEWAY, snapshot);
-        fixture.add_node_event(45_500, GATEWAY, NodeEvent::Keys { active: 200, standby: None });
-        fixture
-    };
-    add_resync(create_cut_off(40_500)).assert_passes();
+    add_resync(create_cut_off(40_500, 40_600)).assert_passes();
     let report =
-        add_resync(create_cut_off(35_000)).assert_fails(Promise::P4, "before any deadline");
+        add_resync(create_cut_off(35_000, 40_600)).assert_fails(Promise::P4, "before any deadline");
     assert!(report.violation_counts.contains_key(&Promise::P3));
-    create_cut_off(40_500).assert_fails(Promise::P4, "did not resync");
+    create_cut_off(40_500, 40_600).assert_fails(Promise::P4, "did not resync");
 }
 
 #[test]
-fn straggler_that_never_catches_up_fails() {
-    let create_fixture = |fault_end_ms| {
+fn later_cut_off_does_not_excuse_an_early_retirement() {
+    add_resync(create_cut_off(40_500, 33_000)).assert_fails(Promise::P4, "server retired its key");
+}
+
+#[test]
+fn deadline_of_a_finished_change_justifies_no_cut_off() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 32_040..45_000);
+    add_cut_off_report(&mut fixture, 40_500);
+    add_resync(fixture).assert_fails(Promise::P4, "before any deadline");
+}
+
+#[test]
+fn lease_lasts_half_its_duration_into_a_fault() {
+    let create_fixture = |cut_off_ms| {
         let mut fixture = Fixture::new();
-        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 39_000..fault_end_ms);
-        let mut policy = create_policy(80, "100.64.2.0/24");
-        policy.grants[2].services.push(Service::from_port(Protocol::Tcp, 444));
-        fixture.add_rule_change(5, 40_000, create_rule_change(policy, false), 10);
-        fixture.remove_events(40_000..END_MS, |event| {
-            matches!(event, Event::Node { node: GATEWAY, .. })
-        });
+        let Event::Run(run) = &mut fixture.events[0].1 else { unreachable!() };
+        run.offline_deadline = std::time::Duration::from_secs(12);
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 36_000..45_000);
+        add_cut_off_report(&mut fixture, cut_off_ms);
+        add_resync(fixture)
+    };
+    create_fixture(42_000).assert_passes();
+    create_fixture(41_000).assert_fails(Promise::P4, "before any deadline");
+}
+
+#[test]
+fn one_cut_off_excuses_no_later_cut_off_or_snapshot() {
+    let mut fixture = add_resync(create_cut_off(40_500, 40_600));
+    fixture.add_node_event(55_000, GATEWAY, NodeEvent::CutOff);
+    fixture.assert_fails(Promise::P4, "cut off at 55.000s");
+    let mut fixture = add_resync(create_cut_off(40_500, 40_600));
+    let snapshot = NodeEvent::Snapshot { head: create_head(12), incarnation: 2 };
+    fixture.add_node_event(55_000, GATEWAY, snapshot);
+    fixture.assert_fails(Promise::P1, "without a reason to resync");
+}
+
+#[test]
+fn one_old_disk_excuses_no_later_loss() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::DiskRollback, &[GATEWAY], 5000..5001);
+    fixture.add_node_event(40_000, GATEWAY, NodeEvent::Started { head: Some(create_head(8)) });
+    fixture.assert_fails(Promise::P5, "its disk has");
+}
+
+#[test]
+fn forwarding_from_a_stale_snapshot_after_an_old_disk_fails() {
+    let create_fixture = |generation| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::DiskRollback, &[GATEWAY], 39_000..39_001);
+        let snapshot = NodeEvent::Snapshot { head: create_head(generation), incarnation: 1 };
+        let started = NodeEvent::Started { head: Some(create_head(7)) };
+        for event in [started, snapshot, NodeEvent::Forwarding(true)] {
+            fixture.add_node_event(40_000, GATEWAY, event);
+        }
         fixture
     };
-    create_fixture(END_MS).assert_passes();
-    create_fixture(45_000).assert_fails(Promise::P6, "node=gateway is live at the end");
+    create_fixture(9).assert_passes();
+    create_fixture(8).assert_fails(Promise::P2, "after a restart at generation=9");
+}
+
+#[test]
+fn restart_of_the_owner_does_not_excuse_an_early_retirement() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::NodeOffline, &[GATEWAY], 30_500..34_000);
+    fixture.delay_node(GATEWAY, 30_500..34_000);
+    fixture.add_node_event(31_500, SERVER, NodeEvent::Started { head: Some(create_head(8)) });
+    fixture.assert_fails(Promise::P4, "server retired its key");
+}
+
+#[test]
+fn straggler_catches_up_within_recovery_timeout() {
+    let create_fixture = |fault_end_ms, applied_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 39_000..fault_end_ms);
+        fixture.add_gateway_rule();
+        fixture.delay_node(GATEWAY, 40_000..applied_ms);
+        fixture
+    };
+    create_fixture(END_MS, 2 * END_MS).assert_passes();
+    create_fixture(45_000, 49_900).assert_passes();
+    create_fixture(45_000, 50_100).assert_fails(Promise::P6, "node=gateway is live at 50.000s");
+}
+
+#[test]
+fn straggler_that_keeps_a_retired_key_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 31_500..33_000);
+    fixture.remove_events(32_000..33_000, |event| {
+        matches!(event, Event::Node { node: GATEWAY, event: NodeEvent::Keys { .. } })
+    });
+    fixture.assert_fails(Promise::P6, "the key of node=gateway is not final");
+}
+
+#[test]
+fn aborted_renumber_that_leaves_a_new_address_fails() {
+    let create_fixture = |standby| {
+        let mut fixture = Fixture::new();
+        let range = "172.16.0.0/16".parse().unwrap();
+        let action = Action::Renumber { range, explicit_addresses: vec![], deadline: None };
+        fixture.add_request(5, 40_000, action);
+        let addresses = NodeEvent::Addresses { active: get_new_address(GATEWAY), standby };
+        fixture.add_node_event(40_500, GATEWAY, addresses);
+        fixture.add_read(5, 41_000, ChangeState::Aborted, None);
+        fixture
+    };
+    create_fixture(None).assert_passes();
+    create_fixture(Some([172, 16, 2, 1].into())).assert_fails(Promise::P6, "change=5 is aborted");
+}
+
+#[test]
+fn abort_waits_only_for_a_straggler_that_had_switched() {
+    let create_fixture = |gateway_step_count| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 40_000..END_MS);
+        let range = "172.16.0.0/16".parse().unwrap();
+        let action = Action::Renumber { range, explicit_addresses: vec![], deadline: None };
+        fixture.add_request(5, 40_000, action);
+        for (node, step_count) in [(SERVER, 4), (GATEWAY, gateway_step_count)] {
+            let (old, new) = (get_new_address(node), [172, 16, node as u8, 1].into());
+            let steps = [(old, Some(new)), (new, Some(old)), (old, Some(new)), (old, None)];
+            for (step, (active, standby)) in (0..step_count).zip(steps) {
+                let ms = 40_100 + 100 * step;
+                fixture.add_generation(ms, node, 10 + step as u64);
+                fixture.add_node_event(ms, node, NodeEvent::Addresses { active, standby });
+            }
+        }
+        fixture.add_read(5, 41_000, ChangeState::Aborted, None);
+        fixture
+    };
+    create_fixture(1).assert_passes();
+    create_fixture(2).assert_fails(Promise::P4, "server retired its address");
+}
+
+#[test]
+fn silent_controller_delays_a_live_node_by_at_most_recovery_timeout() {
+    let create_fixture = |applied_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControllerMinority, &[], 30_000..50_000);
+        fixture.add_gateway_rule();
+        fixture.delay_node(GATEWAY, 40_000..applied_ms);
+        fixture
+    };
+    create_fixture(45_000).assert_passes();
+    create_fixture(45_100).assert_fails(Promise::P5, "before it took effect on node=gateway");
+}
+
+#[test]
+fn later_revocation_does_not_excuse_a_node() {
+    let mut fixture = Fixture::new();
+    fixture.delay_node(SERVER, 10_000..10_090);
+    fixture.add_request(5, END_MS - 10, Action::Revoke(SERVER));
+    fixture.add_read(5, END_MS, ChangeState::Complete, None);
+    fixture.assert_fails(Promise::P5, "change=2 was enforced 40ms before");
 }
 
 #[test]

@@ -187,7 +187,7 @@ fn only_a_fault_of_the_tunnel_exempts_a_gap() {
     for (kind, nodes, is_exempt) in test_cases {
         let mut fixture = Fixture::new();
         fixture.add_fault(kind, nodes, 40_000..45_000);
-        fixture.remove_deliveries(KEPT_FLOW, 40_000..48_000);
+        fixture.stop_scanner_tunnel(40_000..48_000);
         assert_eq!(fixture.check().violation_count == 0, is_exempt, "{kind:?} of {nodes:?}");
     }
 }
@@ -196,7 +196,7 @@ fn only_a_fault_of_the_tunnel_exempts_a_gap() {
 fn flow_that_does_not_recover_fails() {
     let mut fixture = Fixture::new();
     fixture.add_fault(FaultKind::NodeOffline, &[SCANNER], 40_000..45_000);
-    fixture.remove_deliveries(KEPT_FLOW, 40_000..53_000);
+    fixture.stop_scanner_tunnel(40_000..53_000);
     fixture.assert_fails(Promise::P3, "it could flow from 45.000s");
 }
 
@@ -228,21 +228,17 @@ fn stalled_stream_on_a_lossy_link_fails() {
     assert_eq!((report.max_stream_gap_ms, origin.started_ms), (32_020.0, 19_981.0));
 }
 
-/// The limit is a `recovery_timeout` of 5 s, a quarter of the stall, and 2 s.
+/// The limit is a `recovery_timeout` of 5 s, and 2 s.
 #[test]
-fn stream_recovers_within_a_quarter_of_its_stall() {
-    for outages in [&[(36_000, 48_000)][..], &[(36_000, 46_000), (47_000, 48_000)]] {
-        let create_fixture = |recovered_ms| {
-            let mut fixture = Fixture::new();
-            for &(start, end) in outages {
-                fixture.add_fault(FaultKind::NodeOffline, &[GATEWAY], start..end);
-            }
-            fixture.remove_deliveries(STREAM_FLOW, 36_000..recovered_ms);
-            fixture
-        };
-        create_fixture(57_900).assert_passes();
-        create_fixture(58_100).assert_fails(Promise::P3, "it could flow from 48.000s");
-    }
+fn long_outage_gives_a_stream_no_more_time_to_recover() {
+    let create_fixture = |recovered_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::NodeOffline, &[GATEWAY], 36_000..48_000);
+        fixture.remove_deliveries(STREAM_FLOW, 36_000..recovered_ms);
+        fixture
+    };
+    create_fixture(54_900).assert_passes();
+    create_fixture(55_100).assert_fails(Promise::P3, "it could flow from 48.000s");
 }
 
 #[test]
@@ -253,4 +249,62 @@ fn reset_or_corrupt_stream_fails() {
     let mut fixture = Fixture::new();
     fixture.add(22_030, Event::Corrupted { flow: STREAM_FLOW });
     fixture.assert_fails(Promise::P3, "corrupt");
+}
+
+#[test]
+fn flow_gets_no_recovery_time_while_its_tunnel_works() {
+    let mut fixture = Fixture::new();
+    fixture.remove_deliveries(OPENED_FLOW, 0..12_100);
+    fixture.assert_fails(Promise::P3, "it could flow from 10.020s");
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::NodeOffline, &[SCANNER], 40_000..45_000);
+    fixture.stop_scanner_tunnel(40_000..46_000);
+    fixture.remove_deliveries(KEPT_FLOW, 46_000..48_100);
+    fixture.assert_fails(Promise::P3, "it could flow from 45.000s");
+}
+
+#[test]
+fn only_a_restart_exempts_a_reset_after_an_outage() {
+    for (kind, reset_count) in [(FaultKind::NodeDown, 0), (FaultKind::NodeOffline, 1)] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(kind, &[GATEWAY], 40_000..45_000);
+        fixture.remove_deliveries(STREAM_FLOW, 40_000..46_000);
+        fixture.add(45_500, Event::StreamReset { flow: STREAM_FLOW });
+        let report = fixture.check();
+        assert_eq!((report.stream_reset_count, report.violation_count), (reset_count, reset_count));
+    }
+}
+
+#[test]
+fn packet_that_was_queued_or_retransmitted_past_its_rule_fails() {
+    let mut fixture = Fixture::new();
+    fixture.add_delivery(CLOSED_FLOW, false, 9_990, 12_100);
+    fixture.assert_fails(Promise::P2, "sent at 9.990s was delivered at 12.100s");
+}
+
+#[test]
+fn delivery_after_a_peer_applied_an_open_revocation_fails() {
+    let create_fixture = |last_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControlPartition, &[SCANNER], 39_000..END_MS);
+        fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
+        fixture.add_generation(40_010, SERVER, 10);
+        fixture.add_read(5, 40_050, ChangeState::Enforced, Some(10));
+        fixture.remove_deliveries(STREAM_FLOW, last_ms..END_MS);
+        fixture
+    };
+    create_fixture(40_010).assert_passes();
+    create_fixture(40_030).assert_fails(Promise::P5, "had applied the revocation");
+}
+
+#[test]
+fn old_address_works_until_it_is_retired() {
+    let create_fixture = |last_ms| {
+        let mut fixture = Fixture::new();
+        fixture.get_flow_mut(KEPT_FLOW).retired_by = Some(3);
+        fixture.remove_deliveries(KEPT_FLOW, last_ms..END_MS);
+        fixture
+    };
+    create_fixture(22_010).assert_passes();
+    create_fixture(20_000).assert_fails(Promise::P3, "no probe arrived");
 }
