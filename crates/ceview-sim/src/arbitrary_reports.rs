@@ -150,6 +150,13 @@ fn check_mesh(mesh: &Mesh, seed: u64) {
             .pending_responses
             .iter()
             .for_each(|response| _ = mesh.get_response_deadline(change.id, response));
+        // The API looks these nodes up, and panics if one was deleted.
+        let awaited = progress.pending_responses.iter().map(|response| response.node_id);
+        let ends = progress.open_flows.iter().flat_map(|flow| [flow.source, flow.destination]);
+        assert!(
+            awaited.chain(ends).all(|id| mesh.get_node(id).is_some()),
+            "seed={seed}: {progress:?}"
+        );
     }
     let mut addresses: Vec<_> =
         mesh.iter_nodes().flat_map(|node| node.record.addresses.iter()).collect();

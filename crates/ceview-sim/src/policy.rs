@@ -60,6 +60,10 @@ impl Grant {
         Self { source: Selector::Name(source), destination: Selector::Name(destination), port }
     }
 
+    pub(crate) fn has_name(&self, slot: Slot) -> bool {
+        [&self.source, &self.destination].contains(&&Selector::Name(slot))
+    }
+
     pub fn allow_all(port: u16) -> Self {
         Self { source: Selector::Any, destination: Selector::Any, port }
     }
@@ -124,6 +128,10 @@ impl Rules {
                 && self.selects(&grant.source, source)
                 && self.selects(&grant.destination, destination)
         })
+    }
+
+    pub fn list_grants(&self) -> &[Grant] {
+        &self.grants
     }
 
     fn selects(&self, selector: &Selector, slot: Slot) -> bool {

@@ -221,6 +221,13 @@ impl Oracle {
         })
     }
 
+    /// Returns whether the newest started policy or a queued one selects `slot` by its name.
+    pub fn is_named(&self, slot: Slot) -> bool {
+        let queued = self.queued.iter().flat_map(|(_, change)| change.grants.iter().flatten());
+        let started = self.versions[self.get_newest_version()].rules.list_grants();
+        queued.chain(started).any(|grant| grant.has_name(slot))
+    }
+
     pub fn get_newest_version(&self) -> usize {
         self.versions.len() - 1
     }

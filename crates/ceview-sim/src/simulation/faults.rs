@@ -1,7 +1,6 @@
 //! The faults that take more than setting a field of a [`Machine`](super::Machine).
 
 use anyhow::Result;
-use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
 use ceview_rollout::{Action, ReplicaId, Reservation, TokenScope};
 use rand::RngExt;
@@ -83,8 +82,8 @@ impl Simulation {
                 Operation::create_token(secret, TokenScope::Replace { name: format_name(slot) }),
                 None,
             )?;
-        } else if matches!(self.machines[slot].rejection, Some(Rejection::Enrollment(_))) {
-            // The policy can still name the removed node, whose name then needs a reservation.
+        } else if self.cluster.oracle.is_named(slot) {
+            // Only then does the name of a removed node need a reservation.
             let identity = create_identity(slot, get_initial_tag(slot));
             let rows = vec![Reservation { identity, address: None }];
             self.operate(Operation::Other(Action::ImportInventory(rows)), None)?;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
-use ceview_rollout::{Change, ChangeKind, Mesh, NodeState, ReplicaId, Reply, Settings};
+use ceview_rollout::{Change, ChangeKind, Mesh, Node, NodeState, ReplicaId, Reply, Settings};
 use rand::SeedableRng;
 
 use self::cluster::{Cluster, Proposal};
@@ -26,6 +26,7 @@ use self::network::Environment;
 use self::replica::Replica;
 pub use self::schedule::{Coverage, run_seed};
 pub use self::traffic::Flow;
+use crate::oracle::RunningNode;
 use crate::policy::format_name;
 use crate::{Operation, Slot};
 
@@ -180,8 +181,12 @@ impl Simulation {
         // Only the end of a lease, which can take a day, ends the wait for a revoked peer.
         let awaits_only_revoked_peers = |id| {
             let responses = mesh.get_progress(id).pending_responses;
-            let mut awaited = responses.iter().filter_map(|it| mesh.get_node(it.node_id));
-            !responses.is_empty() && awaited.all(|node| !node.is_member())
+            let is_revoked_and_leased =
+                |node: &Node| !node.is_member() && node.is_leased(mesh.now());
+            !responses.is_empty()
+                && responses
+                    .iter()
+                    .all(|it| mesh.get_node(it.node_id).is_some_and(is_revoked_and_leased))
         };
         let is_unfinished = |change: &&Change| {
             change.kind != ChangeKind::Revocation || !awaits_only_revoked_peers(change.id)
@@ -283,8 +288,10 @@ impl Simulation {
     fn check_invariants(&mut self) -> Result<()> {
         let Cluster { mesh, oracle, .. } = &self.cluster;
         let nodes = || self.machines.iter().filter_map(Machine::get_running_node);
-        let node_states =
-            nodes().map(|node| node.view.head.generation.0 * u64::from(node.is_forwarding));
+        let node_states = nodes().flat_map(|RunningNode { view, is_forwarding, .. }| {
+            let acked = mesh.get_node(view.local.id).map_or(u64::MAX, |node| node.acked.0);
+            [view.head.generation.0, is_forwarding.into(), acked]
+        });
         let state = node_states.chain([mesh.head().generation.0, mesh.last_event_sequence()]);
         if !state.clone().eq(self.checked_state.iter().copied()) {
             self.checked_state = state.collect();

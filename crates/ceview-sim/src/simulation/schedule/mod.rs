@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
 use super::{Flow, Machine, Simulation};
+use crate::oracle::is_member;
 use crate::policy::{TAG_COUNT, format_tag};
 use crate::{Grant, Operation, PORTS, RuleChange, Slot};
 
@@ -224,8 +225,12 @@ impl Schedule {
                     self.has_old_disk[slot] || self.simulation.is_deleted(slot)
                 }
                 // The name was revoked or removed before the node could claim it.
-                Some(Rejection::Enrollment(_)) => self.has_removals,
-                _ => true,
+                Some(Rejection::Enrollment(_)) => {
+                    self.has_removals && slot + 1 == self.simulation.machines.len()
+                }
+                _ => self.simulation.machines[slot]
+                    .get_view()
+                    .is_none_or(|view| !is_member(self.simulation.mesh(), &view.local)),
             };
             ensure!(
                 is_justified || self.simulation.has_lost_history,

@@ -60,6 +60,7 @@ impl Schedule {
             self.choose(&[ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation]);
         let range = self.simulation.mesh().get_range()?;
         let last_slot = self.simulation.machines.len() - 1;
+        let is_enabled = self.operation_mask >> index & 1 == 1;
         let operation = match KINDS[index] {
             Kind::ChangeRules => Operation::ChangeRules(self.draw_rule_change()),
             Kind::Renumber => Operation::Renumber(self.choose(&RANGES)),
@@ -73,7 +74,9 @@ impl Schedule {
             Kind::ConfirmDown if !self.has_offline_start => Operation::ConfirmDown(slot),
             Kind::Revoke if self.draw(2) == 0 => Operation::Revoke(slot),
             Kind::StartRecoveryEpoch if self.draw(4) == 0 => {
-                self.simulation.record_controller_fault(MAX_FAULT_MS);
+                if is_enabled {
+                    self.simulation.record_controller_fault(MAX_FAULT_MS);
+                }
                 Operation::Other(Action::StartRecoveryEpoch)
             }
             Kind::Remove if self.has_removals => {
@@ -88,7 +91,7 @@ impl Schedule {
             }
             _ => return None,
         };
-        (self.operation_mask >> index & 1 == 1).then_some(operation)
+        is_enabled.then_some(operation)
     }
 
     fn draw_rule_change(&mut self) -> RuleChange {
