@@ -32,6 +32,7 @@ SITE_SERVER_SHARE = 0.05
 GATEWAY_SHARE = 0.05
 NODES_PER_AGENT = 5000
 LIMIT_MS = 1000
+RUN_COUNT = 3
 WAIT_TIMEOUT_SECONDS = 300
 CONTROLLER_NAME = "controller.ceview.internal"
 
@@ -209,7 +210,7 @@ def measure_ms(action: Callable[[], object]) -> float:
 
 
 def measure_reads(
-    cluster: Cluster, change: int, commands: list[str], run_count: int
+    cluster: Cluster, change: int, commands: list[str]
 ) -> dict[str, list[float]]:
     """Dry runs come first, so that in a rotation they meet its handshakes and acknowledgements."""
     actions: dict[str, Callable[[], object]]
@@ -222,7 +223,7 @@ def measure_reads(
         for path in READ_PATHS
     }
     samples: dict[str, list[float]] = {name: [] for name in actions}
-    for _, (name, action) in itertools.product(range(run_count), actions.items()):
+    for _, (name, action) in itertools.product(range(RUN_COUNT), actions.items()):
         samples[name].append(measure_ms(action))
     return samples
 
@@ -233,7 +234,7 @@ def print_table(title: str, samples: dict[str, list[float]]) -> None:
         print(f"| `{name}` | {statistics.median(values):.0f} | {max(values):.0f} |", flush=True)
 
 
-def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count: int) -> float:
+def run_benchmark(cluster: Cluster, node_count: int, rule_count: int) -> float:
     """Returns the time of the slowest read or dry run."""
     agents = plan_agents(node_count)
     (cluster.directory / "reservations.csv").write_text(render_inventory(agents, has_roles=False))
@@ -253,7 +254,7 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
     }
     cluster.wait_for_live_count(node_count)
     time_write("policy apply policy.hujson --inventory inventory.csv --wait complete")
-    for _, line in itertools.product(range(run_count), WRITE_COMMANDS):
+    for _, line in itertools.product(range(RUN_COUNT), WRITE_COMMANDS):
         time_write(line)
     processes["gateway"].kill()
     cluster.wait_for_live_count(node_count - agents["gateway"])
@@ -263,11 +264,11 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
         f"peerings={overview['peering_count']}"
     )
 
-    idle = measure_reads(cluster, 1, [*READ_COMMANDS, "key rotate --all --dry-run"], run_count)
+    idle = measure_reads(cluster, 1, [*READ_COMMANDS, "key rotate --all --dry-run"])
     print_table("idle", idle)
     time_write("key rotate --all --wait saved")
     rotation = cluster.read_json("change list --open --kind key_rotation")[0]["id"]
-    rotating = measure_reads(cluster, rotation, READ_COMMANDS, run_count)
+    rotating = measure_reads(cluster, rotation, READ_COMMANDS)
     print_table("during a rotation", rotating)
     time_write("renumber 100.64.0.0/10 --manual-retire")
     renumber = cluster.read_json("change list --open --kind renumber")[0]["id"]
@@ -279,24 +280,29 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int, run_count:
     return max(itertools.chain(*idle.values(), *rotating.values()))
 
 
-def main() -> None:
+def run_main(
+    benchmark: Callable[[Cluster, int, int], float],
+    description: str | None,
+    node_count: int,
+    rule_count: int,
+) -> None:
+    """`node_count` and `rule_count` are the defaults of their options."""
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+        description=description, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument(
         "--binary", type=Path, default=Path(__file__).parent.parent / "target/release/ceview"
     )
-    parser.add_argument("--nodes", type=int, default=40_000, help="from 400 to 50,000")
-    parser.add_argument("--rules", type=int, default=20_000)
-    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--nodes", type=int, default=node_count, help="from 400 to 50,000")
+    parser.add_argument("--rules", type=int, default=rule_count)
     arguments = parser.parse_args()
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(arguments.binary.resolve(), directory, cleanup)
-        slowest_ms = run_benchmark(cluster, arguments.nodes, arguments.rules, arguments.runs)
-    print(f"\nslowest read or dry run: {slowest_ms:.0f} ms")
+        slowest_ms = benchmark(cluster, arguments.nodes, arguments.rules)
+    print(f"\nslowest: {slowest_ms:.0f} ms")
     sys.exit(int(slowest_ms > LIMIT_MS))
 
 
 if __name__ == "__main__":
-    main()
+    run_main(run_benchmark, __doc__, node_count=40_000, rule_count=20_000)

@@ -19,12 +19,28 @@ use super::progress::{describe_progress, get_known_node};
 use super::transitions::describe_address_plan;
 
 pub fn preview_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
+    let Action::ApplyPolicy(request) = &action else { return simulate_action(before, action) };
+    let (_, saved) = before.get_saved_policy();
+    let rules = &request.policy.as_ref().unwrap_or(saved).rules;
+    let (flows, preview) = run_in_parallel(
+        || diff_flows(before, &saved.rules, rules, &request.retags),
+        || simulate_action(before, action.clone()),
+    );
+    Ok(Preview { flows: Some(flows?), ..preview? })
+}
+
+fn run_in_parallel<First: Send, Second>(
+    first: impl FnOnce() -> First + Send,
+    second: impl FnOnce() -> Second,
+) -> (First, Second) {
+    std::thread::scope(|scope| {
+        let (first, second) = (scope.spawn(first), second());
+        (first.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), second)
+    })
+}
+
+fn simulate_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
     let mut preview = Preview::default();
-    if let Action::ApplyPolicy(request) = &action {
-        let (_, saved) = before.get_saved_policy();
-        let rules = &request.policy.as_ref().unwrap_or(saved).rules;
-        preview.flows = Some(diff_flows(before, &saved.rules, rules, &request.retags)?);
-    }
     let (mut after, change_id) = apply_to_copy(before, action.clone())?;
     let mut events = after.iter_events_after(before.last_event_sequence());
     preview.description = events.next().map_or("change nothing".into(), |it| it.message.clone());
@@ -44,13 +60,20 @@ pub fn preview_action(before: &Mesh, action: Action) -> Result<Preview, Refusal>
         (after, _) = apply_to_copy(before, Action::ApplyPolicy(request))?;
     }
     let change = after.get_change(id)?;
-    let progress = predict_stragglers(&after, id, change.kind);
-    let detail =
-        describe_progress(&after, to_change(&after, change), &progress, resolve_limit(None));
+    let (address_map, detail) = run_in_parallel(
+        || after.get_address_plan(id).map(|plan| describe_address_plan(&after, plan)),
+        || {
+            let progress = predict_stragglers(&after, id, change.kind);
+            describe_progress(&after, to_change(&after, change), &progress, resolve_limit(None))
+        },
+    );
+    let (kind, audience_count) = (Some(to_change_kind(change.kind)), change.audience_count);
+    // Freeing a copy in which every node has changed takes as long as describing it.
+    tokio::task::spawn_blocking(move || drop(after));
     Ok(Preview {
-        kind: Some(to_change_kind(change.kind)),
-        audience_count: change.audience_count,
-        address_map: after.get_address_plan(id).map(|plan| describe_address_plan(&after, plan)),
+        kind,
+        audience_count,
+        address_map,
         stragglers: detail.stragglers,
         open_flows: detail.open_flows,
         open_flow_count: detail.open_flow_count,
@@ -72,35 +95,33 @@ fn apply_to_copy(mesh: &Mesh, action: Action) -> Result<(Mesh, Option<ChangeId>)
 fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     let is_absent =
         |node_id| get_node_state(mesh, get_known_node(mesh, node_id)) != NodeState::Live;
+    let since = mesh.now();
+    let build_response =
+        |node_id, kind| PendingResponse { node_id, kind, since, late_since: Some(since) };
+    if kind == ChangeKind::Policy {
+        let open_flows = mesh.predict_open_flows(id, is_absent);
+        let ends: BTreeSet<_> =
+            open_flows.iter().flat_map(|flow| [flow.source, flow.destination]).collect();
+        let responses = ends.into_iter().map(|end| build_response(end, ResponseKind::Ack));
+        return Progress {
+            pending_responses: responses.collect(),
+            open_flows,
+            ..Progress::default()
+        };
+    }
     let mut progress = mesh.get_progress(id);
     progress.pending_responses.retain(|response| is_absent(response.node_id));
-    progress.open_flows.retain(|flow| is_absent(flow.source) && is_absent(flow.destination));
-    match kind {
-        ChangeKind::Policy => {
-            let flows = progress.open_flows.iter();
-            let ends: BTreeSet<_> =
-                flows.flat_map(|flow| [flow.source, flow.destination]).collect();
-            progress.pending_responses.retain(|response| ends.contains(&response.node_id));
-        }
-        // An old key is retired only once the owner's peers have confirmed the new one (R12).
-        ChangeKind::KeyRotation => {
-            let is_rotating = |node_id: NodeId| get_known_node(mesh, node_id).rotation == Some(id);
-            let peers = mesh.iter_nodes().filter(|node| {
-                node.is_active()
-                    && is_absent(node.id())
-                    && !is_rotating(node.id())
-                    && node.iter_peers().any(is_rotating)
-            });
-            let (kind, since) = (ResponseKind::Confirmation, mesh.now());
-            let responses = peers.map(|node| PendingResponse {
-                node_id: node.id(),
-                kind,
-                since,
-                late_since: Some(since),
-            });
-            progress.pending_responses.extend(responses);
-        }
-        ChangeKind::Renumber | ChangeKind::Revocation => {}
+    // An old key is retired only once the owner's peers have confirmed the new one (R12).
+    if kind == ChangeKind::KeyRotation {
+        let is_rotating = |node_id: NodeId| get_known_node(mesh, node_id).rotation == Some(id);
+        let peers = mesh.iter_nodes().filter(|node| {
+            node.is_active()
+                && is_absent(node.id())
+                && !is_rotating(node.id())
+                && node.iter_peers().any(is_rotating)
+        });
+        let responses = peers.map(|node| build_response(node.id(), ResponseKind::Confirmation));
+        progress.pending_responses.extend(responses);
     }
     progress
 }

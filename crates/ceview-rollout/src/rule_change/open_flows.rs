@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::{Generation, NodeId, Service, Subject, subtract_services};
+use ceview_model::{ChangeId, Generation, NodeId, Service, Subject, subtract_services};
 use foldhash::HashMap;
 
 use super::{Exposure, RuleChange};
@@ -31,8 +31,27 @@ impl Mesh {
         }
     }
 
+    /// Lists the flows that rule change `id` keeps open if every node acknowledges it, except
+    /// those that `is_absent` accepts.
+    pub fn predict_open_flows(
+        &self,
+        id: ChangeId,
+        is_absent: impl Fn(NodeId) -> bool,
+    ) -> Vec<OpenFlow> {
+        let change = self.rule_changes.iter().find(|change| change.id == id);
+        change.map(|change| self.list_open_flows_among(change, &is_absent)).unwrap_or_default()
+    }
+
     /// Lists the peerings on which traffic that `change` removed can still flow.
     pub(crate) fn list_open_flows(&self, change: &RuleChange) -> Vec<OpenFlow> {
+        self.list_open_flows_among(change, &|_| true)
+    }
+
+    fn list_open_flows_among(
+        &self,
+        change: &RuleChange,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<OpenFlow> {
         let generation = change.generation;
         let (previous_rules, previous_identities) = match &change.exposure {
             Exposure::Unknown { previous_rules, previous_identities } => {
@@ -42,6 +61,7 @@ impl Mesh {
                 return flows
                     .iter()
                     .filter(|flow| self.is_flow_open(flow, generation))
+                    .filter(|flow| is_included(flow.source) && is_included(flow.destination))
                     .cloned()
                     .collect();
             }
@@ -52,7 +72,7 @@ impl Mesh {
         // Removed nodes are included: a peer that has not heard of the removal still trusts them.
         let mut lagging = vec![None; self.nodes.get_next_id().0 as usize];
         for node_id in (0..lagging.len() as u32).map(NodeId) {
-            if self.may_enforce_older(node_id, generation) {
+            if self.may_enforce_older(node_id, generation) && is_included(node_id) {
                 let subject = self.nodes[node_id].record.as_subject();
                 let identity =
                     previous_identities.get(&node_id).map_or(subject.identity, Arc::as_ref);
