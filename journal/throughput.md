@@ -61,7 +61,9 @@ agent grew from 15 MB to 51 MB, which is 3.6 KB for each proxied connection, and
 them carried 1.45 Gbit/s. The proxy allocates its 64 KiB buffer for each read and frees it when the
 read would block; two fixed buffers for each connection would have reserved 1.3 GB.
 
-## Idle memory: the target is missed
+## Idle memory
+
+These first attempts missed the target. `agent-memory.md` has what met it.
 
 | build | RSS, MB | anonymous part, MB |
 |---|---|---|

@@ -21,13 +21,34 @@ mod standing;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use ceview_checker::Report;
+use futures::future::LocalBoxFuture;
 
-pub use host::serve_host;
 pub use network::DEFAULT_BASE_PORT;
 pub use plan::{Plan, PlanOptions};
-pub use run::{ClusterOptions, RunOptions, run_plan};
+pub use run::{ClusterOptions, RunOptions};
 pub use scenario::Scenario;
 pub use standing::StandingLab;
+
+// A future is compiled into the crate that polls or boxes it. These functions keep the lab's code
+// in this crate, which is optimized for speed and is not resident in agents.
+
+/// Runs nodes for the `lab run` that started this process.
+#[inline(never)]
+pub fn serve_host() -> LocalBoxFuture<'static, Result<()>> {
+    Box::pin(host::serve_host())
+}
+
+/// Returns the report on machine 0, and `None` on the others. No process of the run outlives the
+/// call, which ends early with an error when `interrupt` completes.
+#[inline(never)]
+pub fn run_plan(
+    plan: Plan,
+    options: RunOptions,
+    interrupt: LocalBoxFuture<'_, ()>,
+) -> LocalBoxFuture<'_, Result<Option<Report>>> {
+    Box::pin(run::run_plan(plan, options, interrupt))
+}
 
 /// Creates `directory`, which must hold none of `reserved_names`, and returns its absolute path.
 fn create_lab_directory(directory: &Path, reserved_names: &[&str]) -> Result<PathBuf> {

@@ -68,8 +68,7 @@ pub struct ClusterOptions {
     pub is_resumed: bool,
 }
 
-/// Returns the report on machine 0, and `None` on the others. No process of the run outlives the
-/// call, which ends early with an error when `interrupt` completes.
+/// See [`crate::run_plan`].
 pub async fn run_plan(
     plan: Plan,
     options: RunOptions,

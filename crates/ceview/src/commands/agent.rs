@@ -4,22 +4,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
-use ceview_agent::apps::{self, AppArgs};
-use ceview_agent::local::{Server, Services};
-use ceview_agent::{AgentError, Host, NodeConfig, NodeHandle, RESERVED_FILE_COUNT, StopReason};
-use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
-use rustix::process::Signal;
-use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use ceview_agent::apps::AppArgs;
+use ceview_agent::{AgentOptions, NodeConfig, RESERVED_FILE_COUNT};
 
 use crate::exit::Failure;
 
 /// A node has a UDP socket and a control connection.
 const FILES_PER_NODE: u64 = 2;
-const NODES_PER_THREAD: usize = 250;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -68,11 +59,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         crate::huge_pages::restart_without_huge_pages();
     }
     raise_file_limit(node_count)?;
-    let runtime = build_runtime(arguments.thread_count, node_count as usize)?;
-    let result = runtime.block_on(run_nodes(arguments));
-    // Dropping the runtime would wait for a host name lookup that has not returned.
-    runtime.shutdown_timeout(std::time::Duration::from_millis(500));
-    result
+    ceview_agent::run_agent(AgentOptions {
+        nodes: build_configs(&arguments),
+        data_directory: arguments.data_directory,
+        apps: arguments.apps,
+        thread_count: arguments.thread_count.map(usize::from),
+    })
 }
 
 fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
@@ -87,51 +79,6 @@ fn raise_file_limit(node_count: u32) -> Result<(), Failure> {
         }
         _ => Ok(()),
     }
-}
-
-fn build_runtime(thread_count: Option<u16>, node_count: usize) -> std::io::Result<Runtime> {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    match thread_count.map_or(node_count.div_ceil(NODES_PER_THREAD).min(core_count), usize::from) {
-        1 => Builder::new_current_thread().enable_all().build(),
-        thread_count => {
-            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
-        }
-    }
-}
-
-async fn run_nodes(arguments: Arguments) -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    // With a handler, a write past the file size limit fails instead of ending the process.
-    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
-    let host = Host::open(&arguments.data_directory)?;
-    let server = Server::bind(&host)?;
-    let configs = build_configs(&arguments);
-    let nodes = try_join_all(configs.into_iter().map(|config| host.start_node(config))).await?;
-    let apps = match nodes.as_slice() {
-        [node] => {
-            let apps = apps::start(node, &arguments.apps).await?;
-            node.set_listeners_bound().await;
-            Some(apps)
-        }
-        _ => None,
-    };
-    let services = Arc::new(Services { nodes, apps });
-    let mut exits: FuturesUnordered<_> =
-        services.nodes.iter().map(NodeHandle::wait_until_stopped).collect();
-    let exit: Option<Result<(), AgentError>> = tokio::select! {
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
-        exit = exits.next() => exit,
-        () = server.serve(services.clone()) => None,
-        () = log_progress(&services.nodes) => None,
-        () = watch_routes(&services.nodes) => None,
-    };
-    if let Some(apps) = &services.apps {
-        apps.reset_connections().await;
-    }
-    join_all(services.nodes.iter().map(NodeHandle::shut_down)).await;
-    exit.unwrap_or(Ok(())).context("the agent cannot continue")
 }
 
 fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
@@ -153,36 +100,4 @@ fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
         ..NodeConfig::new(name, token.clone())
     };
     names.into_iter().map(build_config).collect()
-}
-
-/// Lets a single node react at once to a new address of the machine. Never returns.
-async fn watch_routes(nodes: &[NodeHandle]) {
-    if let [node] = nodes
-        && let Err(error) = ceview_agent::watch_routes(node).await
-    {
-        tracing::warn!(%error, "cannot watch the routes, so only keepalives detect a new address");
-    }
-    std::future::pending().await
-}
-
-/// Logs each state change of a single node, or when all of many nodes are up. Never returns.
-async fn log_progress(nodes: &[NodeHandle]) {
-    if let [node] = nodes {
-        let mut states = node.watch_state();
-        tracing::info!(name = %node.name(), listen = %node.listen_address(), "starting");
-        states.mark_changed();
-        while states.changed().await.is_ok() {
-            let state = states.borrow_and_update().clone();
-            let addresses: Vec<_> = state.addresses.iter().flat_map(|it| it.iter()).collect();
-            match state.forwarding {
-                Ok(()) => tracing::info!(?addresses, "forwarding"),
-                Err(StopReason::NoLease | StopReason::ListenersNotBound | StopReason::ShutDown) => {
-                }
-                Err(reason) => tracing::warn!("not forwarding: {reason}"),
-            }
-        }
-    } else if try_join_all(nodes.iter().map(NodeHandle::wait_until_forwarding)).await.is_ok() {
-        tracing::info!(node_count = nodes.len(), "forwarding");
-    }
-    std::future::pending().await
 }

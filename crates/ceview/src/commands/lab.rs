@@ -206,7 +206,7 @@ pub fn run_and_report(
             interrupt.await;
             is_interrupted = true;
         };
-        ceview_lab::run_plan(plan, build_options(directory.clone()), note_interrupt).await
+        ceview_lab::run_plan(plan, build_options(directory.clone()), Box::pin(note_interrupt)).await
     });
     let result = result.and_then(|report| {
         report.map_or(Ok(()), |report| publish_report(&report, report_path, global))

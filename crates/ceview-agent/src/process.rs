@@ -1,0 +1,116 @@
+//! Runs an agent process: its runtime, its nodes and their services, until a signal ends it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::apps::{self, AppArgs};
+use crate::local::{Server, Services};
+use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
+
+const NODES_PER_THREAD: usize = 250;
+
+pub struct AgentOptions {
+    pub data_directory: PathBuf,
+    pub nodes: Vec<NodeConfig>,
+    /// Started only if there is exactly one node.
+    pub apps: AppArgs,
+    /// The default is 1 for each 250 nodes, up to the number of cores.
+    pub thread_count: Option<usize>,
+}
+
+/// Runs the nodes until SIGTERM, SIGINT or a fatal error.
+///
+/// This is not `async`, because a future is compiled into the crate that polls it, and the binary's
+/// own crate is optimized for size.
+pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
+    let runtime = build_runtime(options.thread_count, options.nodes.len())?;
+    let result = runtime.block_on(run_nodes(options));
+    // Dropping the runtime would wait for a host name lookup that has not returned.
+    runtime.shutdown_timeout(Duration::from_millis(500));
+    result
+}
+
+fn build_runtime(thread_count: Option<usize>, node_count: usize) -> std::io::Result<Runtime> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    match thread_count.unwrap_or(node_count.div_ceil(NODES_PER_THREAD).min(core_count)) {
+        1 => Builder::new_current_thread().enable_all().build(),
+        thread_count => {
+            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+        }
+    }
+}
+
+async fn run_nodes(options: AgentOptions) -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // With a handler, a write past the file size limit fails instead of ending the process.
+    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
+    let host = Host::open(&options.data_directory)?;
+    let server = Server::bind(&host)?;
+    let nodes =
+        try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
+    let apps = match nodes.as_slice() {
+        [node] => {
+            let apps = apps::start(node, &options.apps).await?;
+            node.set_listeners_bound().await;
+            Some(apps)
+        }
+        _ => None,
+    };
+    let services = Arc::new(Services { nodes, apps });
+    let mut exits: FuturesUnordered<_> =
+        services.nodes.iter().map(NodeHandle::wait_until_stopped).collect();
+    let exit: Option<Result<(), AgentError>> = tokio::select! {
+        _ = interrupt.recv() => None,
+        _ = terminate.recv() => None,
+        exit = exits.next() => exit,
+        () = server.serve(services.clone()) => None,
+        () = log_progress(&services.nodes) => None,
+        () = watch_routes(&services.nodes) => None,
+    };
+    if let Some(apps) = &services.apps {
+        apps.reset_connections().await;
+    }
+    join_all(services.nodes.iter().map(NodeHandle::shut_down)).await;
+    exit.unwrap_or(Ok(())).context("the agent cannot continue")
+}
+
+/// Lets a single node react at once to a new address of the machine. Never returns.
+async fn watch_routes(nodes: &[NodeHandle]) {
+    if let [node] = nodes
+        && let Err(error) = crate::watch_routes(node).await
+    {
+        tracing::warn!(%error, "cannot watch the routes, so only keepalives detect a new address");
+    }
+    std::future::pending().await
+}
+
+/// Logs each state change of a single node, or when all of many nodes are up. Never returns.
+async fn log_progress(nodes: &[NodeHandle]) {
+    if let [node] = nodes {
+        let mut states = node.watch_state();
+        tracing::info!(name = %node.name(), listen = %node.listen_address(), "starting");
+        states.mark_changed();
+        while states.changed().await.is_ok() {
+            let state = states.borrow_and_update().clone();
+            let addresses: Vec<_> = state.addresses.iter().flat_map(|it| it.iter()).collect();
+            match state.forwarding {
+                Ok(()) => tracing::info!(?addresses, "forwarding"),
+                Err(StopReason::NoLease | StopReason::ListenersNotBound | StopReason::ShutDown) => {
+                }
+                Err(reason) => tracing::warn!("not forwarding: {reason}"),
+            }
+        }
+    } else if try_join_all(nodes.iter().map(NodeHandle::wait_until_forwarding)).await.is_ok() {
+        tracing::info!(node_count = nodes.len(), "forwarding");
+    }
+    std::future::pending().await
+}
