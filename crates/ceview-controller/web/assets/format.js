@@ -8,6 +8,9 @@ const UNITS_MS = [
   ["s", 1000],
 ];
 
+/** An operator can set a deadline beyond the range of `Date`. */
+const MAX_UNIX_MS = Date.UTC(9999, 11, 31, 23, 59, 59);
+
 /** @param {number} count */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
@@ -36,7 +39,7 @@ export function formatRelativeTime(unixMs) {
 
 /** @param {number} unixMs */
 export function formatTimestamp(unixMs) {
-  return `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+  return `${new Date(Math.min(unixMs, MAX_UNIX_MS)).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }
 
 /**

@@ -6,6 +6,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { formatTimestamp } from "../assets/format.js";
 import { countNodesByStage } from "../assets/pipeline.js";
 import { launchBrowser, signIn } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
@@ -70,6 +71,10 @@ after(async () => {
 test("each node is in exactly one stage", () => {
   const steps = [90, 40, 45].map((done_count) => ({ done_count, total_count: 100 }));
   assert.deepEqual(countNodesByStage(steps), [10, 50, 0, 40]);
+});
+
+test("the latest deadline has a timestamp", () => {
+  assert.equal(formatTimestamp(2 ** 64), "9999-12-31 23:59:59 UTC");
 });
 
 test("a wrong token shows an error and no data", async () => {
