@@ -23,6 +23,11 @@ const BURST_WRITE_COUNT: usize = 24;
 const BURST_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 
+/// Erasing dropped keys copies the file, and delays acks meanwhile. It waits this long for each
+/// whole MiB, so a host of a few nodes does it before the ack, and a large one does it rarely.
+const ERASURE_DELAY_PER_MIB: Duration = Duration::from_secs(1);
+const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
 pub type WriteResult = Result<(), SmolStr>;
 
 enum Request {
@@ -44,12 +49,17 @@ impl Store {
         let database = Database::open(&path)?;
         let names = database.list_names()?;
         let (sender, requests) = mpsc::channel();
-        let writer = Writer {
+        let mut writer = Writer {
             path,
             database: Some(database),
             batch: Vec::new(),
             batch_names: HashSet::new(),
+            erasure_at: None,
         };
+        // The previous run may have ended between dropping a key and erasing it.
+        if !names.is_empty() {
+            writer.schedule_erasure();
+        }
         let thread = std::thread::Builder::new()
             .name("node-store".into())
             .spawn(move || writer.run(&requests))?;
@@ -95,12 +105,14 @@ struct Writer {
     database: Option<Database>,
     batch: Vec<(Mutation, oneshot::Sender<WriteResult>)>,
     batch_names: HashSet<SmolStr>,
+    /// Set while free pages of the file may hold a dropped private key.
+    erasure_at: Option<Instant>,
 }
 
 impl Writer {
     fn run(mut self, requests: &mpsc::Receiver<Request>) {
         let mut previous_batch = (Instant::now(), 0);
-        while let Ok(request) = requests.recv() {
+        while let Some(request) = self.wait_for_request(requests) {
             let started_at = Instant::now();
             self.handle_request(request);
             let mut arrival_count = 1 + self.drain_requests(requests);
@@ -116,6 +128,23 @@ impl Writer {
             self.commit_batch();
             previous_batch = (Instant::now(), write_count);
         }
+        if self.erasure_at.is_some() {
+            self.erase_dropped_keys();
+        }
+    }
+
+    /// Erases keys when that is due. Returns `None` once the store is dropped.
+    fn wait_for_request(&mut self, requests: &mpsc::Receiver<Request>) -> Option<Request> {
+        while let Some(erasure_at) = self.erasure_at {
+            match erasure_at
+                .checked_duration_since(Instant::now())
+                .map(|it| requests.recv_timeout(it))
+            {
+                None | Some(Err(mpsc::RecvTimeoutError::Timeout)) => self.erase_dropped_keys(),
+                Some(result) => return result.ok(),
+            }
+        }
+        requests.recv().ok()
     }
 
     /// Returns the number of writes that joined the batch.
@@ -149,9 +178,39 @@ impl Writer {
         }
         let mutations = batch.iter().map(|(mutation, _)| mutation);
         let result = self.use_database(|database| database.commit_mutations(mutations));
-        let result = result.map_err(|cause| format_smolstr!("cannot write to disk: {cause}"));
+        // A commit that reports an error may still have taken effect.
+        if result != Ok(false) {
+            self.schedule_erasure();
+        }
+        if result.is_ok() && self.erasure_at.is_some_and(|time| time <= Instant::now()) {
+            self.erase_dropped_keys();
+        }
+        let result =
+            result.map(drop).map_err(|cause| format_smolstr!("cannot write to disk: {cause}"));
         for (_, reply) in batch {
             let _ = reply.send(result.clone());
+        }
+    }
+
+    fn schedule_erasure(&mut self) {
+        let size_mib = self.path.metadata().map_or(0, |metadata| metadata.len() >> 20);
+        self.erasure_at.get_or_insert(Instant::now() + ERASURE_DELAY_PER_MIB * size_mib as u32);
+    }
+
+    /// Replaces the file with a copy of its rows (R12). After a crash, either file is complete.
+    fn erase_dropped_keys(&mut self) {
+        let (path, copy_path) = (self.path.clone(), self.path.with_extension("redb.new"));
+        let _ = std::fs::remove_file(&copy_path);
+        let result = self.use_database(|database| {
+            database.write_copy(&copy_path)?;
+            std::fs::rename(&copy_path, &path)?;
+            *database = Database::open(&path)?;
+            Ok(())
+        });
+        self.erasure_at = result.is_err().then(|| Instant::now() + ERASURE_RETRY_INTERVAL);
+        if let Err(cause) = result {
+            let _ = std::fs::remove_file(&copy_path);
+            tracing::warn!(path = %path.display(), %cause, "cannot erase retired keys from the file yet");
         }
     }
 

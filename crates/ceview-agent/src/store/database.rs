@@ -3,6 +3,9 @@
 //! Headers and checkpoints have one row for each node. Log records of all nodes are packed into
 //! chunks at the end of one table, so a rule change on thousands of nodes is a short sequential
 //! write. A chunk is deleted once each node in it has a newer checkpoint.
+//!
+//! redb never overwrites a row: its bytes stay in a free page until that page is reused. A private
+//! key therefore leaves the file only through [`Database::write_copy`].
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -10,7 +13,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use ceview_node::{Checkpoint, LogRecord, StoredNode, Write};
+use ceview_node::{Checkpoint, Header, LogRecord, StoredNode, Write};
 use redb::{ReadableDatabase, ReadableTable, Table, TableDefinition};
 use smol_str::SmolStr;
 
@@ -82,14 +85,12 @@ impl LogIndex {
 
 impl Database {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        File::options().append(true).create(true).mode(0o600).open(path)?;
-        let mut builder = redb::Builder::new();
-        let file =
-            builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+        let file = open_file(path)?;
         if file.begin_read()?.list_tables()?.next().is_none() {
             create_tables(&file)?;
-            File::open(path.parent().unwrap_or(path))?.sync_all()?;
         }
+        // The file may be new, or a copy that has just been renamed.
+        File::open(path.parent().unwrap_or(path))?.sync_all()?;
         let version =
             file.begin_read()?.open_table(METADATA)?.get(VERSION_KEY)?.map_or(0, |row| row.value());
         ensure!(
@@ -123,12 +124,14 @@ impl Database {
         Ok(stored)
     }
 
-    /// Durably performs all of `mutations` or none. They must have distinct names.
+    /// Durably performs all of `mutations` or none. They must have distinct names. Returns whether
+    /// they dropped a private key.
     pub fn commit_mutations<'a>(
         &mut self,
         mutations: impl Iterator<Item = &'a Mutation>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         let transaction = self.file.begin_write()?;
+        let mut has_dropped_key = false;
         {
             let mut headers = transaction.open_table(HEADERS)?;
             let mut checkpoints = transaction.open_table(CHECKPOINTS)?;
@@ -137,7 +140,10 @@ impl Database {
             for Mutation { name, write, is_reset } in mutations {
                 if let Some(header) = &write.header {
                     let bytes = zeroize::Zeroizing::new(postcard::to_vec(header)?);
-                    headers.insert(name.as_str(), bytes.as_slice())?;
+                    if let Some(row) = headers.insert(name.as_str(), bytes.as_slice())? {
+                        let previous: Header = postcard::from_bytes_exact(row.value())?;
+                        has_dropped_key |= previous.keys.iter().any(|it| !header.keys.contains(it));
+                    }
                 }
                 if write.checkpoint.is_some() || *is_reset {
                     let checkpoint: Option<&Checkpoint> = write.checkpoint.as_deref();
@@ -157,8 +163,40 @@ impl Database {
             }
             self.index.append_chunk(&mut chunk, &mut log)?;
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        Ok(has_dropped_key)
     }
+
+    /// Durably writes the current rows, and nothing else, to a new file at `path`.
+    pub fn write_copy(&self, path: &Path) -> anyhow::Result<()> {
+        let copy = open_file(path)?;
+        let (source, target) = (self.file.begin_read()?, copy.begin_write()?);
+        copy_table(&source, &target, METADATA)?;
+        copy_table(&source, &target, HEADERS)?;
+        copy_table(&source, &target, CHECKPOINTS)?;
+        copy_table(&source, &target, LOG)?;
+        target.commit()?;
+        Ok(copy.close()?)
+    }
+}
+
+fn open_file(path: &Path) -> anyhow::Result<redb::Database> {
+    File::options().append(true).create(true).mode(0o600).open(path)?;
+    let mut builder = redb::Builder::new();
+    Ok(builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?)
+}
+
+fn copy_table<K: redb::Key, V: redb::Value>(
+    source: &redb::ReadTransaction,
+    target: &redb::WriteTransaction,
+    definition: TableDefinition<K, V>,
+) -> anyhow::Result<()> {
+    let mut table = target.open_table(definition)?;
+    for row in source.open_table(definition)?.iter()? {
+        let (key, value) = row?;
+        table.insert(key.value(), value.value())?;
+    }
+    Ok(())
 }
 
 fn create_tables(file: &redb::Database) -> anyhow::Result<()> {

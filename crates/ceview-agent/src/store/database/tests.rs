@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use ceview_model::control::ClusterInfo;
 use ceview_model::{
@@ -10,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::store::Store;
 
 const SAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/nodes-v1.redb");
 
@@ -98,6 +100,10 @@ fn random_commits_and_reopens_match_an_in_memory_disk() {
         }
         database.commit_mutations(mutations.iter()).unwrap();
         if random.random_bool(0.1) {
+            if random.random_bool(0.5) {
+                database.write_copy(&path.with_extension("copy")).unwrap();
+                std::fs::rename(path.with_extension("copy"), &path).unwrap();
+            }
             drop(database);
             database = Database::open(&path).unwrap();
         }
@@ -148,4 +154,90 @@ fn damaged_file_is_an_error_and_never_an_empty_disk() {
         std::fs::write(&file, bytes).unwrap();
         assert!(Database::open(file.path()).is_err(), "case={case}");
     }
+}
+
+/// Returns the sample with its key replaced by one whose secrets are all `byte`.
+fn build_rotated_sample(byte: u8) -> Write {
+    let mut write = build_sample();
+    let secrets = SecretKeys { wireguard: [byte; 32], identity: [byte; 32] };
+    write.header.as_mut().unwrap().keys[0].secrets = secrets;
+    write
+}
+
+fn has_secret(directory: &Path, byte: u8) -> bool {
+    // The store may be renaming its copy.
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.chain([directory.join("nodes.redb")]);
+    let mut files = paths.filter_map(|path| std::fs::read(path).ok());
+    files.any(|bytes| bytes.windows(32).any(|window| window == [byte; 32]))
+}
+
+async fn store_write(store: &Store, name: &str, write: Write) {
+    let mutation = Mutation { name: name.into(), write, is_reset: false };
+    store.submit_write(mutation).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn dropped_key_leaves_a_small_file_before_the_write_is_confirmed() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    for byte in 100..105 {
+        store_write(&store, "gateway", build_rotated_sample(byte)).await;
+        assert!(has_secret(directory.path(), byte) && !has_secret(directory.path(), byte - 1));
+    }
+    store_write(&store, "server", build_sample()).await;
+    drop(store);
+    let metadata = directory.path().join("nodes.redb").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    assert_eq!(Store::open(directory.path()).unwrap().1, ["gateway", "server"]);
+}
+
+#[tokio::test]
+async fn dropped_key_leaves_a_large_idle_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    let log = vec![LogRecord::Handshake { unix_ms: u64::MAX }; 50_000];
+    store_write(&store, "hub", Write { log, ..build_sample() }).await;
+    store_write(&store, "gateway", build_rotated_sample(100)).await;
+    assert!(directory.path().join("nodes.redb").metadata().unwrap().len() >= 1 << 20);
+    store_write(&store, "gateway", build_rotated_sample(101)).await;
+    let wait_until_erased = async {
+        while has_secret(directory.path(), 100) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_until_erased).await.unwrap();
+    assert_eq!(store.load_node("hub".into()).await.unwrap().log.len(), 50_000);
+}
+
+#[tokio::test]
+async fn restart_erases_what_a_crash_left() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nodes.redb");
+    let mut database = Database::open(&path).unwrap();
+    commit_write(&mut database, "gateway", build_rotated_sample(100));
+    database.write_copy(&path.with_extension("redb.new")).unwrap();
+    commit_write(&mut database, "gateway", build_rotated_sample(101));
+    let crashed = std::fs::read(&path).unwrap();
+    assert!(crashed.windows(32).any(|window| window == [100; 32]));
+    drop(database);
+    std::fs::write(&path, crashed).unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    let stored = store.load_node("gateway".into()).await.unwrap();
+    assert_eq!(stored.header.keys[0].secrets.wireguard, [101; 32]);
+    assert!(!has_secret(directory.path(), 100));
+}
+
+#[tokio::test]
+async fn failed_erasure_stops_no_write() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("nodes.redb.new")).unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    for byte in 100..103 {
+        store_write(&store, "gateway", build_rotated_sample(byte)).await;
+    }
+    let stored = store.load_node("gateway".into()).await.unwrap();
+    assert_eq!(stored.header.keys[0].secrets.wireguard, [102; 32]);
 }
