@@ -11,6 +11,8 @@ use crate::{Event, FlowDeclaration, HistoryReader, NodeIndex, RunDeclaration, Ti
 
 /// Bounds the memory that a wrong node or flow index can claim.
 const MAX_INDEX: u32 = 10_000_000;
+/// Each thread that reads files has its own table of all nodes and flows.
+const MAX_THREAD_COUNT: usize = 16;
 
 /// How the machines' clocks relate. The default suits a run on one machine.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +48,7 @@ pub(crate) struct FlowHistory {
     pub resets: Vec<Timestamp>,
     pub corruptions: Vec<Timestamp>,
     /// The clock offset of the sender of probes, then of replies.
-    sender_offsets_us: [i64; 2],
+    sender_offsets_us: [Option<i64>; 2],
 }
 
 impl FlowHistory {
@@ -71,14 +73,14 @@ pub struct History {
 
 impl History {
     pub fn load(paths: &[PathBuf], clocks: &Clocks) -> Result<Self, HistoryError> {
-        let mut builder = Builder::default();
-        for path in paths {
-            let result = HistoryReader::open(path).and_then(|reader| {
-                let offset_us = clocks.offsets_us.get(&reader.machine).copied().unwrap_or(0);
-                builder.read_file(reader, offset_us)
-            });
-            result.map_err(|source| HistoryError::Read { path: path.clone(), source })?;
-        }
+        let chunk_length = paths.len().div_ceil(MAX_THREAD_COUNT).max(1);
+        let builder = std::thread::scope(|scope| {
+            let spawn = |paths| scope.spawn(move || Builder::read_files(paths, clocks));
+            let threads = Vec::from_iter(paths.chunks(chunk_length).map(spawn));
+            threads.into_iter().try_fold(Builder::default(), |builder, thread| {
+                Ok(builder.merge(thread.join().expect("reading a file does not panic")?))
+            })
+        })?;
         builder.finish(clocks.error).map_err(HistoryError::Malformed)
     }
 
@@ -120,7 +122,63 @@ fn get_or_grow<T: Default>(items: &mut Vec<T>, index: u32) -> Option<&mut T> {
     items.get_mut(index as usize)
 }
 
+/// Appends `items` to `target`, without a copy if that is empty.
+fn append_items<T>(target: &mut Vec<T>, mut items: Vec<T>) {
+    match target.is_empty() {
+        true => *target = items,
+        false => target.append(&mut items),
+    }
+}
+
+/// Calls `merge` for each index that both vectors have, and keeps the remaining `items`.
+fn merge_by_index<T>(target: &mut Vec<T>, items: Vec<T>, merge: impl Fn(&mut T, T)) {
+    let mut items = items.into_iter();
+    target.iter_mut().zip(items.by_ref()).for_each(|(own, item)| merge(own, item));
+    target.extend(items);
+}
+
 impl Builder {
+    fn read_files(paths: &[PathBuf], clocks: &Clocks) -> Result<Self, HistoryError> {
+        let mut builder = Self::default();
+        for path in paths {
+            let result = HistoryReader::open(path).and_then(|reader| {
+                let offset_us = clocks.offsets_us.get(&reader.machine).copied().unwrap_or(0);
+                builder.read_file(reader, offset_us)
+            });
+            result.map_err(|source| HistoryError::Read { path: path.clone(), source })?;
+        }
+        Ok(builder)
+    }
+
+    /// Has the same result as reading the files of `later` into this builder.
+    fn merge(mut self, later: Self) -> Self {
+        merge_by_index(&mut self.nodes, later.nodes, |node, later| {
+            if later.declaration.is_some() {
+                (node.declaration, node.declared_at) = (later.declaration, later.declared_at);
+            }
+            append_items(&mut node.events, later.events);
+            append_items(&mut node.reports, later.reports);
+            append_items(&mut node.lost_tails, later.lost_tails);
+        });
+        merge_by_index(&mut self.flows, later.flows, |flow, later| {
+            if later.declaration.is_some() {
+                (flow.declaration, flow.declared_at) = (later.declaration, later.declared_at);
+            }
+            flow.stopped_at = later.stopped_at.or(flow.stopped_at);
+            append_items(&mut flow.sends, later.sends);
+            append_items(&mut flow.resets, later.resets);
+            append_items(&mut flow.corruptions, later.corruptions);
+            for (direction, deliveries) in later.deliveries.into_iter().enumerate() {
+                append_items(&mut flow.deliveries[direction], deliveries);
+                let offset_us = &mut flow.sender_offsets_us[direction];
+                *offset_us = later.sender_offsets_us[direction].or(*offset_us);
+            }
+        });
+        append_items(&mut self.events, later.events);
+        self.has_oversized_index |= later.has_oversized_index;
+        self
+    }
+
     fn read_file(&mut self, reader: HistoryReader, offset_us: i64) -> io::Result<()> {
         let mut hosted_nodes = BTreeSet::new();
         let (mut last_time, mut is_closed) = (Timestamp::MIN, false);
@@ -148,13 +206,13 @@ impl Builder {
             Event::Sent { flow } => {
                 let flow = get_or_grow(flows, flow)?;
                 flow.sends.push(time);
-                flow.sender_offsets_us[0] = offset_us;
+                flow.sender_offsets_us[0] = Some(offset_us);
             }
             Event::Delivered { flow, is_reply, sent_at } => {
                 let flow = get_or_grow(flows, flow)?;
                 let direction = usize::from(is_reply);
                 flow.deliveries[direction].push(Delivery { sent_at, delivered_at: time });
-                flow.sender_offsets_us[1 - direction] = offset_us;
+                flow.sender_offsets_us[1 - direction] = Some(offset_us);
             }
             Event::DeclareFlow(declaration) => {
                 let flow = get_or_grow(flows, declaration.flow)?;
@@ -184,7 +242,9 @@ impl Builder {
         for flow in &mut self.flows {
             flow.sends.sort();
             for (deliveries, offset_us) in flow.deliveries.iter_mut().zip(flow.sender_offsets_us) {
-                deliveries.iter_mut().for_each(|delivery| delivery.sent_at.0 += offset_us);
+                deliveries
+                    .iter_mut()
+                    .for_each(|delivery| delivery.sent_at.0 += offset_us.unwrap_or(0));
                 deliveries.sort_by_key(|delivery| delivery.delivered_at);
             }
         }

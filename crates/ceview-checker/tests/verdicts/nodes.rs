@@ -127,7 +127,7 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
 }
 
 #[test]
-fn later_cut_off_does_not_excuse_an_early_retirement() {
+fn later_cut_off_does_not_exempt_an_early_retirement() {
     add_resync(create_cut_off(40_500, 33_000)).assert_fails(Promise::P4, "server retired its key");
 }
 
@@ -154,7 +154,7 @@ fn lease_lasts_half_its_duration_into_a_fault() {
 }
 
 #[test]
-fn one_cut_off_excuses_no_later_cut_off_or_snapshot() {
+fn one_cut_off_exempts_no_later_cut_off_or_snapshot() {
     let mut fixture = add_resync(create_cut_off(40_500, 40_600));
     fixture.add_node_event(55_000, GATEWAY, NodeEvent::CutOff);
     fixture.assert_fails(Promise::P4, "cut off at 55.000s");
@@ -165,7 +165,7 @@ fn one_cut_off_excuses_no_later_cut_off_or_snapshot() {
 }
 
 #[test]
-fn one_old_disk_excuses_no_later_loss() {
+fn one_old_disk_exempts_no_later_loss() {
     let mut fixture = Fixture::new();
     fixture.add_fault(FaultKind::DiskRollback, &[GATEWAY], 5000..5001);
     fixture.add_node_event(40_000, GATEWAY, NodeEvent::Started { head: Some(create_head(8)) });
@@ -189,7 +189,7 @@ fn forwarding_from_a_stale_snapshot_after_an_old_disk_fails() {
 }
 
 #[test]
-fn restart_of_the_owner_does_not_excuse_an_early_retirement() {
+fn restart_of_the_owner_does_not_exempt_an_early_retirement() {
     let mut fixture = Fixture::new();
     fixture.add_fault(FaultKind::NodeOffline, &[GATEWAY], 30_500..34_000);
     fixture.delay_node(GATEWAY, 30_500..34_000);
@@ -275,7 +275,7 @@ fn silent_controller_delays_a_live_node_by_at_most_recovery_timeout() {
 }
 
 #[test]
-fn later_revocation_does_not_excuse_a_node() {
+fn later_revocation_does_not_exempt_a_node() {
     let mut fixture = Fixture::new();
     fixture.delay_node(SERVER, 10_000..10_090);
     fixture.add_request(5, END_MS - 10, Action::Revoke(SERVER));
