@@ -72,6 +72,12 @@ class Process:
         """Copies the data directory. The process must be stopped or paused."""
         _replace_directory(self.data_directory, self.copy_directory)
 
+    async def save_copy_while_running(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.05)
+        self.save_copy()
+        self.send_signal(signal.SIGCONT)
+
     def restore_copy(self) -> None:
         _replace_directory(self.copy_directory, self.data_directory)
 

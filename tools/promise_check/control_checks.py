@@ -31,7 +31,9 @@ def check_durability(timeline: Timeline) -> Iterator[Violation]:
         if len(after.value) < len(before.value):
             yield Violation("P1", f"change list: lost a change at {after.start:.2f} s")
         for old, new in zip(before.value, after.value, strict=False):
-            if old != new and (
+            # A change that completes past a silent node gets its `enforced` time later.
+            enforced = {"enforced_unix_ms": old["enforced_unix_ms"] or new["enforced_unix_ms"]}
+            if old | enforced != new and (
                 old["state"] in FINAL_STATES
                 or STATES.index(old["state"]) > STATES.index(new["state"])
                 or any(old[key] != new[key] for key in ("id", "description", "saved_unix_ms"))

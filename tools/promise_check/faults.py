@@ -30,10 +30,7 @@ CONTROLLER_FAULTS = (
 async def save_copies(cluster: Cluster) -> None:
     """Takes the first copy of each data directory, before any traffic."""
     for process in cluster.list_processes():
-        process.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.05)
-        process.save_copy()
-        process.send_signal(signal.SIGCONT)
+        await process.save_copy_while_running()
 
 
 async def interrupt_process(process: Process, kind: str) -> None:
@@ -134,7 +131,4 @@ class Faults:
         if not await self._cluster.wait_until_forwarding(node):
             raise RunError(f"agent {node} exited during its enrollment with a replacement token")
         # The earlier copy holds the identity that the replacement has revoked.
-        agent.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.05)
-        agent.save_copy()
-        agent.send_signal(signal.SIGCONT)
+        await agent.save_copy_while_running()

@@ -46,7 +46,8 @@ class Submission(NamedTuple):
 
 
 class Observation(NamedTuple):
-    """A successful read. `subject` is `changes`, `nodes`, `policy`, or a node's name for status."""
+    """A successful read. `subject` is `changes`, `nodes`, `policy`, a node's name for its status,
+    or a probe of keys: `handshake`, `disk`, `retired_key` or `retired_identity`."""
 
     subject: str
     start: float

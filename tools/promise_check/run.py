@@ -1,4 +1,4 @@
-"""One run: set-up, traffic under changes and faults, then a phase in which all must converge."""
+"""One run: set-up, a fixed script, random changes and faults, then convergence."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -10,6 +10,7 @@ from .cluster import Cluster, RunError
 from .faults import Faults, save_copies
 from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_SECONDS
 from .history import History, Stall, Violation, get_time
+from .script import Script, scan_disks
 from .traffic import Traffic
 from .workload import FINAL_STATES, Workload
 
@@ -22,14 +23,20 @@ async def record_run(binary: Path, directory: Path, seed: int, duration: float) 
     cluster = Cluster(binary, directory, history)
     try:
         await _start_cluster(cluster)
+        workload = Workload(cluster, seed)
+        script = Script(cluster, workload)
+        await script.read_keys()
         async with asyncio.TaskGroup() as tasks:
             background = tasks.create_task(_run_background_jobs(cluster, seed))
-            await _apply_changes_and_faults(cluster, seed, get_time() + duration)
+            await script.play()
+            await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
             await _wait_until_converged(cluster)
             await asyncio.sleep(COOLDOWN_SECONDS)
             history.end = get_time()
             background.cancel()
         await cluster.record_call("events", "--limit=10000")
+        await asyncio.gather(*(agent.stop() for agent in cluster.agents.values()))
+        await scan_disks(cluster, NODES)
     except* RunError as errors:
         history.end = get_time()
         history.violations += [Violation("run", repr(error)) for error in errors.exceptions]
@@ -83,8 +90,10 @@ async def _monitor_processes(cluster: Cluster) -> None:
             raise RunError(f"{name} exited by itself at {start:.2f} s: exit_status={status}")
 
 
-async def _apply_changes_and_faults(cluster: Cluster, seed: int, end: float) -> None:
-    workload, faults = Workload(cluster, seed), Faults(cluster)
+async def _apply_changes_and_faults(
+    cluster: Cluster, workload: Workload, seed: int, end: float
+) -> None:
+    faults = Faults(cluster)
     await workload.change_rules()
     async with asyncio.TaskGroup() as tasks:
         for action in (

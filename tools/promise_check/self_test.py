@@ -4,9 +4,10 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
-from . import control_checks, traffic_checks
-from .fleet import FLOWS, FORBIDDEN_PORT, SHORT_LEASE_NODE, STABLE_PORT, Flow
-from .history import Delivery, Dial, Fault, History, Reset, Violation
+from . import control_checks, key_checks, restart_checks, traffic_checks
+from .fleet import FLOWS, FORBIDDEN_PORT, STABLE_PORT, VARIABLE_PORTS, Flow
+from .history import Delivery, Dial, Fault, History, Observation, Reset, Violation
+from .script import ROLLED_BACK_NODES
 from .timeline import Timeline
 
 Check = Callable[[Timeline], Iterator[Violation]]
@@ -29,6 +30,7 @@ def _falsify_reads(history: History) -> Iterator[tuple[Check, str, History]]:
     checks, end = control_checks, history.end
     yield checks.check_durability, "P1", _edit_last_read(history, "changes", lambda rows: rows[:-1])
     yield checks.check_durability, "P1", _edit_last_rows(history, "changes", state="running")
+    yield checks.check_durability, "P1", _edit_last_rows(history, "changes", enforced_unix_ms=1)
     yield checks.check_durability, "P1", replace(history, submissions=history.submissions * 2)
     stale, untagged = {"generation": 1}, {"tags": list[str]()}
     yield checks.check_generations, "P5", _edit_last_read(history, "n0", lambda s: s | stale)
@@ -58,9 +60,8 @@ def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
     silent = [delivery for delivery in deliveries if delivery.flow_index != STABLE_FLOW]
     yield checks.check_continuity, "P3", replace(history, deliveries=silent, faults=[])
     yield checks.check_resets, "P3", replace(history, resets=[Reset(STABLE_FLOW, end - 1, end)])
-    faults = [Fault("controllers", "kill 3", 0, end), Fault(SHORT_LEASE_NODE, "kill", 1, 2)]
+    faults = [Fault("controllers", "kill 3", 0, end)]
     yield checks.check_stopped_nodes, "R17", replace(history, faults=faults)
-    yield checks.check_stopped_nodes, "R19", replace(history, faults=faults)
     current = Timeline(history).observations["n1"][-1].value["addresses"][0]
     dial = Dial("n0", "n1", current, end - 3, end - 2, None, "")
     yield checks.check_dials, "P4", replace(history, dials=[dial])
@@ -70,7 +71,48 @@ def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
     yield checks.check_dials, "R16", replace(history, dials=[dial])
 
 
+def _edit_read(history: History, read: Observation, **values: object) -> History:
+    edited = read._replace(value=read.value | values)
+    return replace(history, observations=[edited if r is read else r for r in history.observations])
+
+
+def _falsify_keys(history: History) -> Iterator[tuple[Check, str, History]]:
+    checks, reads = key_checks, Timeline(history).observations
+    for read in reads["handshake"]:
+        is_answered = not read.value["is_answered"]
+        yield checks.check_handshakes, "R12", _edit_read(history, read, is_answered=is_answered)
+    for read in reads["retired_identity"]:
+        yield checks.check_handshakes, "R12", _edit_read(history, read, is_forwarding=True)
+    for read in reads["retired_key"]:
+        yield checks.check_disks, "R12", _edit_read(history, read, is_on_disk=True)
+    for read in reads["disk"][-1:]:
+        for keys in [], [*read.value["public_keys"], *reads["disk"][0].value["public_keys"]]:
+            yield checks.check_disks, "R12", _edit_read(history, read, public_keys=keys)
+
+
+def _falsify_restarts(history: History) -> Iterator[tuple[Check, str, History]]:
+    """Falsifies the first restart, which is the script's: on an old disk, without a majority."""
+    checks, timeline = restart_checks, Timeline(history)
+    node, time, generation, earliest_lease = checks.list_restarts(timeline)[0]
+    statuses = [read for read in timeline.observations[node] if read.start > time]
+    # This fails the self-test if no status was read while the majority was down.
+    unleased = _edit_read(history, statuses[0], stop_reason=None, generation=generation)
+    yield checks.check_restart_statuses, "R19", unleased
+    stale = _edit_read(history, statuses[-1], generation=generation - 1)
+    yield checks.check_restart_statuses, "R19", stale
+    for flow, sent in (
+        (Flow(node, "n0", STABLE_PORT, "udp"), earliest_lease - 1),
+        (Flow(node, ROLLED_BACK_NODES[1], VARIABLE_PORTS[0], "udp"), earliest_lease + 1),
+    ):
+        leak = [Delivery(FLOWS.index(flow), sent, sent + 0.01, is_reply=False)]
+        yield checks.check_restart_traffic, "R19", replace(history, deliveries=leak)
+
+
 def find_undetected_falsifications(history: History) -> Iterator[Violation]:
-    for check, promise, falsified in (*_falsify_reads(history), *_falsify_traffic(history)):
+    falsifiers = [_falsify_reads, _falsify_traffic]
+    # An earlier version of this program recorded histories without the script.
+    if any(read.subject == "handshake" for read in history.observations):
+        falsifiers += [_falsify_keys, _falsify_restarts]
+    for check, promise, falsified in (case for f in falsifiers for case in f(history)):
         if not any(violation.promise == promise for violation in check(Timeline(falsified))):
             yield Violation("self-test", f"{check.__name__} missed a violation of {promise}")

@@ -127,6 +127,11 @@ class Timeline:
     def is_impaired(self, nodes: tuple[str, ...], start: float, end: float) -> bool:
         return any(has_overlap(self.impairments[node], start, end) for node in nodes)
 
+    def list_majority_losses(self) -> list[tuple[float, float]]:
+        """Returns the intervals in which no lease can be granted."""
+        # The signals take effect, and replies in flight arrive, well within this margin.
+        return [(f.start + 0.5, f.end) for f in self.outages if not f.kind.endswith(" 1")]
+
     def has_outage(self, start: float, end: float) -> bool:
         return has_overlap(self.outages, start - FAILOVER_SECONDS, end)
 

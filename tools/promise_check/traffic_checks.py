@@ -30,7 +30,7 @@ def check_isolation(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:
-    """R8, R17 and R19: nothing passes a node that is revoked or has no lease."""
+    """R8 and R17: nothing passes a node that is revoked or whose lease has ended."""
     faults, windows = timeline.history.faults, []
     for request in timeline.history.submissions:
         if request.kind == "revocation" and request.change_id is not None:
@@ -38,16 +38,8 @@ def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:
             ends = [f.end for f in faults if f[:2] == (node, "replace") and f.end > request.start]
             start = timeline.ended.get(request.change_id, inf)
             windows.append(("R8", node, start, min(ends, default=inf)))
-    for outage in timeline.outages:
-        if not outage.kind.endswith(" 1"):
-            # The signals take effect, and replies in flight arrive, well within this margin.
-            start = outage.start + 0.5
-            windows.append(("R17", SHORT_LEASE_NODE, start + SHORT_LEASE_SECONDS, outage.end))
-            windows += [
-                ("R19", fault.target, fault.end, outage.end)
-                for fault in faults
-                if fault.kind in ("kill", "terminate", "old_disk") and start < fault.end
-            ]
+    for start, end in timeline.list_majority_losses():
+        windows.append(("R17", SHORT_LEASE_NODE, start + SHORT_LEASE_SECONDS, end))
     windows = [window for window in windows if window[2] < window[3]]
     for flow_index, sent, received, _ in timeline.history.deliveries:
         for rule, node, start, end in windows:

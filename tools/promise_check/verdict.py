@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 from math import inf
 
-from . import control_checks, traffic_checks
+from . import control_checks, key_checks, restart_checks, traffic_checks
 from .history import History, Violation
 from .timeline import Timeline
 
@@ -23,6 +23,10 @@ CHECKS = (
     traffic_checks.check_continuity,
     traffic_checks.check_resets,
     traffic_checks.check_dials,
+    key_checks.check_handshakes,
+    key_checks.check_disks,
+    restart_checks.check_restart_statuses,
+    restart_checks.check_restart_traffic,
 )
 
 
@@ -53,6 +57,9 @@ def summarize_run(history: History) -> str:
             if call.arguments[0] == "events"
             for event in call.output or []
         ),
+        "restarts": len(restart_checks.list_restarts(timeline)),
+        "handshakes": len(timeline.observations["handshake"]),
+        "disk_scans": len(timeline.observations["disk"]),
         "deliveries": len(history.deliveries),
         "forbidden_sent": history.forbidden_sent_count,
         "dials": len(history.dials),

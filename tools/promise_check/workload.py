@@ -64,7 +64,7 @@ class Workload:
         options = draw_deadline(random, 0.2) + ["--overlap"] * (random.random() < 0.1)
         if self._rules and random.random() < 0.1:
             await self._submit_stale_policy()
-        change_id = await self._submit_policy(rules, retags, options)
+        change_id = await self.submit_policy(rules, retags, options)
         if change_id is not None:
             self._rules = rules
             await self._cluster.observe("policy", "policy", "get")
@@ -73,10 +73,10 @@ class Workload:
         await asyncio.sleep(random.choice([0, 0, 0.3, 1, 3]))
 
     async def _submit_stale_policy(self) -> None:
-        if await self._submit_policy([("*", "*", FORBIDDEN_PORT)], {}, ["--if-match=0"]):
+        if await self.submit_policy([("*", "*", FORBIDDEN_PORT)], {}, ["--if-match=0"]):
             self._cluster.history.violations.append(Violation("P1", "--if-match=0 was accepted"))
 
-    async def _submit_policy(
+    async def submit_policy(
         self, rules: list[Rule], retags: dict[str, list[str]], options: list[str]
     ) -> int | None:
         self._policy_count += 1

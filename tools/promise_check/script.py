@@ -1,0 +1,183 @@
+"""A fixed sequence for R12 and R19, whose preconditions random faults rarely produce together."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+
+from .cluster import COMMAND_TIMEOUT_SECONDS, Cluster, RunError
+from .fleet import FLOWS, VARIABLE_PORTS, Flow, Rule
+from .history import Fault, Observation, get_time
+from .wireguard import find_private_keys, is_handshake_answered
+from .workload import FINAL_STATES, Workload, submit_change
+
+# OWNER's key is rotated while its peer STRAGGLER is paused.
+OWNER, STRAGGLER = "n2", "n5"
+# These restart on disks that still allow a flow between them, so that only R19 stops it.
+ROLLED_BACK_NODES = ("n3", "n4")
+# This one misses the removal of that flow, and restarts on its current disk.
+ABSENT_NODE = "n6"
+# The owner drops its session with a silent peer after 15 s, and only then confirms its own switch.
+MIN_PAUSE_SECONDS = 20
+# A retirement that does not wait for the straggler follows the other confirmations within this.
+RETIREMENT_SECONDS = 5
+OUTAGE_STAGE_SECONDS = 3
+
+
+async def scan_disks(cluster: Cluster, nodes: tuple[str, ...]) -> dict[str, dict[str, bytes]]:
+    """Records and returns which of the keys that were ever listed are on the disk of each node."""
+    listings = (read.value for read in cluster.history.observations if read.subject == "nodes")
+    public_keys = {key for rows in listings for row in rows for key in row["public_keys"]}
+    start, loop = get_time(), asyncio.get_running_loop()
+    with ProcessPoolExecutor(len(nodes)) as executor:
+        directories = [cluster.agents[node].data_directory for node in nodes]
+        scans = [
+            loop.run_in_executor(executor, find_private_keys, d, public_keys) for d in directories
+        ]
+        keys_by_node = dict(zip(nodes, await asyncio.gather(*scans), strict=True))
+    for node, keys in keys_by_node.items():
+        value = {"node": node, "public_keys": sorted(keys)}
+        cluster.history.observations.append(Observation("disk", start, get_time(), value))
+    return keys_by_node
+
+
+class Script:
+    def __init__(self, cluster: Cluster, workload: Workload) -> None:
+        self._cluster = cluster
+        self._workload = workload
+        # The keys at the start, by node.
+        self._public_keys: dict[str, str] = {}
+        self._private_keys: dict[str, bytes] = {}
+
+    async def read_keys(self) -> None:
+        """Takes a few seconds of CPU, so it is called before the traffic starts."""
+        for node, keys in (await scan_disks(self._cluster, (OWNER, STRAGGLER))).items():
+            if len(keys) != 1:
+                raise RunError(f"the disk of {node} holds {len(keys)} listed keys, expected 1")
+            self._public_keys[node], self._private_keys[node] = keys.popitem()
+
+    async def play(self) -> None:
+        killed_at = await self._remove_rule_after_copying_disks()
+        await self._probe_old_key(STRAGGLER, OWNER)
+        await self._probe_old_key(OWNER, STRAGGLER)
+        straggler, paused_at = self._cluster.agents[STRAGGLER], get_time()
+        straggler.send_signal(signal.SIGSTOP)
+        arguments = ["key", "rotate", f"--node={OWNER}"]
+        change_id = await submit_change(self._cluster, "key_rotation", arguments)
+        await self._restart_without_majority(killed_at)
+        await self._wait_until("the owner's switch", self._has_owner_switched)
+        await asyncio.sleep(max(0, paused_at + MIN_PAUSE_SECONDS - get_time()))
+        await asyncio.sleep(RETIREMENT_SECONDS)
+        await self._probe_old_key(STRAGGLER, OWNER)
+        self._cluster.history.faults.append(Fault(STRAGGLER, "pause", paused_at, get_time()))
+        straggler.send_signal(signal.SIGCONT)
+        await self._wait_until_applied(change_id)
+        self._search_old_key()
+        await self._probe_old_key(STRAGGLER, OWNER)
+        await self._probe_old_key(OWNER, STRAGGLER)
+        await self._probe_key(STRAGGLER, OWNER, self._cluster.latest[OWNER]["public_keys"][0])
+        await self._restart_owner_with_old_keys()
+
+    async def _remove_rule_after_copying_disks(self) -> float:
+        """Returns when ABSENT_NODE was killed."""
+        nodes, port = (*ROLLED_BACK_NODES, ABSENT_NODE), VARIABLE_PORTS[0]
+        rules: list[Rule] = [(source, other, port) for source in nodes for other in nodes]
+        await self._wait_until_applied(await self._workload.submit_policy(rules, {}, []))
+        flows = {FLOWS.index(Flow(nodes[0], node, port, "udp")) for node in nodes[1:]}
+        deliveries = self._cluster.history.deliveries
+        await self._wait_until("the flows", lambda: flows <= {row.flow_index for row in deliveries})
+        for node in ROLLED_BACK_NODES:
+            await self._cluster.agents[node].save_copy_while_running()
+        killed_at = get_time()
+        await self._cluster.agents[ABSENT_NODE].stop()
+        change_id = await self._workload.submit_policy([], {}, [])
+        await self._wait_until("the removal", lambda: self._has_ended(change_id))
+        return killed_at
+
+    async def _restart_without_majority(self, killed_at: float) -> None:
+        """The nodes first reach no controller, then one that has no majority, then all."""
+        agents, faults = self._cluster.agents, self._cluster.history.faults
+        controllers, start = self._cluster.controllers, get_time()
+        for controller in controllers:
+            controller.send_signal(signal.SIGSTOP)
+        for node in ROLLED_BACK_NODES:
+            await agents[node].stop()
+            agents[node].restore_copy()
+        await asyncio.sleep(1)
+        faults += [Fault(node, "old_disk", start, get_time()) for node in ROLLED_BACK_NODES]
+        faults.append(Fault(ABSENT_NODE, "kill", killed_at, get_time()))
+        nodes = (*ROLLED_BACK_NODES, ABSENT_NODE)
+        for node in nodes:
+            agents[node].start()
+        for kind, resumed in ("pause 3", controllers[:1]), ("pause 2", controllers[1:]):
+            await asyncio.sleep(OUTAGE_STAGE_SECONDS)
+            faults.append(Fault("controllers", kind, start, get_time()))
+            for controller in resumed:
+                controller.send_signal(signal.SIGCONT)
+        if not all(await asyncio.gather(*map(self._cluster.wait_until_forwarding, nodes))):
+            raise RunError(f"one of {nodes} exited after its restart")
+
+    async def _restart_owner_with_old_keys(self) -> None:
+        """The controllers must refuse the retired identity key, which ends the agent."""
+        agent, start = self._cluster.agents[OWNER], get_time()
+        await agent.stop()
+        current_directory = agent.data_directory.rename(agent.data_directory.with_suffix(".new"))
+        agent.restore_copy()
+        agent.start()
+        value = {"node": OWNER, "is_forwarding": await self._cluster.wait_until_forwarding(OWNER)}
+        self._record("retired_identity", start, value)
+        await agent.stop()
+        shutil.rmtree(agent.data_directory)
+        current_directory.rename(agent.data_directory)
+        agent.save_copy()
+        self._cluster.history.faults.append(Fault(OWNER, "old_disk", start, get_time()))
+        agent.start()
+        if not await self._cluster.wait_until_forwarding(OWNER):
+            raise RunError(f"agent {OWNER} exited after a restart on its current disk")
+
+    async def _probe_old_key(self, initiator: str, responder: str) -> None:
+        await self._probe_key(initiator, responder, self._public_keys[responder])
+
+    async def _probe_key(self, initiator: str, responder: str, responder_key: str) -> None:
+        start, listen = get_time(), self._cluster.latest[responder]["listen"]
+        is_answered = await is_handshake_answered(
+            self._private_keys[initiator], responder_key, listen
+        )
+        keys = {initiator: self._public_keys[initiator], responder: responder_key}
+        value = {"responder": responder, "keys": keys, "is_answered": is_answered}
+        self._record("handshake", start, value)
+
+    def _search_old_key(self) -> None:
+        """Looks before a restart or later writes can overwrite the key by chance."""
+        start, paths = get_time(), self._cluster.agents[OWNER].data_directory.rglob("*")
+        is_found = any(self._private_keys[OWNER] in p.read_bytes() for p in paths if p.is_file())
+        self._record("retired_key", start, {"node": OWNER, "is_on_disk": is_found})
+
+    def _record(self, subject: str, start: float, value: object) -> None:
+        self._cluster.history.observations.append(Observation(subject, start, get_time(), value))
+
+    def _has_owner_switched(self) -> bool:
+        return bool(self._cluster.latest[OWNER]["public_keys"][0] != self._public_keys[OWNER])
+
+    def _has_ended(self, change_id: int | None) -> bool:
+        changes = self._cluster.latest.get("changes", [])
+        return any(row["id"] == change_id and row["state"] in FINAL_STATES for row in changes)
+
+    async def _wait_until_applied(self, change_id: int | None) -> None:
+        """Waits until the change has ended, and every node has acknowledged it."""
+        await self._wait_until(f"change {change_id}", lambda: self._has_ended(change_id))
+        ended_at, reads = get_time(), self._cluster.history.observations
+
+        def is_acknowledged() -> bool:
+            listing = next(read for read in reversed(reads) if read.subject == "nodes")
+            return listing.start > ended_at and all(row["lag"] == 0 for row in listing.value)
+
+        await self._wait_until(f"the acknowledgements of change {change_id}", is_acknowledged)
+
+    async def _wait_until(self, description: str, is_done: Callable[[], bool]) -> None:
+        deadline = get_time() + COMMAND_TIMEOUT_SECONDS
+        while not is_done():
+            if get_time() > deadline:
+                raise RunError(f"waited {COMMAND_TIMEOUT_SECONDS} s for {description}")
+            await asyncio.sleep(0.1)
