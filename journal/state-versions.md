@@ -39,7 +39,11 @@ that are already issued, and a mistyped name would enroll a new node with every 
 
 **Removed nodes are deleted** once their lease has ended and nothing refers to them. Until then the key
 has to stay: a node that is told `Revoked` stops, but one whose key is merely unknown keeps its lease,
-since the controllers may be at fault. IDs are not reused. An offline peer can receive the removal and
+since the controllers may be at fault. The first version deleted a node whose lease had already ended
+within a second, and in the simulation an enrollment that committed twice brought it back under a second
+ID. Each removed node now stays for `offline_deadline`. After that, a node that never got a view and
+still has a valid token can enroll its key again, as it could a fresh one. In 2 of 100,000 seeds a
+restore then went back to the first ID; the node refuses that, and needs a replacement token. IDs are not reused. An offline peer can receive the removal and
 the new owner of an ID in one update, and would keep the old owner's flows. What remains is 8 bytes of
 memory in the node table for each ID, and nothing in a snapshot. The quarantine of freed addresses grew
 in the same way in a /10, and now keeps between 65,536 and 131,072 of them.

@@ -1,6 +1,7 @@
 //! Deletes removed nodes and invalid tokens, so that short-lived nodes do not grow the state.
 //!
-//! Deleting grants nothing: an unknown key or token is refused like a revoked one.
+//! An unknown key or token is refused like a revoked one. With a valid token, a deleted key can
+//! enroll as a new node, as a fresh key can.
 
 use std::time::Duration;
 
@@ -26,6 +27,14 @@ impl Mesh {
             self.delete_removed_nodes();
             self.delete_invalid_tokens();
             self.addresses.trim_quarantine();
+        }
+    }
+
+    /// Keeps the removed node `node_id` for `offline_deadline` from now. An enrollment of its key
+    /// that is retried, or commits a second time, must find it and not create another node.
+    pub(crate) fn postpone_deletion(&mut self, node_id: NodeId) {
+        if self.version >= FormatVersion::V2 {
+            self.nodes[node_id].cut_off_at = self.now() + self.settings.offline_deadline;
         }
     }
 

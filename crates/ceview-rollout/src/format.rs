@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
+use crate::{ChangeState, Mesh, Node};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -79,9 +79,12 @@ impl Mesh {
             return false;
         }
         self.version = FormatVersion::V2;
-        let running = self.iter_open_changes().filter(|it| it.state == crate::ChangeState::Running);
+        let running = self.iter_open_changes().filter(|it| it.state == ChangeState::Running);
         for id in running.map(|change| change.id).collect::<Vec<_>>() {
             self.track_enforcement(id);
+        }
+        for node_id in self.nodes.iter_removed().map(Node::id).collect::<Vec<_>>() {
+            self.postpone_deletion(node_id);
         }
         true
     }

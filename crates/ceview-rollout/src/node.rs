@@ -81,7 +81,7 @@ pub struct Node {
     /// Counts the node's resyncs from a snapshot.
     pub incarnation: u32,
     pub lease: Lease,
-    /// When the node is cut off unless it renews its lease.
+    /// When the node is cut off unless it renews its lease. A removed node is kept until then.
     pub cut_off_at: ClusterTime,
     /// The replica that has heard from the node within its heartbeat timeout.
     pub replica: Option<ReplicaId>,

@@ -62,6 +62,7 @@ impl Mesh {
         if membership == Membership::Removed {
             let name = self.nodes[node_id].name().clone();
             self.nodes.by_name.remove(&name);
+            self.postpone_deletion(node_id);
         }
         let mut peerings = PeeringDraft::default();
         for peer in self.nodes[node_id].iter_peers().collect::<Vec<_>>() {

@@ -34,7 +34,10 @@ pub enum ClientError {
     InvalidUpdate(UpdateError),
     #[error("refused a snapshot at {snapshot:?}, because the node is at {head:?}")]
     StaleSnapshot { snapshot: Head, head: Head },
-    #[error("the controller takes node_id={local} for node_id={announced}")]
+    #[error(
+        "the controller takes node_id={local} for node_id={announced}, so a restore has lost this \
+         node's enrollment; enroll it again with a replacement token"
+    )]
     DifferentNode { announced: NodeId, local: NodeId },
     #[error("the controller sent a message out of order")]
     UnexpectedMessage,

@@ -7,7 +7,7 @@ use ceview_model::control::Rejection;
 use ceview_rollout::*;
 
 use crate::admission::admit_key;
-use crate::fleet::{Fleet, REPLICA};
+use crate::fleet::{Fleet, REPLICA, make_keys};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LEASE: Duration = Duration::from_secs(60);
@@ -70,12 +70,12 @@ fn a_removed_node_is_deleted_once_nothing_can_refer_to_it() {
     fleet.edit_settings(|settings| settings.offline_deadline = 3 * LEASE);
     fleet.bring_online("server-1");
     fleet.take_offline("server-1");
+    fleet.edit_settings(|settings| settings.offline_deadline = LEASE);
     fleet.submit(Action::Remove("scanner-1".into()));
     let newer_id = fleet.enroll("scanner-1").unwrap();
     fleet.run_for(2 * LEASE);
     assert_eq!(admit(&fleet), Rejection::Revoked, "the offline server still has this peer");
-    fleet.bring_online("server-1");
-    fleet.run_for(2 * SECOND);
+    fleet.run_for(LEASE + 5 * SECOND);
     assert_eq!(admit(&fleet), Rejection::UnknownKey);
 
     fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
@@ -88,6 +88,21 @@ fn a_removed_node_is_deleted_once_nothing_can_refer_to_it() {
     assert!(fleet.enroll("scanner-2").unwrap() > newer_id, "an ID is never reused");
     let id = fleet.apply_grants(&[]);
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
+fn a_repeated_enrollment_does_not_undo_the_removal_of_a_node_without_a_lease() {
+    let mut fleet = create_site_with_short_leases();
+    let scope = TokenScope::Enroll { tags: Vec::new(), user: None, remaining_uses: None };
+    let (token_hash, keys) = (fleet.create_token(scope), make_keys(u128::MAX));
+    let enroll = Command::Enroll(vec![Enrollment { token_hash, name: "job".into(), keys }]);
+    fleet.apply(enroll.clone());
+    fleet.run_for(2 * LEASE);
+    fleet.submit(Action::Remove("job".into()));
+    fleet.enroll("scanner-2").unwrap();
+    fleet.run_for(LEASE / 2);
+    fleet.apply(enroll);
+    fleet.mesh.find_node("job").unwrap_err();
 }
 
 #[test]

@@ -302,6 +302,15 @@ impl Machine {
                     process.disconnect(environment);
                     break;
                 }
+                // A deleted key enrolled again, and a restore has brought its first node back.
+                Err(ClientError::DifferentNode { .. })
+                    if (process.node.client().view())
+                        .is_some_and(|view| view.head.epoch < cluster.mesh.head().epoch) =>
+                {
+                    self.rejection = Some(Rejection::UnknownKey);
+                    process.disconnect(environment);
+                    break;
+                }
                 Err(error) => bail!("P1: n{slot} refused a message: {error}"),
             }
             let Some(view) = process.node.client().view() else { bail!("n{slot} has no view") };
