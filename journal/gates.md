@@ -59,3 +59,19 @@ target addresses change again.
 Adding "time since my last tick" in a tick entry can fire a lease early: a leader that pauses for 30 s,
 commits a grant and then a tick charges the 30 s to that lease. Every entry carries the leader's
 monotonic reading, so the clock at a grant is never earlier than the request.
+
+## A drop can meet a new connection
+
+Both ends report a peering idle, an application connects, and the drop arrives: the connection was
+reset, which P3 forbids. The window is one commit, or hours if both ends lose the controllers just then.
+
+| option | result |
+|---|---|
+| Ask before using a peer that was reported idle | Nodes also report the peerings made ahead of use, which are never dropped. An isolated site could not use them |
+| Announce the drop, and let either end veto it | No gap at all, but a new operation that released agents cannot decode, and another gate |
+| Keep the flows, and ask for the peering again | Chosen. No message changes, and the gap is one commit and one handshake |
+
+A node cannot tell an idle drop from a revocation, so a revoked peer's connections are now reset one
+round trip later, by the refusal. Nothing passes in between. If the node's own rules no longer relate
+the two, or the address has another owner, it resets at once. The simulation's idle fault now leaves
+the flows open half of the time, and requires them to continue within 2 s.

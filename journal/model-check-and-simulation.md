@@ -60,10 +60,8 @@ flows that a change itself opens or closes; its first version required the whole
 
 These are not fixed, and the simulation avoids them.
 
-- Two revoked nodes that cannot reach a controller keep their tunnel until a lease ends, and both revocations
-  show `complete`.
-- A connection that opens between the second idle report of a peering and its drop is reset. The window is one
-  commit and one delivery, after 6 idle hours. This comes from reading the code.
+- Two revoked nodes that cannot reach a controller keep their tunnel until a lease ends. The earlier
+  revocation stays open until then (`state-versions.md`).
 - `offline_start` is unsafe with a disk rollback (R19), with a wall clock that steps back across a reboot, and with
   `confirm-down` of a machine that later starts without a controller.
 

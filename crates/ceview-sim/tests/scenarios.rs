@@ -278,6 +278,19 @@ fn connection_keeps_an_address_that_its_own_node_takes_over() -> Result<()> {
 }
 
 #[test]
+fn connection_on_a_retired_address_survives_an_idle_drop() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    start_transitions(&mut simulation, None)?;
+    simulation.converge(MINUTE)?;
+    simulation.run_for(20 * SECOND)?;
+    let generation = simulation.mesh().head().generation;
+    simulation.idle_peering(SCANNER, SERVER, 1);
+    simulation.run_for(10 * SECOND)?;
+    assert!(simulation.mesh().head().generation.0 >= generation.0 + 2, "a drop and a new peering");
+    simulation.converge(SECOND)
+}
+
+#[test]
 fn node_with_an_old_disk_and_an_earlier_clock_reconnects() -> Result<()> {
     let mut simulation = start_mesh()?;
     let backup = simulation.machines[SCANNER].disk.clone();

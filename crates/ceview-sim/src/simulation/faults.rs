@@ -95,14 +95,18 @@ impl Simulation {
         Ok(())
     }
 
-    /// Stops the flows between two nodes for `duration_ms`, and has both report the peering idle.
-    /// That stands in for the minutes that the flows' conntrack entries would take to expire.
+    /// Has two nodes report their peering idle. For an even `duration_ms` their flows stop for that
+    /// long, which stands in for the minutes that conntrack entries take to expire. For an odd one
+    /// they go on, like flows that opened just after the reports.
     pub fn idle_peering(&mut self, first: Slot, second: Slot, duration_ms: u64) {
         for (slot, peer) in [(first, second), (second, first)] {
             for flow in
                 self.flows.iter_mut().filter(|flow| (flow.source, flow.destination) == (slot, peer))
             {
-                flow.close_until(self.environment.now_ms + duration_ms.max(2 * self.step_ms));
+                flow.reported_idle_ms = Some(self.environment.now_ms);
+                if duration_ms.is_multiple_of(2) {
+                    flow.close_until(self.environment.now_ms + duration_ms.max(2 * self.step_ms));
+                }
             }
             if let Some(peer_id) = self.machines[peer].get_view().map(|view| view.local.id) {
                 self.machines[slot].report_idle(peer_id);

@@ -25,6 +25,8 @@ pub struct Flow {
     pub last_reply_ms: Option<u64>,
     /// The longest time between replies while P3 covered the flow.
     pub max_gap_ms: u64,
+    /// When a fault last had the flow's peering reported idle.
+    pub(super) reported_idle_ms: Option<u64>,
     /// The addresses stay the same for as long as replies arrive, as those of a connection do (R16).
     addresses: Option<(SocketAddrV4, SocketAddrV4)>,
     opened_at_ms: u64,
@@ -45,6 +47,7 @@ impl Flow {
             last_delivered_ms: None,
             last_reply_ms: None,
             max_gap_ms: 0,
+            reported_idle_ms: None,
             addresses: None,
             opened_at_ms: 0,
             next_probe_ms: 0,
@@ -293,15 +296,17 @@ impl Simulation {
             && oracle.iter_verdicts(versions, flow.get_key()).all(|is_allowed| is_allowed)
             && oracle.are_current_members(&source, &destination);
         let is_peered = source.is_peered_with(&destination);
-        // An idle report that a fault has delayed can still drop a peering that is in use again.
+        let has_recovered = ends.iter().all(|&slot| self.has_recovered(slot));
+        // An idle report drops a peering that is in use again, later if a fault delays the report.
+        let since_ms = flow.promised_since_ms.map(|it| it.max(flow.reported_idle_ms.unwrap_or(0)));
         let is_settled =
-            flow.promised_since_ms.is_some_and(|since_ms| now_ms >= since_ms + RECOVERY_TIMEOUT_MS)
-                && ends.iter().all(|&slot| self.has_recovered(slot));
+            has_recovered && since_ms.is_some_and(|it| now_ms >= it + RECOVERY_TIMEOUT_MS);
         ensure!(
             !is_allowed || is_peered || !is_settled,
             "P3: flow={:?} lost its peering",
             flow.get_key()
         );
-        Ok(is_allowed && is_peered)
+        // With controllers in reach, the peering has to return within the limit on gaps.
+        Ok(is_allowed && (is_peered || has_recovered && flow.is_established))
     }
 }

@@ -2,6 +2,7 @@
 
 mod inbound;
 mod outbound;
+mod suspension;
 mod timers;
 mod view_change;
 
@@ -22,6 +23,7 @@ use crate::peering::PeeringRequests;
 use crate::transport::Transport;
 use crate::tunnel::{Tunnel, TunnelContext, get_replaced_key};
 use crate::{Counters, HashMap, Output, PeerStatus, PrivateKey};
+use suspension::Suspensions;
 use timers::RevocationSweep;
 
 pub struct Config {
@@ -61,6 +63,7 @@ pub struct DataPlane {
     /// The peers that had flows when they lost each address (R16).
     former_owners: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
     peerings: PeeringRequests,
+    suspensions: Suspensions,
     idle: IdleTracker,
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
@@ -114,6 +117,7 @@ impl DataPlane {
             timers: BTreeSet::new(),
             former_owners: HashMap::default(),
             peerings: PeeringRequests::default(),
+            suspensions: Suspensions::default(),
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,

@@ -8,7 +8,7 @@ use ceview_model::{Addresses, NodeId};
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::packet::{Packet, write_rejection};
-use crate::packet_queue::{PacketOptions, QUEUE_TIMEOUT};
+use crate::packet_queue::{PacketOptions, PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
 use crate::{DropReason, RefusalReason};
 
@@ -16,6 +16,16 @@ enum Failure {
     /// The application is told.
     Refused(RefusalReason),
     Dropped(DropReason),
+}
+
+fn queue_for_peering(
+    queue: Option<&mut PacketQueue>,
+    budget: &QueueBudget,
+    bytes: &[u8],
+    options: PacketOptions,
+) -> Result<(), Failure> {
+    let is_queued = queue.is_some_and(|queue| queue.push(budget, bytes, options));
+    is_queued.then_some(()).ok_or(Failure::Dropped(DropReason::NoSession))
 }
 
 impl DataPlane {
@@ -37,6 +47,7 @@ impl DataPlane {
         refusal: PeeringRefusal,
     ) {
         self.peerings.insert_refusal(address, refusal.into(), context.now);
+        self.suspensions.reset_by_address(context, address);
         self.release_waiting_packets(context, address);
         self.poll_relays(context);
     }
@@ -79,6 +90,10 @@ impl DataPlane {
         bytes: &[u8],
         options: PacketOptions,
     ) -> Result<(), Failure> {
+        if let Some(address) = self.suspensions.find_request_address(context.now, packet) {
+            let queue = self.peerings.request(context, address);
+            return queue_for_peering(queue, &self.queue_budget, bytes, options);
+        }
         let local = &context.view.local;
         let former_owner = self.find_former_owner(context, packet);
         // The second test keeps a connection to the node itself working on a retired address.
@@ -134,9 +149,7 @@ impl DataPlane {
         if let Some(reason) = is_retired.then_some(RefusalReason::AddressRetired).or(refusal) {
             return Err(Failure::Refused(reason));
         }
-        let is_queued =
-            queue.flatten().is_some_and(|queue| queue.push(&self.queue_budget, bytes, options));
-        is_queued.then_some(()).ok_or(Failure::Dropped(DropReason::NoSession))
+        queue_for_peering(queue.flatten(), &self.queue_budget, bytes, options)
     }
 
     fn send_to_peer(

@@ -51,6 +51,7 @@ impl DataPlane {
             self.transport.handshakes.poll_timeout(),
             self.transport.relays.poll_timeout(),
             self.peerings.poll_timeout(),
+            self.suspensions.poll_timeout(),
             self.idle.poll_timeout(),
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
@@ -68,6 +69,7 @@ impl DataPlane {
             self.poll_peer(context, peer_id);
         }
         self.sweep_revocations(context);
+        self.suspensions.reset_expired(context);
         let Self { transport, peerings, .. } = self;
         let counters = &mut transport.counters;
         counters.count_drops(DropReason::UnknownKey, transport.handshakes.remove_expired(now));

@@ -40,7 +40,20 @@ impl DataPlane {
             self.update_local_indexes(previous, &view.local);
         }
         self.update_indexes(context, &edits);
-        if change.has_rule_changes || edits.iter().any(Edit::affects_filter) {
+        let mut resumed_peers = Vec::new();
+        for edit in &edits {
+            match (edit.previous, edit.current) {
+                (Some(previous), None) => self.suspend_flows(context, previous),
+                (None, Some(peer)) if self.resume_flows(context, peer) => {
+                    resumed_peers.push(peer.id)
+                }
+                _ => {}
+            }
+        }
+        if change.has_rule_changes
+            || !resumed_peers.is_empty()
+            || edits.iter().any(Edit::affects_filter)
+        {
             self.rule_version += 1;
             self.peerings.forget_refusals();
             self.transport.relays.discard_waiting_packets();
@@ -49,6 +62,7 @@ impl DataPlane {
             }
         }
 
+        resumed_peers.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
         let affects_all_tunnels = previous_local.is_some_and(|previous| {
             previous.keys != view.local.keys || previous.is_cut_off != view.local.is_cut_off
         });

@@ -4,7 +4,9 @@ use ceview_model::control::PeeringRefusal;
 use ceview_model::{NodeId, Operation, TCP};
 use ceview_tunnel::{DropReason, Event, RefusalReason};
 
-use crate::filter::{create_network, open_connection};
+use crate::filter::{
+    assert_passes, build_client_segment, build_server_segment, create_network, open_connection,
+};
 use crate::support::packets::{build_udp, parse_reset};
 use crate::support::{ECHO_PORT, Network, build_rule, get_old_address, millis, seconds};
 
@@ -71,16 +73,93 @@ fn peer_is_idle_only_without_traffic_and_connections() {
     assert_eq!(listed, [NodeId(2), NodeId(3)]);
 }
 
-#[test]
-fn removed_peer_is_refused_and_its_connections_are_reset() {
+/// Returns two nodes with a TCP connection, of which the server has just dropped the peering.
+fn drop_peering_in_use() -> Network {
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
     open_connection(&mut network);
     network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
+    network
+}
+
+#[test]
+fn removed_peer_is_refused_and_its_connections_are_reset() {
+    let endings: [fn(&mut Network); 2] = [
+        |network| {
+            network.call(1, |data_plane, context| {
+                let refusal = PeeringRefusal::DeniedByPolicy;
+                data_plane.handle_peering_refusal(context, get_old_address(0), refusal);
+            })
+        },
+        |network| network.run_for(seconds(31)),
+    ];
+    for end_suspension in endings {
+        let mut network = drop_peering_in_use();
+        network.send(0, &build_client_segment());
+        network.run_for(seconds(5));
+        assert!(network[1].inbox.is_empty());
+        end_suspension(&mut network);
+        assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
+        network.run_for(seconds(60));
+        assert_eq!(network[1].get_wakeup(), None);
+    }
+}
+
+#[test]
+fn connection_is_reset_at_once_if_no_rule_relates_the_removed_peer() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.set_rules(&[1], &[]);
+    network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
     assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
-    assert_eq!(network[1].get_wakeup(), None);
-    network.send(0, &crate::filter::build_client_segment());
-    network.run_for(seconds(5));
+    assert!(!network[1].events.contains(&Event::PeeringNeeded(get_old_address(0))));
+}
+
+#[test]
+fn connection_that_opened_just_before_an_idle_drop_continues() {
+    for has_client_dropped in [false, true] {
+        let mut network = drop_peering_in_use();
+        assert_eq!(network[1].events, [Event::PeeringNeeded(get_old_address(0))]);
+        if has_client_dropped {
+            network.apply(0, vec![Operation::RemovePeer(NodeId(1))]);
+        }
+        // No rule lets the server open a flow, so only the connection's entry passes this.
+        network.send(1, &build_server_segment());
+        network.run_for(millis(200));
+        network.add_peer(1, 0);
+        if has_client_dropped {
+            network.add_peer(0, 1);
+        }
+        network.run_for(millis(200));
+        assert_eq!(network[0].take_packets(), [build_server_segment()]);
+        network.run_for(seconds(60));
+        assert!(network[1].inbox.is_empty());
+        assert_passes(&mut network, 0, &build_client_segment());
+    }
+}
+
+#[test]
+fn suspended_connection_keeps_its_retired_address() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    Network::plan_renumber(0).into_iter().for_each(|step| network.broadcast(step));
+    network.apply(1, vec![Operation::RemovePeer(NodeId(0))]);
+    network.send(1, &build_server_segment());
+    network.add_peer(1, 0);
+    network.run_for(millis(200));
+    assert_eq!(network[0].take_packets(), [build_server_segment()]);
     assert!(network[1].inbox.is_empty());
+}
+
+#[test]
+fn suspended_connection_obeys_a_rule_change() {
+    let mut network = drop_peering_in_use();
+    network.set_rules(&[1], &[build_rule(0, 1, TCP, Some(443))]);
+    network.run_for(seconds(1));
+    network.add_peer(1, 0);
+    network.run_for(seconds(1));
+    assert_eq!(parse_reset(&network[1].take_packets()[0]), Some((101, 501)));
+    let segment = build_client_segment();
+    assert!(!network.transfer(0, 1, &segment).contains(&segment));
 }
 
 #[test]
