@@ -28,3 +28,18 @@ and falling back on a rejection needs two TLS handshakes, and a lagging replica'
 same as a real one. The node proves all its keys in `Hello`, by signing the TLS exporter. That also
 tells the controller which keys the node has lost, and rotating the identity key needs no reconnect,
 which saves 40,000 handshakes in each rotation.
+
+## The 10 s answer timeout of a metered node
+
+The controller shortened a metered node's 60 s timeout to 10 s when it sent an update, and any message
+restored it. That was wrong in both directions:
+
+| case | before | now |
+|---|---|---|
+| Full disk: no ack, and no new status after the first failure | disconnected at each change, for a TLS handshake on a metered link | a node that has reported an error keeps 60 s |
+| A write that takes over 10 s | the same | the node sends a heartbeat every 5 s while it owes an ack |
+| The node acks one update, and goes silent before the next, which is already on its way | live for 60 s | 10 s until the last update is acked |
+| The connection closes, so no update is sent at all | live for 60 s | offline 10 s after the close |
+
+The backlog of an admission does not start the 10 s, because a large one on a slow link would never
+finish. The node's first message does.

@@ -206,6 +206,7 @@ impl ControlLink {
             open.connection.queue_message(message, now.instant);
             open.liveness.record_sent(now.instant);
         }
+        open.liveness.set_owes_ack(client.owes_ack(), now.instant);
         let was_full = !open.connection.has_capacity();
         match open.connection.flush(context, now.instant) {
             Ok(()) if was_full && open.connection.has_capacity() => context.waker().wake_by_ref(),

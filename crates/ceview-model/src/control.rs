@@ -20,6 +20,10 @@ use smol_str::SmolStr;
 
 use crate::{Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, WireguardKey};
 
+/// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
+/// its heartbeat timeout.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NodeMessage {
     Hello(Box<Hello>),

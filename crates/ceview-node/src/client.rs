@@ -157,6 +157,17 @@ impl ControlClient {
         self.persistence.error.as_ref().or(self.apply_error.as_ref())
     }
 
+    /// Returns whether a controller waits for an `Ack` and has not been told of an error. It then
+    /// counts the node as offline after `ANSWER_TIMEOUT` of silence.
+    pub fn owes_ack(&self) -> bool {
+        let is_persisted = |(persisted, view): (Head, &NodeView)| {
+            persisted.epoch == view.head.epoch && persisted.generation >= self.last_edit
+        };
+        self.is_established()
+            && self.get_error().is_none()
+            && !self.persisted_head().zip(self.view()).is_some_and(is_persisted)
+    }
+
     pub fn get_lease_expiry(&self, now: Millis) -> Option<Millis> {
         self.lease.get_lease(now).ok().map(|lease| lease.expires_at)
     }

@@ -210,6 +210,20 @@ fn ack_covers_only_what_a_finished_write_contained() {
 }
 
 #[test]
+fn ack_is_owed_until_the_write_succeeds_or_fails() {
+    for result in [Ok(()), Err("disk full".into())] {
+        let mut harness = Harness::start(false);
+        harness.send_generation(&[]);
+        assert!(!harness.client.owes_ack());
+        harness.send_generation(&[Operation::SetKeyRequest(None)]);
+        harness.client.poll_write(harness.clock).unwrap();
+        assert!(harness.client.owes_ack());
+        harness.client.handle_write_result(result, 0);
+        assert!(!harness.client.owes_ack());
+    }
+}
+
+#[test]
 fn failed_write_is_reported_and_retried_as_a_checkpoint() {
     let mut harness = Harness::start(false);
     harness.send_generation(&[]);

@@ -3,7 +3,9 @@
 //! A session turns notices into messages and messages into reports. It never reads the mesh, so
 //! fan-out does not contend with the entry that is being applied.
 
-use ceview_model::control::{ControllerMessage, Hello, NodeMessage, PeerTarget};
+use std::time::Duration;
+
+use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
 use ceview_model::{Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Update};
 use smol_str::SmolStr;
 
@@ -52,6 +54,8 @@ pub struct Session {
     lease_request: Option<(u64, Generation)>,
     /// Whether the replicated state has had the node on this replica since the admission.
     is_present: bool,
+    /// The node's last status said why it cannot acknowledge.
+    has_error: bool,
 }
 
 impl Session {
@@ -72,11 +76,22 @@ impl Session {
             acked,
             lease_request: None,
             is_present: node.replica == Some(replica),
+            has_error: false,
         }
     }
 
     pub fn node_id(&self) -> NodeId {
         self.node_id
+    }
+
+    /// Returns the silence after which the node is offline. A node answers an update at once, so a
+    /// long `heartbeat_timeout` does not apply while it owes an acknowledgement. Otherwise each
+    /// truck that loses its signal would hold a change for a minute.
+    pub fn get_silence_timeout(&self, heartbeat_timeout: Duration) -> Duration {
+        match self.acked < self.required_ack && !self.has_error {
+            true => heartbeat_timeout.min(ANSWER_TIMEOUT),
+            false => heartbeat_timeout,
+        }
     }
 
     /// Handles the next notice for this node. Consecutive generations merge into one update.
@@ -162,6 +177,7 @@ impl Session {
             }
             NodeMessage::Status(mut status) => {
                 status.error = status.error.as_deref().map(sanitize_error);
+                self.has_error = status.error.is_some();
                 Some(Report::Status(status))
             }
             NodeMessage::RequestPeering(PeerTarget::Name(name)) if name.len() > MAX_NAME_LENGTH => {

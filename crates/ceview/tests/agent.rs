@@ -195,6 +195,27 @@ fn full_disk_stops_acks_but_not_enforcement_or_forwarding() {
 }
 
 #[test]
+fn metered_node_is_offline_after_an_unanswered_update_but_not_with_a_full_disk() {
+    let cluster = Cluster::start(1);
+    let [full, paused, mut killed] =
+        ["full", "paused", "killed"].map(|name| cluster.start_agent(name, &["--metered"]));
+    let limit = Rlimit { current: Some(0), maximum: None };
+    prlimit(Pid::from_raw(full.get_pid() as i32), Resource::Fsize, limit).unwrap();
+    cluster.apply_policy(ALLOW_ALL, "running");
+    wait_until(|| cluster.get_node("full"), |node| node["error"].is_string());
+
+    // The error is the same for this change, so the node has no new status to send.
+    killed.kill();
+    cluster.apply_policy(ALLOW_ECHO, "complete");
+    send_signal(paused.get_pid(), Signal::STOP);
+    cluster.apply_policy(ALLOW_ALL, "running");
+    wait_until(|| cluster.get_node("paused"), |node| node["state"] == "offline");
+    assert_eq!(full.get_status()["control"]["connection_count"], 1);
+    let states = ["full", "killed"].map(|name| cluster.get_node(name)["state"].clone());
+    assert_eq!(states, ["live", "offline"]);
+}
+
+#[test]
 fn expired_lease_stops_forwarding_until_a_controller_answers() {
     let pair = Pair::start(&["offline_deadline=5s"]);
     pair.signal_controller(Signal::STOP);

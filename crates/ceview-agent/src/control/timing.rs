@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use ceview_model::control::ANSWER_TIMEOUT;
+
 /// The wait for a heartbeat's reply on a link without delay. It covers a busy controller.
 const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
@@ -30,6 +32,8 @@ pub struct Liveness {
     probe_sent_at: Option<Instant>,
     round_trip_time: Duration,
     is_established: bool,
+    /// Since when a write has kept the node from acknowledging an update.
+    owes_ack_since: Option<Instant>,
 }
 
 impl Liveness {
@@ -49,6 +53,7 @@ impl Liveness {
             probe_sent_at: Some(now),
             round_trip_time,
             is_established: false,
+            owes_ack_since: None,
         }
     }
 
@@ -74,6 +79,10 @@ impl Liveness {
         self.last_sent = now;
     }
 
+    pub fn set_owes_ack(&mut self, owes_ack: bool, now: Instant) {
+        self.owes_ack_since = owes_ack.then(|| self.owes_ack_since.unwrap_or(now));
+    }
+
     /// Returns whether to send a heartbeat now.
     pub fn poll_heartbeat(&mut self, now: Instant) -> bool {
         let is_due = self.is_established && self.get_heartbeat_time() <= now;
@@ -91,10 +100,13 @@ impl Liveness {
 
     /// Any message proves liveness, so a heartbeat follows only silence in either direction.
     fn get_heartbeat_time(&self) -> Instant {
-        match self.probe_sent_at {
+        let regular_time = match self.probe_sent_at {
             Some(_) => self.last_sent + self.settings.interval,
             None => self.last_sent.min(self.last_received) + self.settings.interval,
-        }
+        };
+        // A slow disk must not look like a lost link.
+        let answer_time = self.owes_ack_since.map(|it| it.max(self.last_sent) + ANSWER_TIMEOUT / 2);
+        answer_time.map_or(regular_time, |time| time.min(regular_time))
     }
 
     /// Returns the time from which the node dials another controller, while keeping this one.
@@ -166,6 +178,22 @@ mod tests {
             );
             assert_eq!(liveness.get_expiry(), start + Duration::from_secs(10));
         }
+    }
+
+    #[test]
+    fn a_metered_node_sends_heartbeats_within_the_answer_timeout_while_it_owes_an_ack() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut liveness = establish(HeartbeatSettings::METERED, Duration::ZERO, start);
+        liveness.record_received(true, at(8));
+        for (received_at, heartbeat_at) in [(8, 13), (13, 18)] {
+            liveness.set_owes_ack(true, at(received_at));
+            assert_eq!(liveness.poll_timeout(at(received_at)), at(heartbeat_at));
+            assert!(liveness.poll_heartbeat(at(heartbeat_at)));
+            liveness.record_received(true, at(heartbeat_at));
+        }
+        liveness.set_owes_ack(false, at(19));
+        assert_eq!(liveness.poll_timeout(at(19)), at(43));
     }
 
     #[test]

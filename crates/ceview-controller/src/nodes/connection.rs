@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, NodeMessage};
 use ceview_proto::{AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent};
 use ceview_rollout::{Notice, Report, Session, SessionOutput};
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -18,9 +18,6 @@ use crate::mailbox::{Mailbox, MailboxClosed};
 const MAX_REPORTS_PER_SECOND: usize = 4096;
 /// The most that may wait for a node that does not read. An admission's snapshot is exempt.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
-/// A node acknowledges an update at once, so one with a longer heartbeat timeout is still offline
-/// after this much silence. Otherwise each truck that enters a tunnel would hold a wave for a minute.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     stream: ControllerSideStream,
@@ -66,6 +63,8 @@ impl Connection {
         let Self { stream, mailbox, heartbeat_timeout, offline_at, .. } = self;
         drop((stream, permit));
         mailbox.close(MailboxClosed::Disconnected);
+        // No update reaches a closed connection, so none would shorten a long heartbeat timeout.
+        let offline_at = offline_at.min(Instant::now() + ANSWER_TIMEOUT);
 
         // A node that reconnects in a loop must not leave a task behind each time.
         tokio::select! {
@@ -85,15 +84,13 @@ impl Connection {
         let mut silence = std::pin::pin!(sleep(self.heartbeat_timeout));
         loop {
             self.dispatch_output(server).await;
+            if self.offline_at < silence.deadline() {
+                silence.as_mut().reset(self.offline_at);
+            }
             let can_queue = self.stream.get_queued_bytes() < MAX_QUEUED_BYTES;
             tokio::select! {
                 biased;
-                () = self.mailbox.wait_until_ready(), if can_queue => {
-                    self.handle_notices()?;
-                    if self.offline_at < silence.deadline() {
-                        silence.as_mut().reset(self.offline_at);
-                    }
-                }
+                () = self.mailbox.wait_until_ready(), if can_queue => self.handle_notices()?,
                 event = self.stream.next_event() => match event? {
                     StreamEvent::Message(message) => self.handle_message(server, message, can_queue)?,
                     StreamEvent::Flushed => {}
@@ -110,10 +107,12 @@ impl Connection {
     fn handle_notices(&mut self) -> anyhow::Result<()> {
         self.mailbox.take(&mut self.notices)?;
         for notice in self.notices.drain(..) {
-            if self.heartbeat_timeout > ANSWER_TIMEOUT && matches!(notice, Notice::Delta { .. }) {
-                self.offline_at = self.offline_at.min(Instant::now() + ANSWER_TIMEOUT);
-            }
+            let is_delta = matches!(notice, Notice::Delta { .. });
             self.session.handle_notice(notice, &mut self.output)?;
+            let silence_timeout = self.session.get_silence_timeout(self.heartbeat_timeout);
+            if is_delta && silence_timeout < self.heartbeat_timeout {
+                self.offline_at = self.offline_at.min(Instant::now() + silence_timeout);
+            }
         }
         self.notices.shrink_to(4);
         Ok(())
@@ -129,7 +128,8 @@ impl Connection {
             ensure!(self.binding.verify_proof(&offer.identity), "invalid identity proof");
         }
         let is_heartbeat = message == NodeMessage::Heartbeat;
-        self.offline_at = Instant::now() + self.heartbeat_timeout;
+        let received_at = Instant::now();
+        self.offline_at = received_at + self.heartbeat_timeout;
         if is_heartbeat {
             ensure!(*server.is_healthy.borrow(), "this controller cannot reach a leader");
             if !can_queue {
@@ -141,6 +141,7 @@ impl Connection {
             self.handle_notices()?;
         }
         self.session.handle_message(message, head, &mut self.output)?;
+        self.offline_at = received_at + self.session.get_silence_timeout(self.heartbeat_timeout);
         if is_heartbeat && let Some(address) = server.redirects.take() {
             self.output.messages.push(ControllerMessage::Redirect { address });
         }

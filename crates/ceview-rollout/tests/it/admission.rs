@@ -167,3 +167,26 @@ fn controllers_of_an_earlier_epoch_pass_no_verdict_on_a_node() {
         );
     }
 }
+
+#[test]
+fn a_session_shortens_the_timeout_until_the_last_update_is_acked_or_an_error_is_reported() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let from = fleet.get_view("scanner-1").head;
+    fleet.apply_grants(&[]);
+    let head @ Head { epoch, generation, .. } = fleet.mesh.head();
+    let Admission::Accept(mut session, _) = admit(&fleet, "scanner-1", from) else {
+        panic!("not accepted")
+    };
+    let build_status = |error| NodeMessage::Status(NodeStatus { is_forwarding: true, error });
+    let heartbeat_timeout = Duration::from_secs(60);
+    for (message, expected_timeout) in [
+        (NodeMessage::Ack { epoch, generation: from.generation }, ANSWER_TIMEOUT),
+        (build_status(Some("disk full".into())), heartbeat_timeout),
+        (build_status(None), ANSWER_TIMEOUT),
+        (NodeMessage::Ack { epoch, generation }, heartbeat_timeout),
+    ] {
+        session.handle_message(message.clone(), head, &mut SessionOutput::default()).unwrap();
+        assert_eq!(session.get_silence_timeout(heartbeat_timeout), expected_timeout, "{message:?}");
+    }
+}
