@@ -2,8 +2,8 @@
 
 A model that had written none of the code read the sources of the model, rollout, controller, proto,
 policy, node, agent, tunnel and stack crates. The lab, checker, simulator, API client, command line
-and web page got only searches for dead code, duplicates and names. Everything below comes from
-reading, except where it names a test.
+and web page got only searches for dead code, duplicates and names; a [second review](#second-review) read
+most of those. Everything below comes from reading, except where it names a test.
 
 ## Faults found and fixed
 
@@ -53,7 +53,7 @@ the safe side of each except `key_lifetime`, where the operator has to choose a 
 
 `--wait enforced` succeeded silently for a change that completed past a silent node. It now warns
 (`waiting_for_enforced_warns_if_the_change_completed_past_a_silent_node`), and still exits with 0.
-This review's own change to the simulated operator, described above, was not checked independently.
+The second review checked this review's own change to the simulated operator.
 
 ## Structure
 
@@ -73,3 +73,65 @@ search reports are declarations of routes and types.
 - A query that does not parse gets no FORMERR, and SOCKS5 has no GSSAPI method, which RFC 1928 requires.
 - A retired private key can remain in a free page of `nodes.redb` (`docs/agent.md`).
 - The process tests have three functions named `wait_until`, one for each harness.
+
+## Second review
+
+Another model, which had written none of the code either, read the lab (without most of `host/`), the
+simulator, the command line, the web page, the fault scenarios and `.ci/run`. It then followed the
+README and the runbook on loopback, without systemd, and gave each command wrong input.
+
+### Faults of the product
+
+| fault | found by | fix | test |
+|---|---|---|---|
+| `node tag N --add a b` took `b` for the complete set, and dropped the node's other tags | use | positional tags conflict with `--add` and `--remove` | `bad_input_is_refused_and_changes_nothing` |
+| `controller backup operator.toml` replaced the file with the only admin token | use | only an empty file or a backup is replaced | the same, and `a_backup_replaces_an_empty_file_and_an_earlier_backup` |
+| `join --replace 3` with a taken address removed controller 3, and printed only the refusal of the join | use | the removal is reported | `a_refused_replacement_reports_the_removal_and_can_be_repeated` |
+| `token create` and the runbook said that an untagged token claims any imported name, which the first review had ended | reading | the texts | none |
+| `lab up` printed `export CEVIEW_CONFIG="..."` with Rust's quoting, in which a shell expands `$(...)` | reading | `shlex` | `a_shell_does_not_expand_a_quoted_path` |
+| `--deadline 300000y` is beyond JavaScript's `Date`, so formatting it threw on every refresh of the overview | use, then reading | clamped, as in the CLI | `page.test.js` |
+| The web page kept a policy's diff for the life of the tab, also across a restore, which reuses IDs | reading | kept for 30 s and one epoch | none |
+
+### Checks that could pass wrongly
+
+| where | gap | now |
+|---|---|---|
+| lab | A scenario with `step_timeout = "60s"` was judged by the default of 2 s | by its own value |
+| lab | Copying the disk of a paused controller resumed it, and no copy waited for SIGSTOP to take effect | `copying_the_disk_of_a_paused_controller_does_not_resume_it` |
+| lab | A controller that crashed in the 250 ms before a fault, or during a clean stop, was restarted without a word. So was a panic of a background task lost, in a build that unwinds | each fails the run |
+| lab | An expectation on an empty selection always held. `links` on an `isolate` fault, and similar keys, were ignored | refused by `lab plan` |
+| simulation | The first review's operator imported a name after any refused enrollment. In the quarter of the runs that remove nodes, that hid a refusal without a cause, which had looped for ever before. **It was not as strict as before** | it imports only a name that the oracle's policy has, and only the removable slot may be refused |
+| simulation | Any `Revoked` answer was believed. The invariants were not checked again after an entry that only moved an ack. A recovery epoch that the run's mask left out still suspended the check of availability for 24 s | all three are closed |
+
+On the tightened simulation, one of 20,000 seeds failed (9518), and it failed without the tightening too. A
+removed node without a lease was deleted at once, its key enrolled again under a new ID, and after a
+restore the key had two IDs.
+
+An expectation's `within` is still a soft limit: a read that waits for a majority can return after it.
+
+### Two cores
+
+The whole suite ran as `nobody` on 2 cores that other builds shared, with a load average of 20 to 110 on
+the 32: 402 tests passed in 698 s, and `tags-and-rules-swapped` failed with 87,234 probes sent of the
+95,601 required. That failure had been put down to load before (`fault-scenarios.md`). The cause is in the
+lab: after a late wakeup the sender skipped every interval that it had missed, so the offered load of
+a 5 ms flow fell with each scheduling delay over 5 ms. It now sends what fell due in the last 100 ms.
+The limit of 90% and the scenario are unchanged.
+
+Busy loops on the same cores did not reproduce it: with 10 the run passed, and with 30 the nodes starved
+first. Suspending the host process for 30 ms of every 100 did, in alternating runs:
+
+| sender | runs | result |
+|---|---|---|
+| skips | 3 | all fail, with 80% to 86% of the required probes |
+| catches up | 3 | all pass |
+
+### Structure
+
+The simulation's operations and faults were numbers in two `match` statements, and a trace printed
+`kind=13`. They are enums in two files now, and 300 seeds gave the same coverage counts before and after.
+The CLI and the lab spelled out the routes of controllers, which are now calls of the API client.
+
+CI ran every step in turn. Lint, package installs and builds now overlap, and on 16 cores or more so
+do the three test suites, which mostly wait: they took 240, 154 and 53 s side by side. No step built the
+release profile, which the README's first command uses; the black-box check now runs on it.

@@ -33,7 +33,7 @@ About 2,000 probes are one or the other, which is what that rule's flows send in
 | `allow-all-narrowed` | the queue stayed blocked | offline gateways were peered ahead of use | fixed; see `wait-or-overlap.md` |
 | `leader-partitioned-outbound` | P5: `enforced` 1.7 s before two nodes had the change | the change had gone straight to `complete`, which the checker of that commit still took for `enforced`; its `enforced_unix_ms` was null | the checker now tells them apart |
 | `node-disks` | a restarted node was `live`, then `offline` | the lab took the API's state from before the kill for a finished restart | fixed in the lab |
-| `tags-and-rules-swapped` | 88.5% of the scheduled probes were sent, and 90% are required | the lab's sender missed 5 ms ticks, at a load average of 130 | unchanged; P1 to P6 held in that run |
+| `tags-and-rules-swapped` | 88.5% of the scheduled probes were sent, and 90% are required | the lab's sender missed 5 ms ticks, at a load average of 130 | P1 to P6 held in that run. The sender now catches up (`code-review.md`) |
 
 The second one shows a limit. A rule change does not complete past silent nodes while a controller is silent
 too, but the replicated clock stands still during an election. Just after a failover, a controller that is cut
