@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use crate::budget::CryptoBudget;
 use crate::clock::{read_clocks, read_now};
 use crate::control::{ControlLink, Dialer};
+use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
 use crate::udp::TunnelSocket;
@@ -39,7 +40,7 @@ pub struct Host(Arc<HostState>);
 
 pub(crate) struct HostState {
     pub store: Store,
-    pub budget: CryptoBudget,
+    pub scheduler: Scheduler,
     pub dialer: Arc<Dialer>,
     data_directory: PathBuf,
     /// The names that may have state in `store`. Other nodes start without waiting for it.
@@ -75,11 +76,11 @@ impl Host {
         })?;
         let (store, names) =
             Store::open(data_directory).map_err(|error| to_storage_error(format!("{error:#}")))?;
-        let budget = CryptoBudget::new(tokio::runtime::Handle::current().metrics().num_workers());
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Self(Arc::new(HostState {
             store,
-            dialer: Arc::new(Dialer::new(budget.clone())),
-            budget,
+            dialer: Arc::new(Dialer::new(CryptoBudget::new(worker_count))),
+            scheduler: Scheduler::start(worker_count),
             data_directory: path,
             stored_names: Mutex::new(names.into_iter().collect()),
             running_names: Mutex::default(),

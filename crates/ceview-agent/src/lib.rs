@@ -17,6 +17,7 @@ pub mod local;
 mod packet_port;
 mod process;
 mod routes;
+mod scheduler;
 mod shaper;
 mod status;
 mod store;

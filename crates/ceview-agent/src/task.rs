@@ -7,10 +7,9 @@ mod packets;
 mod report;
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Instant;
 
 use ceview_node::{Node, Now};
@@ -19,18 +18,23 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
 use self::commands::Lookup;
-use self::crypto::Budget;
 use self::packets::{DelayedDatagram, DriverDrops};
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlLink;
 use crate::handle::Command;
 use crate::hooks::NodeEvent;
 use crate::host::HostState;
+use crate::scheduler::{Events, Slot, Task};
 use crate::shaper::DelayQueue;
 use crate::store::{Mutation, WriteResult, flatten_reply};
 use crate::udp::{ReceiveBuffer, TunnelSocket};
 use crate::wakers::{Source, Wakers};
 use crate::{AgentError, NodeConfig, NodeState, PacketBatch, PortEvent};
+
+/// A hub gets more consecutive turns than a leaf, because more nodes wait for it.
+const MIN_WEIGHT: usize = 2;
+const MAX_WEIGHT: usize = 128;
+const PEERS_PER_EXTRA_WEIGHT: usize = 64;
 
 thread_local! {
     /// Empty between turns, so the nodes of a thread share them.
@@ -43,14 +47,34 @@ struct TurnContext<'a> {
     output: &'a mut Output,
     /// Outbound packets that the packet handler produced.
     replies: PacketBatch,
-    /// More packets wait than one turn handles.
-    has_backlog: bool,
 }
 
-enum TurnOutcome {
-    /// A permit is held and work is left. Other tasks and the I/O driver run first.
-    Yield,
-    Exit(Result<(), AgentError>),
+/// Ends a node whose runtime shuts down.
+struct SlotGuard(Arc<Slot>);
+
+impl Drop for SlotGuard {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+/// Reports the result once `task`, and with it each socket, has been dropped.
+struct RunningNode {
+    task: NodeTask,
+    _exit_guard: oneshot::Sender<()>,
+    result: Arc<OnceLock<Result<(), AgentError>>>,
+}
+
+impl Task for RunningNode {
+    fn run_turn(&mut self, events: Events) -> bool {
+        self.task.run_turn(events);
+        self.task.exit.take().map(|result| self.result.set(result)).is_none()
+    }
+
+    fn get_weight(&self) -> u16 {
+        let peer_count = self.task.node.client().view().map_or(0, |view| view.peers.len());
+        (MIN_WEIGHT + peer_count / PEERS_PER_EXTRA_WEIGHT).min(MAX_WEIGHT) as u16
+    }
 }
 
 pub struct NodeTask {
@@ -68,9 +92,6 @@ pub struct NodeTask {
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
-    budget: Budget,
-    /// The consecutive turns in which packets went before a budgeted step.
-    postponed_step_count: usize,
     write: Option<oneshot::Receiver<WriteResult>>,
     lookups: Vec<Lookup>,
     delayed_datagrams: DelayQueue<DelayedDatagram>,
@@ -96,10 +117,10 @@ impl NodeTask {
         let published = state.borrow().clone();
         Self {
             link: ControlLink::new(host.dialer.clone(), &config, now),
+            wakers: Wakers::new(host.scheduler.create_slot()),
             node,
             host,
             config,
-            wakers: Wakers::new(),
             socket,
             commands,
             port: None,
@@ -107,8 +128,6 @@ impl NodeTask {
             published,
             timer: Box::pin(tokio::time::sleep_until(now.into())),
             timer_deadline: Some(now),
-            budget: Budget::Idle,
-            postponed_step_count: 0,
             write: None,
             lookups: Vec::new(),
             delayed_datagrams: DelayQueue::default(),
@@ -126,52 +145,43 @@ impl NodeTask {
     }
 
     /// Runs the node until it is stopped or cannot continue, and closes its sockets.
-    pub async fn run(mut self: Box<Self>) -> Result<(), AgentError> {
+    pub async fn run(self: Box<Self>) -> Result<(), AgentError> {
         if let Some(view) = self.node.client().view() {
             self.notify_observer(NodeEvent::Restored { view });
         }
-        loop {
-            match poll_fn(|context| self.poll_turn(context)).await {
-                TurnOutcome::Yield => tokio::task::yield_now().await,
-                TurnOutcome::Exit(result) => return result,
-            }
-        }
+        let (slot, result) = (SlotGuard(self.wakers.slot.clone()), Arc::new(OnceLock::new()));
+        let (_exit_guard, dropped) = oneshot::channel();
+        slot.0.set_task(Box::new(RunningNode { task: *self, _exit_guard, result: result.clone() }));
+        let _ = dropped.await;
+        result.get().cloned().expect("a node is dropped early only with this future")
     }
 
-    /// Handles a bounded amount of work from each ready source. Updates come before packets.
-    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<TurnOutcome> {
-        let ready = self.wakers.take_ready(context.waker());
+    /// Handles a bounded amount of work from each source in `events`.
+    fn run_turn(&mut self, events: Events) {
         BUFFERS.with_borrow_mut(|(output, receive_buffer)| {
-            let turn = &mut TurnContext {
-                now: read_now(),
-                output,
-                replies: PacketBatch::default(),
-                has_backlog: false,
-            };
-            let is_timer_due = ready.contains(Source::Timer) && self.poll_timer();
-            if ready.contains(Source::Store) {
+            let turn =
+                &mut TurnContext { now: read_now(), output, replies: PacketBatch::default() };
+            let is_timer_due = Source::Timer.is_in(events) && self.poll_timer();
+            if Source::Store.is_in(events) {
                 self.poll_write_result(turn.now);
             }
-            if ready.contains(Source::Control) || is_timer_due {
+            if Source::Control.is_in(events) || is_timer_due {
                 self.poll_control(turn);
             }
-            if ready.contains(Source::Socket) {
+            if Source::Socket.is_in(events) {
                 self.poll_socket(turn, receive_buffer);
             }
-            if ready.contains(Source::Commands) {
+            if Source::Commands.is_in(events) {
                 self.poll_commands(turn);
             }
             if is_timer_due {
                 self.handle_timeout(turn);
             }
-            self.run_budgeted_steps(turn, ready.contains(Source::Budget));
+            if Source::Responses.is_in(events) || Source::Initiations.is_in(events) {
+                self.run_crypto_steps(turn, Source::Initiations.is_in(events));
+            }
             self.finish_turn(turn);
         });
-        match (self.exit.take(), &self.budget) {
-            (Some(result), _) => Poll::Ready(TurnOutcome::Exit(result)),
-            (None, Budget::Running(..)) => Poll::Ready(TurnOutcome::Yield),
-            (None, _) => Poll::Pending,
-        }
     }
 
     fn finish_turn(&mut self, turn: &mut TurnContext<'_>) {
@@ -179,7 +189,7 @@ impl NodeTask {
         self.flush_output(turn);
         self.start_write(turn.now);
         self.send_messages(turn.now);
-        self.request_budget();
+        self.get_crypto_source().inspect(|&source| self.wakers.mark_ready(source));
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete() && self.write.is_none();
             if is_complete || deadline <= turn.now.instant {

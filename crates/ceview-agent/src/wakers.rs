@@ -4,41 +4,43 @@
 //! that is ready keeps a datagram from touching the TLS session, the timer and the queues.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Wake, Waker};
 
-use futures::task::AtomicWaker;
+use crate::scheduler::{Events, Lane, Slot};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Control,
     Socket,
     Commands,
     Store,
-    Budget,
     Timer,
+    Responses,
+    Initiations,
 }
 
-const SOURCE_COUNT: usize = Source::Timer as usize + 1;
+impl Source {
+    /// The sources that wait for I/O or another task. A node marks the others ready itself.
+    const POLLED: [Self; 5] =
+        [Self::Control, Self::Socket, Self::Commands, Self::Store, Self::Timer];
 
-#[derive(Clone, Copy)]
-pub struct ReadySet(u8);
+    pub fn is_in(self, events: Events) -> bool {
+        events & (1 << self as u8) != 0
+    }
 
-impl ReadySet {
-    pub fn contains(self, source: Source) -> bool {
-        self.0 & (1 << source as u8) != 0
+    fn signal(self, slot: &Arc<Slot>) {
+        let lane = match self {
+            Self::Control => Lane::Updates,
+            Self::Socket | Self::Commands | Self::Timer => Lane::Packets,
+            Self::Store => Lane::Acks,
+            Self::Responses => Lane::Responses,
+            Self::Initiations => Lane::Initiations,
+        };
+        slot.add_events(lane, 1 << self as u8);
     }
 }
 
-struct Shared {
-    ready_bits: AtomicU8,
-    task: AtomicWaker,
-}
-
-struct SourceWaker {
-    shared: Arc<Shared>,
-    bit: u8,
-}
+struct SourceWaker(Source, Arc<Slot>);
 
 impl Wake for SourceWaker {
     fn wake(self: Arc<Self>) {
@@ -46,24 +48,21 @@ impl Wake for SourceWaker {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.shared.ready_bits.fetch_or(self.bit, Ordering::AcqRel);
-        self.shared.task.wake();
+        self.0.signal(&self.1);
     }
 }
 
 pub struct Wakers {
-    shared: Arc<Shared>,
-    by_source: [Waker; SOURCE_COUNT],
+    pub slot: Arc<Slot>,
+    by_source: [Waker; Source::POLLED.len()],
 }
 
 impl Wakers {
-    /// Every source starts ready.
-    pub fn new() -> Self {
-        let shared = Arc::new(Shared { ready_bits: u8::MAX.into(), task: AtomicWaker::new() });
-        let create_waker = |index: usize| {
-            Arc::new(SourceWaker { shared: shared.clone(), bit: 1u8 << index }).into()
-        };
-        Self { by_source: std::array::from_fn(create_waker), shared }
+    /// Every polled source starts ready.
+    pub fn new(slot: Arc<Slot>) -> Self {
+        let by_source = Source::POLLED.map(|it| Arc::new(SourceWaker(it, slot.clone())).into());
+        by_source.iter().for_each(Waker::wake_by_ref);
+        Self { slot, by_source }
     }
 
     /// Returns the context with which to poll `source`.
@@ -71,14 +70,8 @@ impl Wakers {
         Context::from_waker(&self.by_source[source as usize])
     }
 
-    /// Returns the sources that became ready since the last call, and wakes `task` for the next.
-    pub fn take_ready(&self, task: &Waker) -> ReadySet {
-        self.shared.task.register(task);
-        ReadySet(self.shared.ready_bits.swap(0, Ordering::AcqRel))
-    }
-
-    /// Has `source` polled in the next turn, which starts after other ready tasks have run.
+    /// Has `source` handled in a later turn.
     pub fn mark_ready(&self, source: Source) {
-        self.by_source[source as usize].wake_by_ref();
+        source.signal(&self.slot);
     }
 }

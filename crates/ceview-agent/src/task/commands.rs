@@ -44,7 +44,6 @@ impl NodeTask {
             };
             self.handle_command(command, turn);
         }
-        turn.has_backlog = true;
         self.wakers.mark_ready(Source::Commands);
     }
 

@@ -13,6 +13,9 @@ use crate::udp::ReceiveBuffer;
 use crate::wakers::Source;
 use crate::{PacketBatch, PortEvent};
 
+/// A busy node alternates between turns for packets and for handshakes. This many datagrams take
+/// several times as long as a turn of handshakes.
+const MAX_DATAGRAMS_PER_TURN: usize = 256;
 /// A packet handler that answers its own node's packets would otherwise never let the turn end.
 const MAX_REPLY_ROUND_COUNT: usize = 4;
 
@@ -31,22 +34,24 @@ pub(super) struct DelayedDatagram {
 
 impl NodeTask {
     pub(super) fn poll_socket(&mut self, turn: &mut TurnContext<'_>, buffer: &mut ReceiveBuffer) {
-        if self
-            .socket
-            .poll_receive(&mut self.wakers.get_context(Source::Socket), buffer)
-            .is_pending()
-        {
-            return;
-        }
-        for (source, bytes) in buffer.iter_datagrams() {
-            if self.pass_shaper(Direction::Inbound, source, bytes, turn.now.instant) {
-                self.node.handle_datagram(source, bytes, turn.now, turn.output);
+        let mut datagram_count = 0;
+        while datagram_count < MAX_DATAGRAMS_PER_TURN {
+            let context = &mut self.wakers.get_context(Source::Socket);
+            if self.socket.poll_receive(context, buffer).is_pending() {
+                return;
             }
+            for (source, bytes) in buffer.iter_datagrams() {
+                datagram_count += 1;
+                if self.pass_shaper(Direction::Inbound, source, bytes, turn.now.instant) {
+                    self.node.handle_datagram(source, bytes, turn.now, turn.output);
+                }
+            }
+            if !buffer.is_full() {
+                return;
+            }
+            self.flush_output(turn);
         }
-        if buffer.is_full() {
-            turn.has_backlog = true;
-            self.wakers.mark_ready(Source::Socket);
-        }
+        self.wakers.mark_ready(Source::Socket);
     }
 
     pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
