@@ -14,4 +14,4 @@ pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,
 };
-pub use view::{Delta, NodeView, Operation, Peer, Update, UpdateError, ViewChange};
+pub use view::{Delta, EditedServices, NodeView, Operation, Peer, Update, UpdateError, ViewChange};

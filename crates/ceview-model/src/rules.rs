@@ -14,6 +14,9 @@ pub const ICMP: u8 = 1;
 pub const TCP: u8 = 6;
 pub const UDP: u8 = 17;
 
+/// A larger delta is merged in one pass over all rules.
+const MAX_IN_PLACE_EDIT_COUNT: usize = 4;
+
 /// A node as rules see it.
 #[derive(Clone, Copy, Debug)]
 pub struct Subject<'a> {
@@ -175,6 +178,10 @@ impl Rule {
     pub fn involves(&self, subject: Subject<'_>) -> bool {
         self.source.matches(subject) || self.destination.matches(subject)
     }
+
+    fn get_prefix_length_bits(&self) -> u64 {
+        self.source.prefix_length_bit() | self.destination.prefix_length_bit()
+    }
 }
 
 /// The difference between two rule sets. Both lists are sorted.
@@ -262,12 +269,31 @@ impl RuleSet {
 
     pub fn apply_delta(&mut self, delta: &RuleDelta) {
         let mut rules = std::mem::take(&mut self.rules);
-        if !delta.removed.is_empty() {
+        if delta.removed.len() + delta.added.len() > MAX_IN_PLACE_EDIT_COUNT {
             rules.retain(|rule| delta.removed.binary_search(rule).is_err());
+            rules.extend_from_slice(&delta.added);
+            return *self = rules.into();
         }
-        rules.extend_from_slice(&delta.added);
-        *self = rules.into();
+        for rule in &delta.removed {
+            if let Ok(index) = rules.binary_search(rule) {
+                rules.remove(index);
+            }
+        }
+        for rule in &delta.added {
+            if let Err(index) = rules.binary_search(rule) {
+                rules.insert(index, rule.clone());
+            }
+        }
+        let mut edited = delta.removed.iter().chain(&delta.added);
+        if edited.any(|rule| rule.get_prefix_length_bits() != 0) {
+            self.prefix_lengths = list_prefix_lengths(&rules);
+        }
+        self.rules = rules;
     }
+}
+
+fn list_prefix_lengths(rules: &[Rule]) -> u64 {
+    rules.iter().fold(0, |bits, rule| bits | rule.get_prefix_length_bits())
 }
 
 fn find_equal_range<'a>(
@@ -296,10 +322,7 @@ impl From<Vec<Rule>> for RuleSet {
         // The stable sort merges presorted runs in linear time, which `apply_delta` relies on.
         rules.sort();
         rules.dedup();
-        let prefix_lengths = rules.iter().fold(0, |bits, rule| {
-            bits | rule.source.prefix_length_bit() | rule.destination.prefix_length_bit()
-        });
-        Self { rules, prefix_lengths }
+        Self { prefix_lengths: list_prefix_lengths(&rules), rules }
     }
 }
 

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, RuleDelta, RuleSet,
+    Service,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,9 +55,51 @@ pub enum UpdateError {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ViewChange {
     pub has_rule_changes: bool,
+    /// Meaningful if `has_rule_changes`.
+    pub edited_services: EditedServices,
     /// The record from before the update of each node that was edited, the local one included.
     /// `None` marks a node that was not a peer.
     pub previous_records: BTreeMap<NodeId, Option<NodeRecord>>,
+}
+
+impl ViewChange {
+    /// Describes a snapshot, which can replace every rule.
+    pub fn for_snapshot(previous_records: BTreeMap<NodeId, Option<NodeRecord>>) -> Self {
+        Self { has_rule_changes: true, edited_services: EditedServices::Any, previous_records }
+    }
+}
+
+/// A superset of the services of the rules that an update added or removed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum EditedServices {
+    #[default]
+    Any,
+    Only(SmallVec<[Service; 2]>),
+}
+
+impl EditedServices {
+    /// Testing a longer list would take as long as evaluating the rules.
+    const MAX_COUNT: usize = 16;
+
+    pub fn may_include(&self, predicate: impl Fn(&Service) -> bool) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Only(services) => services.iter().any(predicate),
+        }
+    }
+
+    fn insert_from(&mut self, delta: &RuleDelta) {
+        for rule in delta.removed.iter().chain(&delta.added) {
+            match self {
+                Self::Any => return,
+                Self::Only(services) if services.contains(&rule.service) => {}
+                Self::Only(services) if services.len() < Self::MAX_COUNT => {
+                    services.push(rule.service)
+                }
+                Self::Only(_) => *self = Self::Any,
+            }
+        }
+    }
 }
 
 /// Everything that one node knows about the mesh at generation `head` (R2).
@@ -101,7 +145,7 @@ impl NodeView {
         previous_records
             .extend(previous.peers.into_iter().map(|(id, peer)| (id, Some(peer.record))));
         previous_records.insert(previous.local.id, Some(previous.local));
-        ViewChange { has_rule_changes: true, previous_records }
+        ViewChange::for_snapshot(previous_records)
     }
 
     /// Stores `endpoints` if `node_id` is a peer and they are newer. Returns whether it did.
@@ -150,7 +194,10 @@ impl NodeView {
         match operation {
             Operation::EditRules(delta) => {
                 self.rules.apply_delta(delta);
-                change.has_rule_changes = true;
+                if !std::mem::replace(&mut change.has_rule_changes, true) {
+                    change.edited_services = EditedServices::Only(SmallVec::new());
+                }
+                change.edited_services.insert_from(delta);
             }
             Operation::AddPeer(peer) => drop(self.peers.insert(peer.record.id, Peer::clone(peer))),
             Operation::RemovePeer(node_id) => drop(self.peers.remove(node_id)),

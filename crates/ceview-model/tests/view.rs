@@ -80,6 +80,9 @@ proptest! {
             Ok(change) => {
                 prop_assert_eq!(&view, &stepped);
                 prop_assert_eq!(change.has_rule_changes, view.rules != original.rules);
+                for rule in original.rules.diff(&view.rules).added {
+                    prop_assert!(change.edited_services.may_include(|service| *service == rule.service));
+                }
                 let edited = operations.iter().filter_map(Operation::get_node_id);
                 let expected = BTreeMap::from_iter(edited.map(|id| (id, original.get_record(id).cloned())));
                 prop_assert_eq!(change.previous_records, expected);

@@ -169,7 +169,7 @@ impl ControlClient {
             let previous_records = node_ids.map(|&node_id| (node_id, None)).collect();
             self.state =
                 Some(Checkpoint { view: snapshot, endpoints_version: 0, handshake_unix_ms: 0 });
-            ViewChange { has_rule_changes: true, previous_records }
+            ViewChange::for_snapshot(previous_records)
         };
         self.persistence.request_checkpoint();
         self.last_edit = generation;

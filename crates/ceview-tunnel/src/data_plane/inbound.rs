@@ -139,7 +139,7 @@ impl DataPlane {
         let packet =
             Packet::parse(output.stage_packet(length)).ok_or(DropReason::MalformedPacket)?;
         let filter_context =
-            FilterContext { view, peer: &peer.record, rule_version: self.rule_version, now };
+            FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
         // The filter writes to `output` only when it denies, so a packet that passes is intact.
         let addresses =
             match state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet) {

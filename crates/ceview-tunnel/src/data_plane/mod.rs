@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use crate::confirmations::ConfirmationBatch;
 use crate::directory::Directory;
-use crate::filter::Filter;
+use crate::filter::{Filter, RuleVersion};
 use crate::idle::IdleTracker;
 use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
@@ -68,8 +68,7 @@ pub struct DataPlane {
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
     old_local_key_peer_count: usize,
-    /// Flows are revalidated when they see a new value, so a rule swap takes constant time.
-    rule_version: u64,
+    rule_version: RuleVersion,
     revocation_sweep: RevocationSweep,
     queue_budget: QueueBudget,
     /// Holds an outbound packet during its translation.
@@ -121,7 +120,7 @@ impl DataPlane {
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,
-            rule_version: 0,
+            rule_version: RuleVersion::default(),
             revocation_sweep: RevocationSweep::default(),
             queue_budget: QueueBudget::default(),
             translation_buffer: Vec::new(),

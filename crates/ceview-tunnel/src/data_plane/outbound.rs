@@ -171,7 +171,7 @@ impl DataPlane {
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
         let filter_context =
-            FilterContext { view, peer: &peer.record, rule_version: self.rule_version, now };
+            FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
         match verdict {

@@ -198,7 +198,7 @@ impl DataPlane {
         for peer_id in sweep.remaining.drain(batch_start..) {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
-                let (peer, rule_version) = (&peer.record, self.rule_version);
+                let (peer, rule_version) = (&peer.record, &self.rule_version);
                 let filter_context = FilterContext { view, peer, rule_version, now };
                 state.filter.reset_revoked(&filter_context, context.output);
             }

@@ -1,6 +1,6 @@
 //! Follows a change of the view, in time proportional to the records that it touched.
 
-use ceview_model::{NodeId, NodeRecord, ViewChange};
+use ceview_model::{EditedServices, NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
 use crate::tunnel::{Tunnel, get_replaced_key};
@@ -50,14 +50,16 @@ impl DataPlane {
                 _ => {}
             }
         }
-        if change.has_rule_changes
-            || !resumed_peers.is_empty()
-            || edits.iter().any(Edit::affects_filter)
-        {
-            self.rule_version += 1;
+        let has_subject_changes =
+            !resumed_peers.is_empty() || edits.iter().any(Edit::affects_filter);
+        if change.has_rule_changes || has_subject_changes {
+            self.rule_version.advance(match has_subject_changes {
+                true => EditedServices::Any,
+                false => change.edited_services.clone(),
+            });
             self.peerings.forget_refusals();
             self.transport.relays.discard_waiting_packets();
-            if !self.peers.is_empty() {
+            if !self.peers.is_empty() && self.rule_version.may_affect_tcp() {
                 self.revocation_sweep.schedule(now);
             }
         }

@@ -80,7 +80,7 @@ impl Flow {
             expires_at: context.now,
             origin,
             verdict: Verdict::Allowed,
-            rule_version: context.rule_version,
+            rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
         }
     }
@@ -98,8 +98,9 @@ impl Flow {
 
     /// Returns whether the current rules allow the flow in its original direction (R7).
     pub fn revalidate(&mut self, context: &FilterContext<'_>, key: FlowKey) -> bool {
-        if self.rule_version != context.rule_version {
-            self.rule_version = context.rule_version;
+        let (version, port) = (context.rule_version, key.get_service_port(self.origin));
+        let previous = std::mem::replace(&mut self.rule_version, version.get_number());
+        if !version.is_verdict_current(previous, key.protocol, port) {
             if context.allows(self.origin, key) {
                 self.verdict = Verdict::Allowed;
             } else if self.verdict == Verdict::Allowed {

@@ -2,6 +2,7 @@
 
 mod flow;
 mod fragments;
+mod version;
 
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use foldhash::fast::FixedState;
 pub(crate) use flow::AddressPair;
 use flow::{Flow, FlowKey};
 use fragments::FragmentTable;
+pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
 use crate::{HashMap, Output, RefusalReason};
@@ -56,8 +58,7 @@ pub(crate) struct FilterContext<'a> {
     pub view: &'a NodeView,
     /// The peer that the tunnel authenticates.
     pub peer: &'a NodeRecord,
-    /// Changes whenever an input of [`Self::allows`] does.
-    pub rule_version: u64,
+    pub rule_version: &'a RuleVersion,
     pub now: Instant,
 }
 

@@ -6,6 +6,8 @@ use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, Selector, TCP, UDP};
 use ceview_tunnel::{DropReason, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{IcmpEchoHeader, Icmpv4Type};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::support::packets::{
     Socket, build_icmp, build_raw, build_tcp, build_udp, build_unreachable, parse_reset,
@@ -298,4 +300,26 @@ fn node_without_a_lease_passes_nothing() {
     assert_eq!(report.lost_count, 100);
     network.call(1, |data_plane, context| data_plane.set_forwarding(context, true));
     assert!(network.echo_for(seconds(1)).max_gap < millis(50));
+}
+
+/// A flow skips the evaluation after a change that cannot concern it, but not after one that it
+/// was too idle to see.
+#[test]
+fn open_flows_follow_any_sequence_of_rule_changes() {
+    const PORTS: [u16; 3] = [22, 23, 24];
+    let mut random = StdRng::seed_from_u64(1);
+    let mut network = create_network(&[]);
+    for step in 0..300 {
+        let mut ports: Vec<_> = PORTS.map(Some).into_iter().filter(|_| random.random()).collect();
+        ports.extend(random.random_bool(0.1).then_some(None));
+        let rules: Vec<_> = ports.iter().map(|&port| build_rule(0, 1, UDP, port)).collect();
+        network.set_rules(BOTH, &rules);
+        for port in PORTS.into_iter().filter(|_| random.random()) {
+            let packet = build_udp(get_client(), (get_server().0, port), &u32::to_le_bytes(step));
+            match ports.contains(&Some(port)) || ports.contains(&None) {
+                true => assert_passes(&mut network, 0, &packet),
+                false => assert_blocked_at_both_ends(&mut network, 0, &packet),
+            }
+        }
+    }
 }
