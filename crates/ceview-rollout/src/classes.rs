@@ -59,6 +59,26 @@ impl<'a> Classifier<'a> {
         })
     }
 
+    /// Returns what [`Self::classify`] returns for each of `subjects`, in order.
+    pub fn classify_all(&mut self, subjects: &[Subject<'_>]) -> Vec<u32> {
+        if self.selectors.len() > Self::MAX_LINEAR_SELECTOR_COUNT || self.compares_users {
+            return subjects.iter().map(|&subject| self.classify(subject)).collect();
+        }
+        // The subjects are not in the CPU's caches. A short loop for each selector lets their
+        // loads overlap.
+        let mut masks = vec![0_u16; subjects.len()];
+        for (bit, selector) in self.selectors.iter().enumerate() {
+            for (mask, &subject) in masks.iter_mut().zip(subjects) {
+                *mask |= u16::from(selector.matches(subject)) << bit;
+            }
+        }
+        let mut classes = vec![None; 1 << self.selectors.len()];
+        let get_class = |(mask, &subject): (u16, _)| {
+            *classes[usize::from(mask)].get_or_insert_with(|| self.classify(subject))
+        };
+        masks.into_iter().zip(subjects).map(get_class).collect()
+    }
+
     /// Iterates over the selectors that match the nodes of `class`.
     pub fn iter_selectors(&self, class: u32) -> impl Iterator<Item = &'a Selector> {
         self.signatures[class as usize].0.iter().map(|&index| self.selectors[index as usize])

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, NodeView, Operation, Update};
-use foldhash::HashSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -55,19 +54,21 @@ impl Draft {
     /// Groups the recipients by delta, in an order that is the same on every replica. A delta is
     /// built only when the iterator reaches it, so the first nodes need not wait for the last.
     fn into_groups(mut self) -> impl Iterator<Item = (Delta, Recipients)> {
-        let individuals: HashSet<_> = match self.shared.is_empty() {
-            true => HashSet::default(),
-            false => self.deliveries.iter().map(|&(node_id, _)| node_id).collect(),
-        };
+        let mut is_individual = Vec::new();
+        for &(NodeId(id), _) in self.deliveries.iter().take_while(|_| !self.shared.is_empty()) {
+            is_individual.resize(is_individual.len().max(id as usize + 1), false);
+            is_individual[id as usize] = true;
+        }
         let mut groups = Vec::new();
         for (operation, mut node_ids) in std::mem::take(&mut self.shared) {
             let index = self.store(operation.clone());
-            let merged = node_ids.extract_if(.., |node_id| individuals.contains(node_id));
+            let merged =
+                node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true));
             self.deliveries.extend(merged.map(|node_id| (node_id, index)));
             groups.push((Delta::from([operation]), node_ids.into()));
         }
-        self.deliveries
-            .sort_unstable_by_key(|&(id, index)| u64::from(id.0) << 32 | u64::from(index));
+        // The sort is stable, so each recipient's operations stay in order.
+        radsort::sort_by_key(&mut self.deliveries, |&(node_id, _)| node_id.0);
         let mut start = 0;
         groups.into_iter().chain(std::iter::from_fn(move || {
             let chunk =

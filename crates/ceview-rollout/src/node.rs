@@ -1,11 +1,12 @@
 //! The replicated state of one node, and the table that holds all of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
 use ceview_model::{ChangeId, Endpoints, Generation, IdentityKey, Keys, NodeId, NodeRecord, Peer};
 use derive_more::Display;
+use litemap::LiteMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -96,7 +97,8 @@ pub struct Node {
     pub(crate) snapshot_generation: Generation,
     /// The unacknowledged generations that affect the node, each with the index of its delta.
     pub(crate) backlog: VecDeque<(Generation, u32)>,
-    pub(crate) peerings: Arc<BTreeMap<NodeId, Peering>>,
+    /// A sorted vector, because each step of a transition reads every node's peerings.
+    pub(crate) peerings: Arc<LiteMap<NodeId, Peering>>,
     pub(crate) keys: PublicKeys,
     /// The keys that replace `keys` when the rotation retires those.
     pub(crate) new_keys: Option<PublicKeys>,

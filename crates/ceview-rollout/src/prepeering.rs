@@ -93,7 +93,7 @@ impl Mesh {
         let mut is_related_by_classes = HashMap::default();
         let mut unrelated = Vec::new();
         for node in self.nodes.iter() {
-            for (&peer, _) in node.peerings.range(node.id()..).filter(|(_, end)| !end.is_dropped) {
+            for peer in node.iter_peers().filter(|&peer| peer >= node.id()) {
                 let key = (classes[node.id().0 as usize], classes[peer.0 as usize]);
                 let is_related = is_related_by_classes.entry(key).or_insert_with(|| {
                     rules.relates(node.record.as_subject(), self.nodes[peer].record.as_subject())

@@ -205,10 +205,12 @@ impl Mesh {
     ) {
         let mut classifier = Classifier::new(delta.removed.iter().chain(&delta.added));
         let mut members: Vec<Vec<NodeId>> = Vec::new();
-        for node in self.nodes.iter().filter(|node| node.is_active() && !is_retagged(node.id())) {
-            let class = classifier.classify(node.record.as_subject()) as usize;
-            members.resize_with(members.len().max(class + 1), Vec::new);
-            members[class].push(node.id());
+        let nodes = self.nodes.iter().filter(|node| node.is_active() && !is_retagged(node.id()));
+        let (node_ids, subjects): (Vec<_>, Vec<_>) =
+            nodes.map(|node| (node.id(), node.record.as_subject())).unzip();
+        for (node_id, class) in node_ids.into_iter().zip(classifier.classify_all(&subjects)) {
+            members.resize_with(members.len().max(class as usize + 1), Vec::new);
+            members[class as usize].push(node_id);
         }
         let (removed, added) = (RuleIndex::new(&delta.removed), RuleIndex::new(&delta.added));
         for (class, node_ids) in (0..).zip(members) {

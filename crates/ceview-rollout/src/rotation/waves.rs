@@ -71,15 +71,15 @@ impl Mesh {
             return;
         }
         let generation = self.log.get_next_generation();
-        let active: RoaringBitmap =
-            self.nodes.list_ids(Node::is_active).iter().map(|id| id.0).collect();
+        let mut is_active = vec![false; self.nodes.get_next_id().0 as usize];
+        self.nodes.list_ids(Node::is_active).iter().for_each(|id| is_active[id.0 as usize] = true);
         let mut draft = Draft::default();
         for node_id in iter_ids(&nodes) {
             let node = &self.nodes[node_id];
             let peers = node.peerings.keys().filter(|_| !Gate::PeersConfirmed.is_removed());
             let owner = (!Gate::OwnerConfirmed.is_removed()).then_some(&node_id);
             let unconfirmed: RoaringBitmap =
-                peers.chain(owner).map(|id| id.0).filter(|&id| active.contains(id)).collect();
+                peers.chain(owner).map(|id| id.0).filter(|&id| is_active[id as usize]).collect();
             let next_set = if unconfirmed.is_empty() {
                 &mut rotation.confirmed
             } else {
