@@ -284,7 +284,7 @@ fn connection_on_a_retired_address_survives_an_idle_drop() -> Result<()> {
     simulation.converge(MINUTE)?;
     simulation.run_for(20 * SECOND)?;
     let generation = simulation.mesh().head().generation;
-    simulation.idle_peering(SCANNER, SERVER, 1);
+    simulation.idle_peering(SCANNER, SERVER, None);
     simulation.run_for(10 * SECOND)?;
     assert!(simulation.mesh().head().generation.0 >= generation.0 + 2, "a drop and a new peering");
     simulation.converge(SECOND)

@@ -95,17 +95,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Has two nodes report their peering idle. For an even `duration_ms` their flows stop for that
-    /// long, which stands in for the minutes that conntrack entries take to expire. For an odd one
-    /// they go on, like flows that opened just after the reports.
-    pub fn idle_peering(&mut self, first: Slot, second: Slot, duration_ms: u64) {
+    /// Has two nodes report their peering idle. Their flows stop for `pause_ms`, which stands in
+    /// for the minutes that conntrack entries take to expire. With `None` they go on, like flows
+    /// that opened just after the reports.
+    pub fn idle_peering(&mut self, first: Slot, second: Slot, pause_ms: Option<u64>) {
         for (slot, peer) in [(first, second), (second, first)] {
             for flow in
                 self.flows.iter_mut().filter(|flow| (flow.source, flow.destination) == (slot, peer))
             {
                 flow.reported_idle_ms = Some(self.environment.now_ms);
-                if duration_ms.is_multiple_of(2) {
-                    flow.close_until(self.environment.now_ms + duration_ms.max(2 * self.step_ms));
+                if let Some(pause_ms) = pause_ms {
+                    flow.close_until(self.environment.now_ms + pause_ms.max(2 * self.step_ms));
                 }
             }
             if let Some(peer_id) = self.machines[peer].get_view().map(|view| view.local.id) {

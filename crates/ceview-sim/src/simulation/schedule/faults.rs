@@ -105,7 +105,11 @@ impl Schedule {
             Kind::StopControllers => simulation.stop_controllers(duration_ms),
             Kind::CrashReplica => simulation.crash_replica(slot % 2, duration_ms)?,
             Kind::IsolateReplica => simulation.isolate_replica(slot % 2, duration_ms),
-            Kind::IdlePeering if slot != other => simulation.idle_peering(slot, other, duration_ms),
+            Kind::IdlePeering if slot != other => {
+                // Half of these faults leave the flows open.
+                let pause_ms = duration_ms.is_multiple_of(2).then_some(duration_ms);
+                simulation.idle_peering(slot, other, pause_ms)
+            }
             Kind::Replace if self.is_replaceable(slot) => self.replace_machine(slot)?,
             _ => return Ok(()),
         }
