@@ -67,12 +67,11 @@ search reports are declarations of routes and types.
 
 - A node without peers that renews its lease and never acknowledges keeps 16 bytes of history hash
   for each generation.
-- The proxies and `--expose` limit their TCP connections only by the open-file limit, which the
-  control connection shares.
-- 512 idle unauthenticated connections block a controller's API for 60 s at a time.
 - A query that does not parse gets no FORMERR, and SOCKS5 has no GSSAPI method, which RFC 1928 requires.
-- A retired private key can remain in a free page of `nodes.redb` (`docs/agent.md`).
 - The process tests have three functions named `wait_until`, one for each harness.
+
+Three more were fixed later: proxies that took every file descriptor and idle connections that blocked
+the API (`connection-limits.md`), and retired private keys in free pages of `nodes.redb`.
 
 ## Second review
 
@@ -108,6 +107,18 @@ removed node without a lease was deleted at once, its key enrolled again under a
 restore the key had two IDs.
 
 An expectation's `within` is still a soft limit: a read that waits for a majority can return after it.
+
+### Second reads of other authors' changes to tests
+
+| commit | change | as strict as before? |
+|---|---|---|
+| `018c27c` | A TCP gap is limited to what the link's losses explain | Stricter, except that its allowance of a quarter of the stall was looser after two outages in a row. `21a2b82` removed it |
+| `21a2b82` | The checker's other exemptions get an end | Stricter, except for a node that missed an aborted renumber, which R14 allows |
+| `5f5fbbf` | The oracle's P5 exempts the nodes that a change went on without | No, because `enforced` claims less. The wait for revoked peers also passed for deleted ones, and was tightened |
+| `5881ab5`, `846d763` | The simulation follows the retention of removed nodes and the suspension of flows | Yes |
+| `8afa234` | The black-box check lets a finished change gain its `enforced` time | Yes: once, and no other field may change |
+| `a86fee3` | The test of the handshake budget went with the budget | Yes: the lanes' tests check the same priority, and starvation |
+| `e7c89ba` | A property test of `edited_services` | It covered only added rules, and now covers removed ones |
 
 ### Two cores
 

@@ -80,7 +80,8 @@ proptest! {
             Ok(change) => {
                 prop_assert_eq!(&view, &stepped);
                 prop_assert_eq!(change.has_rule_changes, view.rules != original.rules);
-                for rule in original.rules.diff(&view.rules).added {
+                let delta = original.rules.diff(&view.rules);
+                for rule in delta.removed.iter().chain(&delta.added) {
                     prop_assert!(change.edited_services.may_include(|service| *service == rule.service));
                 }
                 let edited = operations.iter().filter_map(Operation::get_node_id);
