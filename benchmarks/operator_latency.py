@@ -234,12 +234,26 @@ def print_table(title: str, samples: dict[str, list[float]]) -> None:
         print(f"| `{name}` | {statistics.median(values):.0f} | {max(values):.0f} |", flush=True)
 
 
-def run_benchmark(cluster: Cluster, node_count: int, rule_count: int) -> float:
-    """Returns the time of the slowest read or dry run."""
-    agents = plan_agents(node_count)
+def start_fleet(
+    cluster: Cluster, agents: dict[str, int], rule_count: int, run_write: Callable[[str], object]
+) -> dict[str, subprocess.Popen[bytes]]:
+    """Enrolls `agents`, and applies their tags and the policy through `run_write`."""
     (cluster.directory / "reservations.csv").write_text(render_inventory(agents, has_roles=False))
     (cluster.directory / "inventory.csv").write_text(render_inventory(agents, has_roles=True))
     (cluster.directory / "policy.hujson").write_text(render_policy(rule_count, 7000))
+    run_write("inventory import reservations.csv")
+    processes = {
+        name: cluster.start_agent(name, size, index)
+        for index, (name, size) in enumerate(agents.items())
+    }
+    cluster.wait_for_live_count(sum(agents.values()))
+    run_write("policy apply policy.hujson --inventory inventory.csv --wait complete")
+    return processes
+
+
+def run_benchmark(cluster: Cluster, node_count: int, rule_count: int) -> float:
+    """Returns the time of the slowest read or dry run."""
+    agents = plan_agents(node_count)
     (cluster.directory / "edited.hujson").write_text(render_policy(rule_count, 7001))
     (cluster.directory / "empty.hujson").write_text("{}")
     writes: dict[str, list[float]] = {}
@@ -247,13 +261,7 @@ def run_benchmark(cluster: Cluster, node_count: int, rule_count: int) -> float:
     def time_write(line: str) -> None:
         writes.setdefault(line, []).append(measure_ms(partial(cluster.run_command, line)))
 
-    time_write("inventory import reservations.csv")
-    processes = {
-        name: cluster.start_agent(name, size, index)
-        for index, (name, size) in enumerate(agents.items())
-    }
-    cluster.wait_for_live_count(node_count)
-    time_write("policy apply policy.hujson --inventory inventory.csv --wait complete")
+    processes = start_fleet(cluster, agents, rule_count, time_write)
     for _, line in itertools.product(range(RUN_COUNT), WRITE_COMMANDS):
         time_write(line)
     processes["gateway"].kill()

@@ -19,15 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
-from operator_latency import (
-    Cluster,
-    measure_ms,
-    plan_agents,
-    print_table,
-    render_inventory,
-    render_policy,
-    run_main,
-)
+from operator_latency import Cluster, measure_ms, plan_agents, print_table, run_main, start_fleet
 
 PHASE_SECONDS = 8
 REQUEST_INTERVAL_SECONDS = 0.2
@@ -89,15 +81,7 @@ def restart_controllers(cluster: Cluster) -> None:
 def run_benchmark(cluster: Cluster, node_count: int, rule_count: int) -> float:
     """Returns the time of the slowest answer."""
     agents = plan_agents(node_count)
-    (cluster.directory / "inventory.csv").write_text(render_inventory(agents))
-    (cluster.directory / "policy.hujson").write_text(render_policy(rule_count, 7000))
-    cluster.run_command("inventory import inventory.csv")
-    processes = {
-        name: cluster.start_agent(name, size, index)
-        for index, (name, size) in enumerate(agents.items())
-    }
-    cluster.wait_for_live_count(node_count)
-    cluster.run_command("policy apply policy.hujson --wait complete")
+    processes = start_fleet(cluster, agents, rule_count, cluster.run_command)
     processes["gateway"].send_signal(signal.SIGSTOP)
 
     rotation = cluster.read_json("key rotate --all --wait saved")["id"]
