@@ -48,6 +48,24 @@ pub enum ConfigError {
     Invalid(String),
 }
 
+/// The parser's own rendering quotes the line, which can hold the token.
+fn describe_syntax_error(path: &Path, text: &str, error: &toml::de::Error) -> ConfigError {
+    let prefix = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+    let line_index = prefix.iter().filter(|&&byte| byte == b'\n').count();
+    // Text that was copied from a web page can have no-break spaces and typographic quotes.
+    let characters = text.lines().nth(line_index).unwrap_or_default().chars();
+    let mut characters = characters.take_while(|&character| character != '#');
+    let message = match characters.find(|&it| !it.is_ascii() && it != '\u{feff}') {
+        Some(character) => format!(
+            "{}; the line has the non-ASCII character U+{:04X}, so type it again",
+            error.message(),
+            u32::from(character)
+        ),
+        None => error.message().into(),
+    };
+    ConfigError::Syntax { path: path.into(), line: line_index + 1, message }
+}
+
 impl Config {
     /// `trust_anchors` are DER certificates.
     pub fn new(controllers: Vec<String>, trust_anchors: &[Vec<u8>], token: String) -> Self {
@@ -68,12 +86,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = std::fs::read_to_string(path)
             .map_err(|source| ConfigError::Read { path: path.into(), source })?;
-        // The parser's own rendering quotes the line, which can hold the token.
-        let config: Self = toml::from_str(&text).map_err(|error| {
-            let prefix = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
-            let line = 1 + prefix.iter().filter(|&&byte| byte == b'\n').count();
-            ConfigError::Syntax { path: path.into(), line, message: error.message().into() }
-        })?;
+        let config: Self =
+            toml::from_str(&text).map_err(|error| describe_syntax_error(path, &text, &error))?;
         if config.version != FORMAT_VERSION {
             return Err(ConfigError::Invalid(format!(
                 "{path:?} has version={}, and this release reads version={FORMAT_VERSION}",

@@ -46,6 +46,8 @@ fn an_invalid_file_names_the_cause_and_never_the_token() {
         ("\"one.example:7102\"", "", "lists no address"),
         ("Bwc\"", "Bwc", "line 3"),
         (&format_operator_token(&[7; 32]), "", "`token` is empty"),
+        ("token = ", "token =\u{a0}", "U+00A0"),
+        ("token = \"", "token = \u{201c}", "U+201C"),
         ("-----BEGIN", "", "no PEM certificate"),
     ] {
         let error = load_text(&SAMPLE.replace(old, new)).unwrap_err();
