@@ -5,13 +5,12 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use ceview_api::{ProblemCode, ReadQuery};
+use ceview_api::ProblemCode;
 use ceview_rollout::{Mesh, TokenHash, TokenScope};
 use smol_str::SmolStr;
 
 use super::connections::Connection;
 use super::error::ApiError;
-use super::extract::Query;
 use super::{Api, get_unix_ms};
 
 /// An operator token that is valid in this replica's state, which may be stale.
@@ -39,6 +38,13 @@ impl Caller {
         }
     }
 
+    /// Checks the token, and counts the connection of the request `parts` against its share.
+    pub fn admit(parts: &Parts, mesh: &Mesh, token_hash: TokenHash) -> Result<Self, ApiError> {
+        let caller = Self::authenticate(mesh, token_hash)?;
+        parts.extensions.get::<Arc<Connection>>().inspect(|it| it.set_token(token_hash));
+        Ok(caller)
+    }
+
     /// Fails if the token has expired or `mesh` has it revoked.
     pub fn revalidate(&self, mesh: &Mesh) -> Result<(), ApiError> {
         Self::authenticate(mesh, self.token_hash).map(drop)
@@ -47,7 +53,7 @@ impl Caller {
     /// Waits until this replica has every saved entry, and checks the token again.
     pub async fn linearize(&self, api: &Api) -> Result<(), ApiError> {
         api.replica.ensure_linearizable().await?;
-        self.revalidate(&api.state.read())
+        self.revalidate(&api.read_state())
     }
 
     pub fn require_admin(&self) -> Result<(), ApiError> {
@@ -64,40 +70,24 @@ impl FromRequestParts<Api> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let (_, token) = header
-            .and_then(|header| header.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| {
-                let message = "the request has no `Authorization: Bearer TOKEN` header";
-                ApiError::new(ProblemCode::Unauthenticated, message)
-            })?;
-        let token_hash = TokenHash::from_secret(token.trim().as_bytes());
-        let mut result = Self::authenticate(&api.state.read(), token_hash);
-        if result.is_err() {
-            // This replica may not have applied the entry that created the token.
-            api.replica.ensure_linearizable().await?;
-            result = Self::authenticate(&api.state.read(), token_hash);
+        let token_hash = read_token_hash(parts)?;
+        if let Ok(caller) = Self::admit(parts, &api.read_state(), token_hash) {
+            return Ok(caller);
         }
-        if let (Ok(_), Some(connection)) = (&result, parts.extensions.get::<Arc<Connection>>()) {
-            connection.set_token(token_hash);
-        }
-        result
+        // This replica may not have applied the entry that created the token.
+        api.replica.ensure_linearizable().await?;
+        Self::admit(parts, &api.read_state(), token_hash)
     }
 }
 
-/// Any operator token. Reads after this extractor are linearizable, unless the query has `stale=true`.
-pub struct Reader;
-
-impl FromRequestParts<Api> for Reader {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        let caller = Caller::from_request_parts(parts, api).await?;
-        let Query(ReadQuery { stale }) = Query::from_request_parts(parts, api).await?;
-        if !stale {
-            caller.linearize(api).await?;
-        }
-        Ok(Self)
-    }
+pub fn read_token_hash(parts: &Parts) -> Result<TokenHash, ApiError> {
+    let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let (_, token) = header
+        .and_then(|header| header.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| {
+            let message = "the request has no `Authorization: Bearer TOKEN` header";
+            ApiError::new(ProblemCode::Unauthenticated, message)
+        })?;
+    Ok(TokenHash::from_secret(token.trim().as_bytes()))
 }

@@ -12,10 +12,11 @@ use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, Mesh};
 use utoipa_axum::routes;
 
-use super::auth::{Caller, Reader};
+use super::auth::Caller;
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
 use super::progress::describe_progress;
+use super::reader::Reader;
 use super::submission::Submission;
 use super::{Api, JsonResult, Routes};
 
@@ -72,36 +73,36 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
 #[utoipa::path(get, path = "/v1/changes", tag = "changes", params(ChangeFilter, PageQuery, ReadQuery),
     responses((status = OK, body = Page<Change>)))]
 async fn list_changes(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Query(filter): Query<ChangeFilter>,
     Query(paging): Query<PageQuery>,
 ) -> JsonResult<Page<Change>> {
-    api.scan_to_json(move |mesh| {
-        let changes = mesh.iter_changes().rev().filter(|change| {
-            (!filter.open || change.state < rollout::ChangeState::Complete)
-                && filter.kind.is_none_or(|kind| kind == to_change_kind(change.kind))
-        });
-        let changes = changes.map(|change| (change.id, change));
-        build_page(&paging, Order::Descending, changes, |change| to_change(mesh, change))
-    })
-    .await
+    reader
+        .scan_to_json(move |mesh| {
+            let changes = mesh.iter_changes().rev().filter(|change| {
+                (!filter.open || change.state < rollout::ChangeState::Complete)
+                    && filter.kind.is_none_or(|kind| kind == to_change_kind(change.kind))
+            });
+            let changes = changes.map(|change| (change.id, change));
+            build_page(&paging, Order::Descending, changes, |change| to_change(mesh, change))
+        })
+        .await
 }
 
 /// Show a change's progress, and what it waits for
 #[utoipa::path(get, path = "/v1/changes/{id}", tag = "changes", params(("id" = u64, Path), DetailQuery, ReadQuery),
     responses((status = OK, body = ChangeDetail)))]
 async fn get_change(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Path(id): Path<ChangeId>,
     Query(query): Query<DetailQuery>,
 ) -> JsonResult<ChangeDetail> {
-    api.scan_to_json(move |mesh| {
-        let change = to_change(mesh, mesh.get_change(id)?);
-        Ok(describe_progress(mesh, change, &mesh.get_progress(id), resolve_limit(query.limit)))
-    })
-    .await
+    reader
+        .scan_to_json(move |mesh| {
+            let change = to_change(mesh, mesh.get_change(id)?);
+            Ok(describe_progress(mesh, change, &mesh.get_progress(id), resolve_limit(query.limit)))
+        })
+        .await
 }
 
 /// Wait until a change reaches a state
@@ -117,7 +118,7 @@ async fn wait_for_change(
     Query(read): Query<ReadQuery>,
 ) -> JsonResult<Change> {
     let find_change = |mesh: &Mesh| mesh.get_change(id).map(|change| to_change(mesh, change));
-    if find_change(&api.state.read()).is_err() && !read.stale {
+    if find_change(&api.read_state()).is_err() && !read.stale {
         caller.linearize(&api).await?;
     }
     // States only advance, so one that was reached is true without asking a majority.
@@ -126,7 +127,7 @@ async fn wait_for_change(
         |mesh: &Mesh| mesh.get_change(id).ok().is_none_or(|it| to_change_state(it.state) >= until);
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
     api.long_poll(&caller, timeout, read, has_reached).await?;
-    Ok(Json(find_change(&api.state.read())?))
+    Ok(Json(find_change(&api.read_state())?))
 }
 
 /// Abort a queued rule change, a renumber or a rotation

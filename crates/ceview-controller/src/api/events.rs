@@ -10,11 +10,12 @@ use ceview_rollout::{self as rollout, Mesh};
 use futures::{Stream, StreamExt, stream};
 use utoipa_axum::routes;
 
-use super::auth::{Caller, Reader};
+use super::auth::Caller;
 use super::changes::to_change_state;
 use super::error::ApiError;
 use super::extract::Query;
 use super::paging::{Order, build_page, resolve_limit};
+use super::reader::Reader;
 use super::{Api, JsonResult, Routes};
 
 /// A quiet stream checks this often that its replica is still in contact with a majority.
@@ -60,16 +61,13 @@ fn list_events_after(mesh: &Mesh, sequence: u64, limit: usize) -> Vec<Event> {
 /// List who changed what, newest first
 #[utoipa::path(get, path = "/v1/audit", tag = "events", params(PageQuery, ReadQuery),
     responses((status = OK, body = Page<Event>)))]
-async fn list_audit(
-    _: Reader,
-    State(api): State<Api>,
-    Query(paging): Query<PageQuery>,
-) -> JsonResult<Page<Event>> {
-    api.scan_to_json(move |mesh| {
-        let entries = mesh.iter_audit().rev().map(|event| (event.sequence, event));
-        build_page(&paging, Order::Descending, entries, to_event)
-    })
-    .await
+async fn list_audit(reader: Reader, Query(paging): Query<PageQuery>) -> JsonResult<Page<Event>> {
+    reader
+        .scan_to_json(move |mesh| {
+            let entries = mesh.iter_audit().rev().map(|event| (event.sequence, event));
+            build_page(&paging, Order::Descending, entries, to_event)
+        })
+        .await
 }
 
 /// List or await events, oldest first
@@ -92,11 +90,14 @@ async fn list_events(
         _ => caller.linearize(&api).await?,
     }
     let limit = resolve_limit(query.limit);
-    api.scan_to_json(move |mesh| {
-        let after = query.after.unwrap_or(mesh.last_event_sequence().saturating_sub(limit as u64));
-        Ok(list_events_after(mesh, after, limit))
-    })
-    .await
+    let reader = Reader::open(&api).await;
+    reader
+        .scan_to_json(move |mesh| {
+            let after =
+                query.after.unwrap_or(mesh.last_event_sequence().saturating_sub(limit as u64));
+            Ok(list_events_after(mesh, after, limit))
+        })
+        .await
 }
 
 /// Stream events as `text/event-stream`
@@ -113,13 +114,13 @@ async fn stream_events(
 ) -> Result<Sse<impl Stream<Item = Result<sse::Event, axum::Error>>>, ApiError> {
     caller.linearize(&api).await?;
     let last_seen = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
-    let start = last_seen.or(query.after).unwrap_or_else(|| api.state.read().last_event_sequence());
+    let start = last_seen.or(query.after).unwrap_or_else(|| api.read_state().last_event_sequence());
     let batches = stream::unfold((api, caller, start), |(api, caller, after)| async move {
         let has_events = |mesh: &Mesh| mesh.last_event_sequence() > after;
         api.long_poll(&caller, STREAM_POLL_DURATION, ReadQuery::default(), has_events)
             .await
             .ok()?;
-        let events = list_events_after(&api.state.read(), after, STREAM_BATCH_SIZE);
+        let events = list_events_after(&api.read_state(), after, STREAM_BATCH_SIZE);
         let after = events.last().map_or(after, |event| event.sequence);
         Some((stream::iter(events), (api, caller, after)))
     });

@@ -5,10 +5,10 @@ use ceview_api::{NodeState, Overview, ProblemCode, ReadQuery};
 use ceview_rollout::Mesh;
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::changes::to_change;
 use super::error::ApiError;
 use super::nodes::get_node_state;
+use super::reader::Reader;
 use super::{Api, JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
@@ -38,8 +38,8 @@ async fn check_readiness(State(api): State<Api>) -> Result<&'static str, ApiErro
 
 /// Summarize the mesh: its range, nodes by state, and open changes
 #[utoipa::path(get, path = "/v1/overview", tag = "mesh", params(ReadQuery), responses((status = OK, body = Overview)))]
-async fn get_overview(_: Reader, State(api): State<Api>) -> JsonResult<Overview> {
-    api.scan_to_json(|mesh| Ok(summarize_mesh(mesh))).await
+async fn get_overview(reader: Reader) -> JsonResult<Overview> {
+    reader.scan_to_json(|mesh| Ok(summarize_mesh(mesh))).await
 }
 
 pub fn summarize_mesh(mesh: &Mesh) -> Overview {

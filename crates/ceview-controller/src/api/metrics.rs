@@ -21,6 +21,7 @@ use super::auth::Caller;
 use super::changes::to_change_kind;
 use super::error::ApiError;
 use super::health::summarize_mesh;
+use super::reader::Reader;
 use super::{Api, Routes, get_unix_ms};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -75,7 +76,7 @@ pub async fn observe_request(
 #[utoipa::path(get, path = "/metrics", tag = "monitoring",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
-    let mut registry = api.scan(|mesh| Ok(collect_mesh_metrics(&mesh))).await?;
+    let mut registry = Reader::open(&api).await.scan(|mesh| Ok(collect_mesh_metrics(mesh))).await?;
     add_replica_metrics(&mut registry, &api.replica.get_status());
     registry.register("api_requests", "API requests", api.metrics.counts.clone());
     registry.register(

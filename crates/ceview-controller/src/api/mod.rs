@@ -1,6 +1,6 @@
 //! The operator API: JSON over HTTPS, served by every replica (`docs/api.md`).
 //!
-//! A handler names the credential that it needs with an extractor from [`auth`], or with
+//! A handler names the credential that it needs with an extractor: [`reader::Reader`] for a read, or
 //! [`submission::Submission`] for a write. Both confirm the token with a majority.
 
 mod auth;
@@ -20,6 +20,7 @@ mod policy;
 mod policy_queries;
 mod preview;
 mod progress;
+mod reader;
 mod settings;
 mod submission;
 mod tokens;
@@ -32,8 +33,8 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Uri};
 use axum::{Json, Router, middleware};
 use ceview_api::{MAX_BODY_BYTES, ProblemCode, ReadQuery};
-use ceview_rollout::{Mesh, Refusal};
-use serde::Serialize;
+use ceview_rollout::Mesh;
+use parking_lot::RwLockReadGuard;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
@@ -62,26 +63,10 @@ struct Api {
 }
 
 impl Api {
-    /// Runs `read` on a copy of the state, on a thread that holds no lock and serves no socket.
-    async fn scan<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(Mesh) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let permit = self.scan_permits.clone().acquire_owned().await;
-        let state = self.state.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            read(state.clone_mesh())
-        });
-        Ok(task.await??)
-    }
-
-    /// Like [`Api::scan`], for a result that is the body of the response.
-    async fn scan_to_json<T: Serialize + Send + 'static>(
-        &self,
-        read: impl FnOnce(&Mesh) -> Result<T, Refusal> + Send + 'static,
-    ) -> JsonResult<T> {
-        self.scan(move |mesh| read(&mesh)).await.map(Json)
+    /// An entry can hold the lock for hundreds of milliseconds. Other requests then move to another
+    /// thread, so that none waits for one entry more than it has to.
+    fn read_state(&self) -> RwLockReadGuard<'_, Mesh> {
+        self.state.try_read().unwrap_or_else(|| tokio::task::block_in_place(|| self.state.read()))
     }
 
     /// Returns as soon as an applied entry makes `condition` true, or else after `timeout`.
@@ -96,14 +81,14 @@ impl Api {
     ) -> Result<(), ApiError> {
         let mut applied = self.state.subscribe();
         let await_condition =
-            async { while !condition(&self.state.read()) && applied.changed().await.is_ok() {} };
+            async { while !condition(&self.read_state()) && applied.changed().await.is_ok() {} };
         let await_timeout = async {
             tokio::time::sleep(timeout.min(MAX_POLL_DURATION)).await;
             if read.stale { Ok(()) } else { caller.linearize(self).await }
         };
         tokio::select! {
             biased;
-            () = await_condition => caller.revalidate(&self.state.read()),
+            () = await_condition => caller.revalidate(&self.read_state()),
             result = await_timeout => result,
         }
     }

@@ -2,7 +2,6 @@
 
 use std::net::Ipv4Addr;
 
-use axum::extract::State;
 use ceview_api::{
     DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
     PageQuery, ReadQuery, WriteQuery,
@@ -12,12 +11,12 @@ use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
 use smol_str::{SmolStr, format_smolstr};
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
 use super::progress::get_known_node;
+use super::reader::Reader;
 use super::submission::Submission;
-use super::{Api, JsonResult, Routes};
+use super::{JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -91,37 +90,38 @@ fn matches_search(node: &rollout::Node, lowercase_text: &str) -> bool {
 #[utoipa::path(get, path = "/v1/nodes", tag = "nodes", params(NodeFilter, PageQuery, ReadQuery),
     responses((status = OK, body = Page<Node>)))]
 async fn list_nodes(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Query(filter): Query<NodeFilter>,
     Query(paging): Query<PageQuery>,
 ) -> JsonResult<Page<Node>> {
     let tag = filter.tag.as_deref().map(qualify_tag);
     let search = filter.search.map(|text| text.trim().to_lowercase());
-    api.scan_to_json(move |mesh| {
-        let nodes = mesh.iter_nodes_by_name().filter(|node| {
-            tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
-                && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
-                && filter.min_lag.is_none_or(|lag| node.count_backlog() as u64 >= lag)
-                && search.as_ref().is_none_or(|text| matches_search(node, text))
-        });
-        let nodes = nodes.map(|node| (node.name().clone(), node));
-        build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node))
-    })
-    .await
+    reader
+        .scan_to_json(move |mesh| {
+            let nodes = mesh.iter_nodes_by_name().filter(|node| {
+                tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
+                    && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
+                    && filter.min_lag.is_none_or(|lag| node.count_backlog() as u64 >= lag)
+                    && search.as_ref().is_none_or(|text| matches_search(node, text))
+            });
+            let nodes = nodes.map(|node| (node.name().clone(), node));
+            build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node))
+        })
+        .await
 }
 
 /// Show the node with a name or address
 #[utoipa::path(get, path = "/v1/nodes/{name}", tag = "nodes", params(("name" = String, Path), DetailQuery, ReadQuery),
     responses((status = OK, body = NodeDetail)))]
 async fn get_node(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Path(name): Path<String>,
     Query(query): Query<DetailQuery>,
 ) -> JsonResult<NodeDetail> {
     let limit = resolve_limit(query.limit);
-    api.scan_to_json(move |mesh| Ok(describe_node(mesh, resolve_node(mesh, &name)?, limit))).await
+    reader
+        .scan_to_json(move |mesh| Ok(describe_node(mesh, resolve_node(mesh, &name)?, limit)))
+        .await
 }
 
 fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use axum::extract::State;
 use ceview_api::{
     DiffQuery, ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, Page, PageQuery,
     PolicyDiff, PolicyText, PolicyVersion, ReadQuery, RuleLocation,
@@ -13,12 +12,12 @@ use ceview_rollout::{ChangeKind, ChangeState, Mesh, Refusal};
 use similar::TextDiff;
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::changes::to_change;
 use super::extract::{Path, Query};
 use super::nodes::{get_node_state, resolve_node};
 use super::paging::{Order, build_page};
-use super::{Api, JsonResult, Routes};
+use super::reader::Reader;
+use super::{JsonResult, Routes};
 
 const MAX_FLOW_CHANGE_COUNT: usize = 1000;
 
@@ -36,45 +35,43 @@ pub fn build_routes() -> Routes {
 
 /// Get the newest saved policy
 #[utoipa::path(get, path = "/v1/policy", tag = "policy", params(ReadQuery), responses((status = OK, body = PolicyText)))]
-async fn get_policy(_: Reader, State(api): State<Api>) -> JsonResult<PolicyText> {
-    api.scan_to_json(|mesh| {
-        let (id, policy) = mesh.get_saved_policy();
-        Ok(PolicyText { id: id.0, text: policy.text.to_string() })
-    })
-    .await
+async fn get_policy(reader: Reader) -> JsonResult<PolicyText> {
+    reader
+        .scan_to_json(|mesh| {
+            let (id, policy) = mesh.get_saved_policy();
+            Ok(PolicyText { id: id.0, text: policy.text.to_string() })
+        })
+        .await
 }
 
 /// List the retained policies, newest first
 #[utoipa::path(get, path = "/v1/policy/versions", tag = "policy", params(PageQuery, ReadQuery),
     responses((status = OK, body = Page<PolicyVersion>)))]
 async fn list_policy_versions(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Query(paging): Query<PageQuery>,
 ) -> JsonResult<Page<PolicyVersion>> {
-    api.scan_to_json(move |mesh| {
-        let versions = mesh.iter_policy_history().rev().map(|version| (version.0, version));
-        build_page(&paging, Order::Descending, versions, |(id, text)| PolicyVersion {
-            id: id.0,
-            byte_count: text.len() as u64,
-            change: mesh.get_change(id).ok().map(|change| to_change(mesh, change)),
+    reader
+        .scan_to_json(move |mesh| {
+            let versions = mesh.iter_policy_history().rev().map(|version| (version.0, version));
+            build_page(&paging, Order::Descending, versions, |(id, text)| PolicyVersion {
+                id: id.0,
+                byte_count: text.len() as u64,
+                change: mesh.get_change(id).ok().map(|change| to_change(mesh, change)),
+            })
         })
-    })
-    .await
+        .await
 }
 
 /// Get the policy of a rule change, as it was saved
 #[utoipa::path(get, path = "/v1/policy/versions/{id}", tag = "policy", params(("id" = u64, Path), ReadQuery),
     responses((status = OK, body = PolicyText)))]
-async fn get_policy_version(
-    _: Reader,
-    State(api): State<Api>,
-    Path(id): Path<ChangeId>,
-) -> JsonResult<PolicyText> {
-    api.scan_to_json(move |mesh| {
-        Ok(PolicyText { id: id.0, text: find_policy_text(mesh, id)?.into() })
-    })
-    .await
+async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<PolicyText> {
+    reader
+        .scan_to_json(move |mesh| {
+            Ok(PolicyText { id: id.0, text: find_policy_text(mesh, id)?.into() })
+        })
+        .await
 }
 
 /// Returns the text that rule change `id` saved or, if it only retagged, the text that it kept.
@@ -104,21 +101,20 @@ fn is_aborted(mesh: &Mesh, id: ChangeId) -> bool {
 /// Compare two saved policies
 #[utoipa::path(get, path = "/v1/policy/diff", tag = "policy", params(DiffQuery, ReadQuery),
     responses((status = OK, body = PolicyDiff)))]
-async fn diff_policies(
-    _: Reader,
-    State(api): State<Api>,
-    Query(query): Query<DiffQuery>,
-) -> JsonResult<PolicyDiff> {
-    api.scan_to_json(move |mesh| {
-        let to = query.to.map_or_else(|| find_version_before(mesh, ChangeId(u64::MAX)), ChangeId);
-        let from = query.from.map_or_else(|| find_version_before(mesh, to), ChangeId);
-        let (old_text, new_text) = (find_policy_text(mesh, from)?, find_policy_text(mesh, to)?);
-        let (old, new) = (compile_for_today(mesh, old_text)?, compile_for_today(mesh, new_text)?);
-        let (text_diff, flows) =
-            (diff_texts(old_text, new_text), diff_flows(mesh, &old, &new, &[])?);
-        Ok(PolicyDiff { from: from.0, to: to.0, text_diff, flows })
-    })
-    .await
+async fn diff_policies(reader: Reader, Query(query): Query<DiffQuery>) -> JsonResult<PolicyDiff> {
+    reader
+        .scan_to_json(move |mesh| {
+            let to =
+                query.to.map_or_else(|| find_version_before(mesh, ChangeId(u64::MAX)), ChangeId);
+            let from = query.from.map_or_else(|| find_version_before(mesh, to), ChangeId);
+            let (old_text, new_text) = (find_policy_text(mesh, from)?, find_policy_text(mesh, to)?);
+            let (old, new) =
+                (compile_for_today(mesh, old_text)?, compile_for_today(mesh, new_text)?);
+            let (text_diff, flows) =
+                (diff_texts(old_text, new_text), diff_flows(mesh, &old, &new, &[])?);
+            Ok(PolicyDiff { from: from.0, to: to.0, text_diff, flows })
+        })
+        .await
 }
 
 /// Returns the newest retained policy before `id` that was not aborted, or the initial one.
@@ -192,11 +188,10 @@ fn to_flow_change(change: &policy::FlowChange) -> FlowChange {
 #[utoipa::path(get, path = "/v1/policy/explain", tag = "policy", params(ExplainQuery, ReadQuery),
     responses((status = OK, body = Explanation)))]
 async fn explain_flow(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Query(query): Query<ExplainQuery>,
 ) -> JsonResult<Explanation> {
-    api.scan_to_json(move |mesh| build_explanation(mesh, &query)).await
+    reader.scan_to_json(move |mesh| build_explanation(mesh, &query)).await
 }
 
 fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, Refusal> {

@@ -1,16 +1,15 @@
 //! Reads and patches the mesh-wide settings.
 
 use axum::Json;
-use axum::extract::State;
 use ceview_api::{Outcome, ReadQuery, Settings, WriteQuery};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal};
 use serde_json::{Map, Value};
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::nodes::qualify_tag;
+use super::reader::Reader;
 use super::submission::Submission;
-use super::{Api, JsonResult, Routes};
+use super::{JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_settings, update_settings))
@@ -18,8 +17,8 @@ pub fn build_routes() -> Routes {
 
 /// Get the settings
 #[utoipa::path(get, path = "/v1/settings", tag = "mesh", params(ReadQuery), responses((status = OK, body = Settings)))]
-async fn get_settings(_: Reader, State(api): State<Api>) -> Json<Settings> {
-    Json(describe_settings(api.state.read().settings()))
+async fn get_settings(reader: Reader) -> Json<Settings> {
+    Json(describe_settings(reader.mesh.settings()))
 }
 
 /// Change some settings

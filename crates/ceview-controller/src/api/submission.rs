@@ -21,6 +21,7 @@ use super::changes::to_change;
 use super::error::ApiError;
 use super::extract::Query;
 use super::preview::preview_action;
+use super::reader::Reader;
 use super::{Api, JsonResult};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -156,15 +157,17 @@ impl Submission {
         prepare: impl Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync + 'static,
     ) -> JsonResult<Outcome> {
         if self.is_dry_run {
-            self.caller.linearize(&self.api).await?;
+            self.api.replica.ensure_linearizable().await?;
+            let reader = Reader::open(&self.api).await;
+            self.caller.revalidate(&reader.mesh)?;
             let preview = move |mesh: &Mesh| {
                 let Proposal { action, warnings } = prepare(mesh)?;
                 Ok(Outcome { change: None, preview: Some(preview_action(mesh, action)?), warnings })
             };
-            return self.api.scan_to_json(preview).await;
+            return reader.scan_to_json(preview).await;
         }
         let (change_id, warnings) = self.commit(Arc::new(prepare)).await?;
-        let mesh = self.api.state.read();
+        let mesh = self.api.read_state();
         let change = change_id.and_then(|id| mesh.get_change(id).ok());
         Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
     }
@@ -174,10 +177,11 @@ impl Submission {
         prepare: Arc<Prepare>,
     ) -> Result<(Option<ChangeId>, Vec<String>), ApiError> {
         // Validation overlaps the round trip to the majority, and is repeated if it was stale.
-        let (mut prepared, ()) =
-            tokio::try_join!(self.run_prepare(&prepare), self.caller.linearize(&self.api))?;
+        let linearize = async { Ok(self.api.replica.ensure_linearizable().await?) };
+        let (mut prepared, ()) = tokio::try_join!(self.run_prepare(&prepare), linearize)?;
         let (outcome, event_sequence) = {
-            let mesh = self.api.state.read();
+            let mesh = self.api.read_state();
+            self.caller.revalidate(&mesh)?;
             (mesh.get_request_outcome(self.idempotency_key), mesh.last_event_sequence())
         };
         if let Some(outcome) = outcome {
@@ -197,7 +201,7 @@ impl Submission {
                 Err(refusal) => refusal,
             };
             let is_outdated = refusal.kind == RefusalKind::Conflict
-                && Basis::from_mesh(&self.api.state.read()) != prepared.basis;
+                && Basis::from_mesh(&self.api.read_state()) != prepared.basis;
             if !is_outdated || attempt_count == MAX_ATTEMPT_COUNT {
                 break refusal;
             }
@@ -212,7 +216,7 @@ impl Submission {
         Err(refusal.into())
     }
 
-    /// Unlike [`Api::scan`], this does not queue behind reads.
+    /// Unlike [`Reader::scan`], this does not queue behind reads.
     async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {
         let (state, prepare) = (self.api.state.clone(), prepare.clone());
         let task = tokio::task::spawn_blocking(move || {

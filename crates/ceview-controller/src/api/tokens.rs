@@ -13,11 +13,11 @@ use ceview_rollout::{self as rollout, Action, TokenHash};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::nodes::qualify_tag;
 use super::paging::{Order, build_page};
+use super::reader::Reader;
 use super::submission::Submission;
 use super::{Api, JsonResult, Routes, get_unix_ms};
 
@@ -30,16 +30,15 @@ pub fn build_routes() -> Routes {
 /// List tokens, without their secrets
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", params(PageQuery, ReadQuery),
     responses((status = OK, body = Page<Token>)))]
-async fn list_tokens(
-    _: Reader,
-    State(api): State<Api>,
-    Query(paging): Query<PageQuery>,
-) -> JsonResult<Page<Token>> {
-    api.scan_to_json(move |mesh| {
-        let tokens = mesh.iter_tokens().map(|(hash, token)| (hash.to_id(), (hash, token)));
-        build_page(&paging, Order::Ascending, tokens, |(hash, token)| describe_token(hash, token))
-    })
-    .await
+async fn list_tokens(reader: Reader, Query(paging): Query<PageQuery>) -> JsonResult<Page<Token>> {
+    reader
+        .scan_to_json(move |mesh| {
+            let tokens = mesh.iter_tokens().map(|(hash, token)| (hash.to_id(), (hash, token)));
+            build_page(&paging, Order::Ascending, tokens, |(hash, token)| {
+                describe_token(hash, token)
+            })
+        })
+        .await
 }
 
 /// Create an enrollment token or an operator token
@@ -61,7 +60,7 @@ async fn create_token(State(api): State<Api>, submission: Submission) -> JsonRes
     let token = rollout::Token { scope, expires_unix_ms, is_revoked: false };
     let Json(_) = submission.submit_action(Action::CreateToken { hash, token }).await?;
 
-    let mesh = api.state.read();
+    let mesh = api.read_state();
     let Some((_, token)) = mesh.iter_tokens().find(|&(stored_hash, _)| stored_hash == hash) else {
         let message = "an earlier request with this Idempotency-Key created the token, and its secret is not stored";
         return Err(ApiError::new(ProblemCode::Conflict, message)

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use axum::extract::State;
 use ceview_api::{
     AddressMap, AddressMove, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery,
     RenumberRequest, RotationRequest, WriteQuery,
@@ -11,14 +10,14 @@ use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
-use super::auth::Reader;
 use super::extract::{Path, Query};
 use super::nodes::qualify_tag;
 use super::paging::{Order, build_page};
 use super::policy_queries::format_probe;
 use super::progress::get_known_node;
+use super::reader::Reader;
 use super::submission::Submission;
-use super::{Api, JsonResult, Routes};
+use super::{JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -63,12 +62,9 @@ async fn rotate_keys(submission: Submission) -> JsonResult<Outcome> {
 /// Get the old and new addresses of an open or recent renumber
 #[utoipa::path(get, path = "/v1/changes/{id}/address-map", tag = "changes", params(("id" = u64, Path), ReadQuery),
     responses((status = OK, body = AddressMap)))]
-async fn get_address_map(
-    _: Reader,
-    State(api): State<Api>,
-    Path(id): Path<ChangeId>,
-) -> JsonResult<AddressMap> {
-    api.scan_to_json(move |mesh| Ok(describe_address_plan(mesh, find_address_plan(mesh, id)?)))
+async fn get_address_map(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<AddressMap> {
+    reader
+        .scan_to_json(move |mesh| Ok(describe_address_plan(mesh, find_address_plan(mesh, id)?)))
         .await
 }
 
@@ -76,27 +72,27 @@ async fn get_address_map(
 #[utoipa::path(get, path = "/v1/changes/{id}/old-address-uses", tag = "changes", params(("id" = u64, Path), PageQuery, ReadQuery),
     responses((status = OK, body = Page<OldAddressUse>)))]
 async fn list_old_address_uses(
-    _: Reader,
-    State(api): State<Api>,
+    reader: Reader,
     Path(id): Path<ChangeId>,
     Query(paging): Query<PageQuery>,
 ) -> JsonResult<Page<OldAddressUse>> {
-    api.scan_to_json(move |mesh| {
-        let uses = mesh.iter_old_address_uses(id)?.map(|entry @ (source, old_use, _)| {
-            ((u64::from(source.0) << 32) | u64::from(old_use.peer.0), entry)
-        });
-        build_page(&paging, Order::Ascending, uses, |(source, old_use, reported_at)| {
-            let destination = get_known_node(mesh, old_use.peer);
-            OldAddressUse {
-                source: get_known_node(mesh, source).name().to_string(),
-                destination: destination.name().to_string(),
-                old_address: destination.record.addresses.original(),
-                service: format_probe(old_use.protocol, old_use.port),
-                last_reported_unix_ms: mesh.to_unix_ms(reported_at),
-            }
+    reader
+        .scan_to_json(move |mesh| {
+            let uses = mesh.iter_old_address_uses(id)?.map(|entry @ (source, old_use, _)| {
+                ((u64::from(source.0) << 32) | u64::from(old_use.peer.0), entry)
+            });
+            build_page(&paging, Order::Ascending, uses, |(source, old_use, reported_at)| {
+                let destination = get_known_node(mesh, old_use.peer);
+                OldAddressUse {
+                    source: get_known_node(mesh, source).name().to_string(),
+                    destination: destination.name().to_string(),
+                    old_address: destination.record.addresses.original(),
+                    service: format_probe(old_use.protocol, old_use.port),
+                    last_reported_unix_ms: mesh.to_unix_ms(reported_at),
+                }
+            })
         })
-    })
-    .await
+        .await
 }
 
 fn find_address_plan(mesh: &Mesh, id: ChangeId) -> Result<&AddressPlan, Refusal> {

@@ -82,7 +82,7 @@ pub struct ReplicaState {
     pub(super) stopping: CancellationToken,
     started_read_count: AtomicU64,
     /// The number and result of the last finished read request. Locked during a request.
-    last_read: tokio::sync::Mutex<(u64, Result<(), Unavailable>)>,
+    last_read: tokio::sync::Mutex<(u64, Result<Option<LogId>, Unavailable>)>,
     /// Runs Raft, and owns every peer connection.
     runtime: Handle,
 }
@@ -123,7 +123,7 @@ impl Replica {
             working_leader: watch::Sender::new(None),
             stopping: CancellationToken::new(),
             started_read_count: AtomicU64::new(0),
-            last_read: (0, Ok(())).into(),
+            last_read: (0, Ok(None)).into(),
             runtime,
         }));
         replica.transport.record_membership(&replica.get_membership());
@@ -178,18 +178,25 @@ impl Replica {
     ///
     /// Concurrent calls share requests, so a storm of reads costs the leader one at a time.
     pub async fn ensure_linearizable(&self) -> Result<(), Unavailable> {
+        let to_unavailable = |error| match error {
+            AdminError::OutcomeUnknown(cause) => Unavailable(cause),
+            error => Unavailable(error.to_string()),
+        };
         let first_later_number = self.started_read_count.load(Ordering::SeqCst) + 1;
         let mut last_read = self.last_read.lock().await;
         if last_read.0 < first_later_number {
             let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
-            let result = match self.submit(LeaderRequest::GetReadIndex, true).await {
-                Ok(_) => Ok(()),
-                Err(AdminError::OutcomeUnknown(cause)) => Err(Unavailable(cause)),
-                Err(error) => Err(Unavailable(error.to_string())),
+            let replica = self.clone();
+            let request = async move {
+                replica.repeat_until_executed(LeaderRequest::GetReadIndex, true).await
             };
-            *last_read = (number, result);
+            let result = self.run_on_raft_runtime(request).await;
+            *last_read = (number, result.map(|response| response.log_id).map_err(to_unavailable));
         }
-        last_read.1.clone()
+        let log_id = last_read.1.clone()?;
+        // The next request to the leader must not wait while this replica applies a backlog.
+        drop(last_read);
+        self.wait_until_applied(log_id).await.map_err(to_unavailable)
     }
 
     /// Returns a snapshot of everything that was committed before the call. It holds the
@@ -250,12 +257,19 @@ impl Replica {
         is_repeatable: bool,
     ) -> Result<LeaderResponse, AdminError> {
         let replica = self.clone();
-        let task = self.runtime.spawn(async move {
+        self.run_on_raft_runtime(async move {
             let response = replica.repeat_until_executed(request, is_repeatable).await?;
             replica.wait_until_applied(response.log_id).await?;
             Ok(response)
-        });
-        let result = AbortOnDropHandle::new(task).await;
+        })
+        .await
+    }
+
+    async fn run_on_raft_runtime(
+        &self,
+        request: impl Future<Output = Result<LeaderResponse, AdminError>> + Send + 'static,
+    ) -> Result<LeaderResponse, AdminError> {
+        let result = AbortOnDropHandle::new(self.runtime.spawn(request)).await;
         result.unwrap_or_else(|_| {
             Err(AdminError::OutcomeUnknown("the controller is stopping".into()))
         })
