@@ -79,7 +79,7 @@ def check_atomicity(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_retirement(timeline: Timeline) -> Iterator[Violation]:
-    """P4, R12 and R15: a node that is down, and not cut off, keeps its peers' values valid."""
+    """P4, R12 and R15: a node that is down, not cut off, keeps its own and its peers' values."""
     for fault in timeline.history.faults:
         if fault.target not in NODES or fault.kind in ("revoke", "replace"):
             continue
@@ -89,11 +89,15 @@ def check_retirement(timeline: Timeline) -> Iterator[Violation]:
             if fault.start + 0.1 < listing.start and listing.end < fault.end
         ]
         listings = [rows for rows in listings if rows[fault.target]["state"] in ("live", "offline")]
-        for peer in (peer for node, peer in STABLE_PAIRS if node == fault.target and listings):
-            if timeline.is_impaired((peer,), fault.start, fault.end):
-                continue
+        peers = [peer for node, peer in STABLE_PAIRS if node == fault.target]
+        peers = [peer for peer in peers if not timeline.is_impaired((peer,), *fault[2:])]
+        for peer in [fault.target, *peers] if listings else []:
             for key in ("addresses", "public_keys"):
                 first, last = listings[0][peer][key], listings[-1][peer][key]
+                # An abort may retire a range that the node never switched to. Ranges ascend.
+                own = listings[0][fault.target][key][0]
+                if key == "addresses" and int(ip_address(first[0])) > int(ip_address(own)) | 255:
+                    continue
                 # The node went down before the peer's switch from `first[0]`.
                 if first[0] not in last:
                     message = f"retired {first[0]} while {fault.target} was down and not cut off"

@@ -12,7 +12,7 @@ from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_SECONDS
 from .history import History, Stall, Violation, get_time
 from .script import Script, scan_disks
 from .traffic import Traffic
-from .workload import FINAL_STATES, Workload
+from .workload import FINAL_STATES, Workload, submit_change
 
 CONVERGENCE_TIMEOUT_SECONDS = 40
 COOLDOWN_SECONDS = 8
@@ -30,6 +30,9 @@ async def record_run(binary: Path, directory: Path, seed: int, duration: float) 
             background = tasks.create_task(_run_background_jobs(cluster, seed))
             await script.play()
             await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
+            await _wait_until_converged(cluster)
+            # Few writes follow this retirement, so none overwrites an old key by chance.
+            await submit_change(cluster, "key_rotation", ["key", "rotate", "--all"])
             await _wait_until_converged(cluster)
             await asyncio.sleep(COOLDOWN_SECONDS)
             history.end = get_time()

@@ -12,8 +12,8 @@ from .history import Fault, Observation, get_time
 from .wireguard import find_private_keys, is_handshake_answered
 from .workload import FINAL_STATES, Workload, submit_change
 
-# OWNER's key is rotated while its peer STRAGGLER is paused.
-OWNER, STRAGGLER = "n2", "n5"
+# STRAGGLER is paused in the middle of its own rotation, and then its peer OWNER rotates.
+OWNER, STRAGGLER, PEER = "n2", "n5", "n0"
 # These restart on disks that still allow a flow between them, so that only R19 stops it.
 ROLLED_BACK_NODES = ("n3", "n4")
 # This one misses the removal of that flow, and restarts on its current disk.
@@ -52,19 +52,26 @@ class Script:
 
     async def read_keys(self) -> None:
         """Takes a few seconds of CPU, so it is called before the traffic starts."""
-        for node, keys in (await scan_disks(self._cluster, (OWNER, STRAGGLER))).items():
+        for node, keys in (await scan_disks(self._cluster, (OWNER, STRAGGLER, PEER))).items():
             if len(keys) != 1:
                 raise RunError(f"the disk of {node} holds {len(keys)} listed keys, expected 1")
             self._public_keys[node], self._private_keys[node] = keys.popitem()
 
     async def play(self) -> None:
         killed_at = await self._remove_rule_after_copying_disks()
-        await self._probe_old_key(STRAGGLER, OWNER)
-        await self._probe_old_key(OWNER, STRAGGLER)
+        await self._probe_old_key(PEER, OWNER)
+        await self._probe_old_key(OWNER, PEER)
+        # ABSENT_NODE is a peer that is down, so STRAGGLER is not switched for `step_timeout`.
+        straggler_change_id = await self._rotate_key(STRAGGLER)
+        latest = self._cluster.latest
+        await self._wait_until(
+            "the straggler's new key",
+            lambda: any(len(row["public_keys"]) > 1 for row in latest["nodes"]),
+        )
         straggler, paused_at = self._cluster.agents[STRAGGLER], get_time()
         straggler.send_signal(signal.SIGSTOP)
-        arguments = ["key", "rotate", f"--node={OWNER}"]
-        change_id = await submit_change(self._cluster, "key_rotation", arguments)
+        await self._wait_until("a listing", lambda: self._get_listing().start > paused_at + 0.1)
+        change_id = await self._rotate_key(OWNER)
         await self._restart_without_majority(killed_at)
         await self._wait_until("the owner's switch", self._has_owner_switched)
         await asyncio.sleep(max(0, paused_at + MIN_PAUSE_SECONDS - get_time()))
@@ -74,16 +81,24 @@ class Script:
         straggler.send_signal(signal.SIGCONT)
         await self._wait_until_applied(change_id)
         self._search_old_key()
-        await self._probe_old_key(STRAGGLER, OWNER)
-        await self._probe_old_key(OWNER, STRAGGLER)
-        await self._probe_key(STRAGGLER, OWNER, self._cluster.latest[OWNER]["public_keys"][0])
+        await self._wait_until_applied(straggler_change_id)
+        await self._probe_old_key(PEER, OWNER)
+        await self._probe_old_key(OWNER, PEER)
+        await self._probe_key(PEER, OWNER, latest[OWNER]["public_keys"][0])
         await self._restart_owner_with_old_keys()
+
+    async def _rotate_key(self, node: str) -> int | None:
+        return await submit_change(
+            self._cluster, "key_rotation", ["key", "rotate", f"--node={node}"]
+        )
 
     async def _remove_rule_after_copying_disks(self) -> float:
         """Returns when ABSENT_NODE was killed."""
         nodes, port = (*ROLLED_BACK_NODES, ABSENT_NODE), VARIABLE_PORTS[0]
         rules: list[Rule] = [(source, other, port) for source in nodes for other in nodes]
-        await self._wait_until_applied(await self._workload.submit_policy(rules, {}, []))
+        kept_rules: list[Rule] = [(STRAGGLER, ABSENT_NODE, port)]
+        change_id = await self._workload.submit_policy(rules + kept_rules, {}, [])
+        await self._wait_until_applied(change_id)
         flows = {FLOWS.index(Flow(nodes[0], node, port, "udp")) for node in nodes[1:]}
         deliveries = self._cluster.history.deliveries
         await self._wait_until("the flows", lambda: flows <= {row.flow_index for row in deliveries})
@@ -91,7 +106,7 @@ class Script:
             await self._cluster.agents[node].save_copy_while_running()
         killed_at = get_time()
         await self._cluster.agents[ABSENT_NODE].stop()
-        change_id = await self._workload.submit_policy([], {}, [])
+        change_id = await self._workload.submit_policy(kept_rules, {}, [])
         await self._wait_until("the removal", lambda: self._has_ended(change_id))
         return killed_at
 
@@ -157,6 +172,9 @@ class Script:
     def _record(self, subject: str, start: float, value: object) -> None:
         self._cluster.history.observations.append(Observation(subject, start, get_time(), value))
 
+    def _get_listing(self) -> Observation:
+        return [read for read in self._cluster.history.observations if read.subject == "nodes"][-1]
+
     def _has_owner_switched(self) -> bool:
         return bool(self._cluster.latest[OWNER]["public_keys"][0] != self._public_keys[OWNER])
 
@@ -167,10 +185,10 @@ class Script:
     async def _wait_until_applied(self, change_id: int | None) -> None:
         """Waits until the change has ended, and every node has acknowledged it."""
         await self._wait_until(f"change {change_id}", lambda: self._has_ended(change_id))
-        ended_at, reads = get_time(), self._cluster.history.observations
+        ended_at = get_time()
 
         def is_acknowledged() -> bool:
-            listing = next(read for read in reversed(reads) if read.subject == "nodes")
+            listing = self._get_listing()
             return listing.start > ended_at and all(row["lag"] == 0 for row in listing.value)
 
         await self._wait_until(f"the acknowledgements of change {change_id}", is_acknowledged)
