@@ -209,9 +209,7 @@ def measure_ms(action: Callable[[], object]) -> float:
     return (time.perf_counter() - start) * 1000
 
 
-def measure_reads(
-    cluster: Cluster, change: int, commands: list[str]
-) -> dict[str, list[float]]:
+def measure_reads(cluster: Cluster, change: int, commands: list[str]) -> dict[str, list[float]]:
     """Dry runs come first, so that in a rotation they meet its handshakes and acknowledgements."""
     actions: dict[str, Callable[[], object]]
     actions = {
