@@ -1,5 +1,8 @@
 # Sharing CPU between handshakes, packets and updates
 
+The budget that this entry describes now limits only TLS handshakes. Its two priorities and its weights
+live on as lanes of the scheduler (`host-scheduler.md`).
+
 ## Problem
 
 A rotation of 100,000 tunnels is about 80 core-seconds of Diffie-Hellman. tokio runs tasks in FIFO

@@ -1,6 +1,6 @@
 //! Runs nodes: control connection, storage, UDP socket and application proxies.
 //!
-//! A [`Host`] owns a data directory and runs one node or thousands, each as one task.
+//! A [`Host`] owns a data directory and runs one node or thousands.
 //! Applications talk to a node through its [`NodeHandle`].
 
 pub mod apps;

@@ -15,6 +15,7 @@ use crate::ip::IDLE_QUEUE_CAPACITY;
 
 /// The probe timeout before the first round-trip sample, which is that of a SYN.
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Covers a geostationary satellite link, and keeps the first probe timeout under the 2 s of P3.
 const MAX_FIRST_SAMPLE: Duration = Duration::from_millis(700);
 /// Added to twice the round-trip time. It exceeds smoltcp's 10 ms delay of acknowledgements.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
