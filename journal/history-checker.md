@@ -68,3 +68,60 @@ send would have hidden exactly the stall that matters.
 Translating literals as the product does would copy its logic. The checker instead resolves a network to a set
 of nodes when the policy is submitted, from its own table of addresses under each plan. R10 then needs no
 code: the set does not change, and a wrong translation shows as a gap or as a forbidden delivery.
+
+## A gap of 32 s passed
+
+A 40,000-node cellular run reported a TCP gap of 32 s and no violation. The run of losses above is five
+packets for a stream on a 1% link, and I had priced it with RFC 6298's timeouts: 1 s, doubling, 31 s in all.
+The stack does not use those timers, and a checker should not pay for a sender's backoff in any case. A loss
+now costs one probe timeout of RFC 8985, two round trips and 25 ms, so that link has 3.2 s. In the new audit
+at 40,000 nodes, with up to 3% loss and a round trip of up to 360 ms, the longest TCP gap was 1.8 s.
+
+After an outage a stream had as long again as the outage to recover. My first correction was a quarter of the
+time without progress, which was the stack's own backoff. A second reading showed that this was looser than
+before for a long outage followed by a short one. The stack then capped its probe interval at 1 s, and the
+allowance is gone.
+
+## The other exemptions
+
+I then read every condition that skips a check. Most had a start and no end. Each row has a test.
+
+| what passed | now |
+|---|---|
+| A key retired early, if the straggler was cut off at any later time. The fixture of a passing test did this: it retired at 32 s, with the deadline at 40 s | The cut-off has to be due by the retirement |
+| An early retirement, if the owner had restarted since its switch | The switch outlasts a restart |
+| Any cut-off after a first, justified one; a cut-off by the deadline of a finished change; one at a third of the lease | Each sighting needs its own fault and an open deadline, or half the lease |
+| Any snapshot after one cut-off, and any lost acknowledgement after one old disk | The reason has to be newer than the last resync or acknowledgement |
+| Forwarding from a stale snapshot after an old disk | The node needs the newest generation at its restart (R19) |
+| A UDP flow that took all of `recovery_timeout`, up to 40 s, while its tunnel worked | 2 s from another flow's first reply |
+| A TCP reset between the end of an outage and the first delivery | Only after a restart, a cut-off or a lost lease |
+| An old address that never worked, which also made its retirement check vacuous | P3 holds for it until an end retires it |
+| A packet sent under an old rule and delivered at any later time | Within 2 s and the links' delay |
+| Traffic of a revoked node through a peer that had applied the revocation; a revocation that never completed | Both fail |
+| A straggler that caught up only at the end, or kept a retired key; an aborted renumber that left new addresses | Due `recovery_timeout` after its return |
+| Any delay of any node for `recovery_timeout` after a controller had been silent for 9 s | The delay itself is at most `recovery_timeout` |
+| A rule change that was stuck while any one node was down | It takes two (R8) |
+| Everything about a node that was revoked later in the run | Judged until the revocation |
+
+No recorded run of the 19 quick fault scenarios, with two seeds each, broke a promise under these rules. One
+rule was too strict: an abort may retire the new addresses without a peer that never switched (R14). The new
+audit was the first run to abort with such a peer offline.
+
+These remain, because format 1 of the history does not record what would close them:
+
+- A renumber may end as `enforced`, since `--manual-retire` is not recorded.
+- Every node gets the mesh's shortest lease, and a deadline counts without its `grace`.
+- R19 is judged only after an old disk, since `offline_start` is not recorded.
+- A node whose process was killed and never restarted may have reached any generation.
+- For `recovery_timeout` after its fault a node is not held to `enforced`, and after a lost majority no node is.
+
+## Loading in parallel
+
+On the audit's history (40,000 nodes, 27.8 million probe records, 289 MB, 9 files), 41% of the samples were in
+`add_event`, which misses the cache for each record, and 23% in decoding. Each file now has its own thread and
+tables, and merging mostly moves vectors. The reports are identical. With a load average of about 70:
+
+| | load | check |
+|---|---|---|
+| one thread | 18.8 s, 13.5 s | 5.1 s, 3.8 s |
+| a thread for each file | 4.0 s, 3.6 s | 3.9 s, 4.0 s |

@@ -19,7 +19,9 @@ Each request, read and probe has a start and an end on one clock. No timestamp o
 | R14, R16 | a valid address fails or reaches another node; a retired one connects, or fails slowly | `check_dials` |
 | P5, R4 | a node forwards below a generation that it or the API reported; a probe passes that this generation denies | `check_generations`, `check_isolation` |
 | P6, R2 | a node's tags are not those of its generation; an address has two owners; a complete change missed a node; at the end a change is open, or a node's view of a peer differs from the API's | `check_atomicity`, `check_effects`, `check_convergence` |
-| R8, R17, R19 | traffic passes a node that is revoked, whose 6 s lease has run out, or that restarted while no majority was up | `check_stopped_nodes` |
+| R8, R17 | traffic passes a node that is revoked, or whose 6 s lease has run out | `check_stopped_nodes` |
+| R12 | a node ignores a handshake on a listed key, or answers one on a retired key; a retired identity gets a lease; a retired private key is on a disk | `check_handshakes`, `check_disks` |
+| R19 | a restarted node forwards without a majority, or below the newest generation at its restart, by its status or by its traffic | `check_restart_statuses`, `check_restart_traffic` |
 | R5, R20 | any of the above, while one, two or all controllers are paused or killed, one of them returning on an old disk, or one is replaced with an empty disk | |
 
 Not checked here: R3, R21, the hash chain, that no generation is skipped (a black box sees only some), the
@@ -91,3 +93,72 @@ seed is therefore weak evidence for R12 and for the generation in R19; the model
 node with the default lease the added condition always holds, so the check is unchanged. It excuses only the
 node with the 6 s lease, and only until its first renewal after the fault, which is when R17 lets it rely on
 forwarding again.
+
+## R12 and R19 by script
+
+A second model, which had written none of the product, took the check over. Random faults had caught a missing
+key gate in 1 run of 4, and never looked at what "retired" means on the wire or on the disk. More seeds would
+not help with the second, so each run now starts with `script.py`:
+
+1. Three nodes get a flow among them, and it is removed again. Two have their disks copied in between, and the
+   third is killed in between.
+2. A node is paused in the middle of its own rotation, and a peer of it rotates. The pause lasts at least 25 s,
+   past the 15 s after which peers drop its sessions.
+3. Meanwhile the three restart, stale, with no controller for 3 s and with one of three for 3 s more. Both ends
+   of the removed flow still allow it, so only R19 stops it.
+4. The check sends WireGuard initiations of its own, with private keys from the test nodes' disks. It finds a key
+   by trying the 32 bytes at every offset against the listed public keys, so it knows no file format. Three
+   initiations must be answered before the retirement and one on the new key after it, which shows that the
+   silence on the two retired ones means something.
+
+| build with one defect | result |
+|---|---|
+| no `PeersConfirmed` gate | caught in 2 of 2 runs |
+| no `OwnerConfirmed` gate | missed at first, since the straggler did not rotate; then caught in 1 of 1 |
+| a node keeps its own retired key in its keyring | caught in 2 of 2 |
+| a node keeps a peer's retired key in its index | caught in 2 of 2 |
+| no erasure from the disk | caught in 1 of 2; with a last rotation before the search, in 3 of 3 |
+| a node may store its lease, though only with its next header | caught in 1 of 1, by a random fault |
+| `offline_start` for every node that restarts | caught in 1 of 1: 3,264 violations of R19, 674 of P2 |
+| no `LeaseGeneration` gate | missed in 1. A grant follows the updates on one ordered connection, so this changes nothing visible |
+
+`--self-test` now makes 34 falsifications for 18 checks.
+
+| | symptom | cause | fix |
+|---|---|---|---|
+| 4 | R12: retired private keys were still in `nodes.redb`, in 2 of 3 runs. An idle single node kept its old key after 4 of 4 rotations | redb leaves a replaced row in a free page. The docs admitted it, but R12 says "erases" | [Key erasure](key-erasure.md) |
+
+Two failures were the check's. It compared a handshake with a listing from before the retirement. And when a
+complete change began to get its `enforced` time later, six runs called that a changed record; that one field may
+now be set once. One run of a correct build failed with a gap of 2.06 s, at a load average of 185, while the
+check itself was descheduled for 1.78 s. Seeds 1 and 107 to 109 pass with the final script.
+
+## A second audit
+
+`scenarios/audit-charging.toml` has what `audit.toml` lacks. The history checker judges it.
+
+| promise | what the scenario does to it |
+|---|---|
+| P1, R1, R20 | five voters; the leader loses its outbound traffic in a rotation; four voters are killed in a renumber |
+| P2, R7-R9 | 14 rule changes with `--overlap`, one removal inside an isolated site, a retag of 2,000 nodes, two revocations, hostile senders, TCP on a rule that comes and goes |
+| P3, R11, R16 | 1,600 TCP connections, 1,400 of them over one or two lossy links and in both directions, while 4,800 vehicles churn through a rotation, an aborted renumber and a renumber |
+| P4, R12, R15, R17, R18 | 300 nodes miss a deadline and 200 lose their lease; all are cut off and resync. Old addresses work until they are retired, and not after |
+| P5, R4, R19 | 20 full disks, 400 old ones, 20 empty ones, 1,500 clean restarts, 200 nodes that stop reading, 200 that receive nothing |
+| P6, R6 | the abort runs beside the rotation and the rule changes, with switched and unswitched stragglers |
+
+Still in neither audit: R21, NAT and relays, wall-clock steps, power loss, `offline_start`, DNS and `--tun`.
+
+At scale 0.05 it found the checker's mistake about aborts. Three runs at scale 0.03 then failed badly, with hubs
+cut off. I had started 30 labs at once at idle priority, and in the one that I traced, a hub's disk writes took
+7 s and more. R18 cuts off a node that owes an acknowledgement for `grace` after a deadline, so the product kept
+its rule. It shows that a short deadline turns a slow disk into an outage.
+
+At full size it passed in 123 s: 73,940 tunnels, 16,471 faults, 10.1 million probes, none of 796,331 forbidden
+ones delivered, no reset, and longest gaps of 744 ms on UDP and 1,769 ms on TCP.
+
+A second full run, with seed 20270209, failed P3 twice: a gap of 3.6 s and a reset. Both vehicles had been away
+past the rotation's deadline, and came back while the majority was down. Each carried traffic for a few seconds,
+was cut off before it could acknowledge anything, and resynced. R18 allows that, and the checker's own P4 rule
+accepted both cut-offs. But its P3 exemption ended with the fault, on the assumption that a cut-off comes first.
+It now lasts until the node forwards again, only for a node that was really cut off, and at most
+`recovery_timeout`. The same history then passes, with gaps of 218 ms and 1,827 ms. The scenario is unchanged.

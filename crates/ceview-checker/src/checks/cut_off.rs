@@ -1,6 +1,6 @@
 //! P4, second half: a node is cut off only past a deadline, and then resyncs.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::Context;
 use crate::faults::Fault;
@@ -30,18 +30,23 @@ fn find_entitlement(
     (fault.blocks_control() && start <= end).then_some(start..=end)
 }
 
-/// Returns the time from which `node` may count as cut off or out of lease because of `fault`. The
-/// fault has to last past a deadline, and the node has to show the stop by the time it recovers.
-pub(super) fn find_exemption_start(
+/// Returns when `node` may count as cut off or out of lease because of `fault`. The fault has to last
+/// past a deadline, and the node has to show the stop by the time it recovers. The stop can come just
+/// after the fault, before the node has reached a controller, and lasts until it forwards again.
+pub(super) fn find_exemption(
     context: &Context,
     node: NodeIndex,
     fault: &Fault,
-) -> Option<Timestamp> {
+) -> Option<Range<Timestamp>> {
     let record = context.history.get_node(node);
     let mut stop_times = record.cut_off_times.iter().chain(&record.stop_times).peekable();
     stop_times.peek()?;
     let entitlement = find_entitlement(context, node, fault)?;
-    stop_times.any(|time| is_within(context, &entitlement, *time)).then_some(*entitlement.start())
+    let stopped_at = *stop_times.filter(|&&time| is_within(context, &entitlement, time)).min()?;
+    let mut later = record.events.iter().skip_while(|entry| entry.0 < stopped_at);
+    let resumed = later.find(|entry| entry.1 == NodeEvent::Forwarding(true));
+    let resumed_at = resumed.map_or(Timestamp::MAX, |entry| entry.0).min(*entitlement.end());
+    Some(*entitlement.start()..resumed_at.max(fault.end))
 }
 
 /// Returns whether `node` was cut off, and was entitled to be so at some time from `from` to `to`.

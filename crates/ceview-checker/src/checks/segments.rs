@@ -1,9 +1,10 @@
 //! Derives from the rules and the fault log when a flow has to work.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Context;
-use super::cut_off::find_exemption_start;
+use super::cut_off::find_exemption;
 use crate::history::{Delivery, FlowHistory};
 use crate::node::Credential;
 use crate::{FaultKind, Timestamp};
@@ -128,12 +129,14 @@ fn list_outages(context: &Context, ends: [u32; 2]) -> Vec<Outage> {
     let mut outages = Vec::new();
     for node in ends {
         for fault in context.history.iter_faults(node) {
-            let (end, stopped_at) = (fault.end, find_exemption_start(context, node, fault));
+            let stop = find_exemption(context, node, fault);
             if fault.blocks_tunnel(ends) {
                 let needs_controller = fault.kind != FaultKind::TunnelPartition;
-                let can_reset = fault.kind == FaultKind::NodeDown || stopped_at.is_some();
-                outages.push(Outage { start: fault.start, end, needs_controller, can_reset });
-            } else if let Some(start) = stopped_at {
+                let can_reset = fault.kind == FaultKind::NodeDown || stop.is_some();
+                let (start, end) = (fault.start, fault.end);
+                outages.push(Outage { start, end, needs_controller, can_reset });
+            }
+            if let Some(Range { start, end }) = stop {
                 outages.push(Outage { start, end, needs_controller: true, can_reset: true });
             }
         }

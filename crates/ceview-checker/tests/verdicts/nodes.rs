@@ -114,6 +114,7 @@ fn add_resync(mut fixture: Fixture) -> Fixture {
     fixture.add_node_event(45_500, GATEWAY, snapshot);
     fixture.add_node_event(45_500, GATEWAY, NodeEvent::Keys { active: 200, standby: None });
     fixture.add_node_event(45_501, GATEWAY, NodeEvent::Acked { generation: 9 });
+    fixture.add_node_event(45_502, GATEWAY, NodeEvent::Forwarding(true));
     fixture
 }
 
@@ -124,6 +125,20 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
         add_resync(create_cut_off(35_000, 40_600)).assert_fails(Promise::P4, "before any deadline");
     assert!(report.violation_counts.contains_key(&Promise::P3));
     create_cut_off(40_500, 40_600).assert_fails(Promise::P4, "did not resync");
+}
+
+#[test]
+fn cut_off_just_after_a_return_exempts_traffic_until_the_resync() {
+    let create_fixture = |stopped_ms: std::ops::Range<i64>| {
+        let mut fixture = add_resync(create_cut_off(45_400, 40_600));
+        fixture.add_delivery(STREAM_FLOW, false, 45_100, 45_101);
+        fixture.add(stopped_ms.start, Event::StreamReset { flow: STREAM_FLOW });
+        fixture.remove_deliveries(STREAM_FLOW, stopped_ms);
+        fixture
+    };
+    create_fixture(45_400..48_000).assert_passes();
+    let report = create_fixture(46_500..49_000).assert_fails(Promise::P3, "reset");
+    assert_eq!(report.violation_count, 2);
 }
 
 #[test]
