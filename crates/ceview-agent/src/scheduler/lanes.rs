@@ -26,8 +26,9 @@ impl Lane {
 
 /// Packets that have waited this long go before updates, which bounds the gap that a change adds.
 const MAX_PACKET_DELAY: Duration = Duration::from_millis(10);
-/// A lane with work gets a turn this often, whatever its priority.
-const MAX_TURN_INTERVAL: Duration = Duration::from_millis(10);
+/// Each lane gets this many turns in each `PERIOD`, whatever its priority. They take about 1 ms.
+const GUARANTEED_TURN_COUNTS: [u8; Lane::ALL.len()] = [32, 32, 32, 2, 1];
+const PERIOD: Duration = Duration::from_millis(10);
 
 pub struct Entry<T> {
     pub item: T,
@@ -36,13 +37,18 @@ pub struct Entry<T> {
 
 pub struct Lanes<T> {
     queues: [VecDeque<Entry<T>>; Lane::ALL.len()],
-    /// When each lane last had a turn.
-    served_at: [Instant; Lane::ALL.len()],
+    /// The guaranteed turns that each lane has left until `period_end`.
+    remaining_turn_counts: [u8; Lane::ALL.len()],
+    period_end: Instant,
 }
 
 impl<T> Lanes<T> {
     pub fn new(now: Instant) -> Self {
-        Self { queues: Default::default(), served_at: [now; _] }
+        Self {
+            queues: Default::default(),
+            remaining_turn_counts: Default::default(),
+            period_end: now,
+        }
     }
 
     pub fn push_back(&mut self, lane: Lane, item: T, queued_at: Instant) {
@@ -55,15 +61,17 @@ impl<T> Lanes<T> {
 
     /// Removes the entry whose turn is next.
     pub fn pop_next(&mut self, now: Instant) -> Option<(Lane, Entry<T>)> {
+        if now >= self.period_end {
+            (self.remaining_turn_counts, self.period_end) = (GUARANTEED_TURN_COUNTS, now + PERIOD);
+        }
         let oldest_packet = self.queues[Lane::Packets as usize].front();
         let is_overdue = oldest_packet.is_some_and(|it| it.queued_at + MAX_PACKET_DELAY <= now);
         let order = is_overdue.then_some(Lane::Packets).into_iter().chain(Lane::ALL);
         let mut candidates = order.filter(|&lane| !self.queues[lane as usize].is_empty());
-        let starved = candidates
-            .clone()
-            .find(|&lane| self.served_at[lane as usize] + MAX_TURN_INTERVAL <= now);
-        let lane = starved.or_else(|| candidates.next())?;
-        self.served_at[lane as usize] = now;
+        let guaranteed = candidates.clone().find(|&it| self.remaining_turn_counts[it as usize] > 0);
+        let lane = guaranteed.or_else(|| candidates.next())?;
+        let remaining_turn_count = &mut self.remaining_turn_counts[lane as usize];
+        *remaining_turn_count = remaining_turn_count.saturating_sub(1);
         Some((lane, self.queues[lane as usize].pop_front()?))
     }
 }
@@ -72,7 +80,7 @@ impl<T> Lanes<T> {
 mod tests {
     use super::*;
 
-    const TURN_DURATION: Duration = Duration::from_micros(100);
+    const TURN_DURATION: Duration = Duration::from_micros(10);
 
     /// Fills each of `busy_lanes`, and returns the lanes of the turns in the next `duration`.
     fn list_turns(busy_lanes: &[Lane], duration: Duration) -> Vec<Lane> {
@@ -86,28 +94,33 @@ mod tests {
         (0..turn_count).map(take_turn).collect()
     }
 
+    fn count_turns(turns: &[Lane], lane: Lane) -> usize {
+        turns.iter().filter(|&&it| it == lane).count()
+    }
+
+    fn get_guarantee(lane: Lane) -> usize {
+        GUARANTEED_TURN_COUNTS[lane as usize].into()
+    }
+
     #[test]
     fn updates_go_first_until_packets_are_overdue() {
         let turns = list_turns(&[Lane::Updates, Lane::Packets], 2 * MAX_PACKET_DELAY);
         let (before, after) = turns.split_at(turns.len() / 2);
-        let count_packets =
-            |turns: &[Lane]| turns.iter().filter(|&&it| it == Lane::Packets).count();
-        assert!(count_packets(before) <= 1, "{before:?}");
-        assert!(count_packets(after) >= after.len() - 2, "{after:?}");
+        assert_eq!(count_turns(before, Lane::Packets), get_guarantee(Lane::Packets));
+        assert_eq!(count_turns(after, Lane::Updates), get_guarantee(Lane::Updates));
     }
 
     #[test]
     fn no_lane_starves() {
-        let turns = list_turns(&Lane::ALL, 11 * MAX_TURN_INTERVAL);
+        let turns = list_turns(&Lane::ALL, 10 * PERIOD);
         for lane in Lane::ALL {
-            let turn_count = turns.iter().filter(|&&it| it == lane).count();
-            assert!(turn_count >= 10, "lane={lane:?} had turn_count={turn_count}");
+            assert!(count_turns(&turns, lane) >= 10 * get_guarantee(lane), "lane={lane:?}");
         }
     }
 
     #[test]
     fn initiations_wait_for_responses() {
-        let turns = list_turns(&[Lane::Initiations, Lane::Responses], 10 * MAX_TURN_INTERVAL);
-        assert!(turns.iter().filter(|&&it| it == Lane::Initiations).count() <= 10);
+        let turns = list_turns(&[Lane::Initiations, Lane::Responses], 10 * PERIOD);
+        assert_eq!(count_turns(&turns, Lane::Initiations), 10);
     }
 }
