@@ -89,6 +89,7 @@ README and the runbook on loopback, without systemd, and gave each command wrong
 | `token create` and the runbook said that an untagged token claims any imported name, which the first review had ended | reading | the texts | none |
 | `lab up` printed `export CEVIEW_CONFIG="..."` with Rust's quoting, in which a shell expands `$(...)` | reading | `shlex` | `a_shell_does_not_expand_a_quoted_path` |
 | `--deadline 300000y` is beyond JavaScript's `Date`, so formatting it threw on every refresh of the overview | use, then reading | clamped, as in the CLI | `page.test.js` |
+| `retire-ca` within 25 ms of `rotate-ca` was refused, with advice to start or remove a healthy controller that had not yet replaced its certificate | an existing test, which failed once in CI | the leader waits up to 2 s for the controllers that answer | `a_retirement_right_after_a_rotation_waits_for_the_new_certificates` |
 | The web page kept a policy's diff for the life of the tab, also across a restore, which reuses IDs | reading | kept for 30 s and one epoch | none |
 
 ### Checks that could pass wrongly

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use ceview_api::controllers::ReplicaStatus;
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::{Refusal, Stamp};
 use openraft::async_runtime::WatchReceiver;
@@ -12,7 +13,7 @@ use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResponse;
 use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{AdminError, LeaderRequest, LeaderResponse};
 use super::planning::{
@@ -28,6 +29,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 /// ...and its log is at most this many entries behind.
 pub const MAX_CURRENT_LAG: u64 = 200;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 type LeaderResult = Result<LeaderResponse, AdminError>;
 type WriteResult =
@@ -133,7 +136,7 @@ impl Replica {
                 self.change_authority(raft, |cluster| plan_rotation(cluster, &request)).await
             }
             LeaderRequest::RetireAuthorities => {
-                let statuses = self.collect_statuses().await;
+                let statuses = self.wait_for_new_certificates(raft).await?;
                 self.change_authority(raft, |cluster| plan_retirement(cluster, &statuses)).await
             }
         }
@@ -167,6 +170,25 @@ impl Replica {
         let mut statuses = self.collect_statuses().await;
         statuses.retain(|_, status| status.blocked_reason.is_none());
         find_current_controllers(raft).into_keys().filter(|id| statuses.contains_key(id)).collect()
+    }
+
+    /// Returns the statuses once each controller that answers uses the current authority, or after
+    /// `CERTIFICATE_TIMEOUT`. Controllers replace their certificates shortly after a rotation commits.
+    async fn wait_for_new_certificates(
+        &self,
+        raft: &Raft,
+    ) -> Result<BTreeMap<ControllerId, ReplicaStatus>, AdminError> {
+        let authority = self.read_current_cluster(raft).await?.authority;
+        let deadline = Instant::now() + CERTIFICATE_TIMEOUT;
+        loop {
+            let statuses = self.collect_statuses().await;
+            if statuses.values().all(|status| status.authority.name == authority.get_name())
+                || Instant::now() >= deadline
+            {
+                return Ok(statuses);
+            }
+            sleep(CERTIFICATE_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the cluster state with every committed entry applied.

@@ -1,7 +1,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
-use ceview_api::controllers::ControllerRole;
+use ceview_api::controllers::{ControllerRole, RotateAuthorityRequest};
 use ceview_api::{Client, Config};
 use ceview_controller::raft::{decode_snapshot, encode_snapshot};
 use ceview_rollout::Mesh;
@@ -241,6 +241,20 @@ fn the_authority_rotates_while_a_node_and_a_controller_are_away() {
         .block_on(cluster.connect(&[2]).with_timeout(SHORT_TIMEOUT).get_settings())
         .unwrap_err();
     assert!(error.to_string().contains("trust_anchors"), "{error}");
+}
+
+#[test]
+fn a_retirement_right_after_a_rotation_waits_for_the_new_certificates() {
+    let cluster = Cluster::start(3);
+    let client = cluster.connect(&[0]);
+    cluster.runtime.block_on(async {
+        for _ in 0..10 {
+            let replaces = client.get_cluster_status().await.unwrap().authority.name;
+            let request = RotateAuthorityRequest { replaces, lifetime_seconds: None };
+            client.rotate_authority(&request).await.unwrap();
+            client.retire_previous_authorities().await.unwrap();
+        }
+    });
 }
 
 #[test]
