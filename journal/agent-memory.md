@@ -28,6 +28,10 @@ The last binary had 11.0-11.2 MB when it was linked in place, stripped by `insta
 disk, where 0.1.0 had 14.0 MB. Nearly all of the agent's segment is resident, so the page cache can add
 little. No page is released or hidden: the agent just has fewer neighbours.
 
+`benchmarks/throughput.py` agrees: 11.2-11.5 MB against 14.7-15.2 MB in eleven alternating runs, with a
+median throughput of 2.25 against 2.23 Gbit/s and a range of 1.6 to 3.5. An agent with `--tun` has
+13.6-14.0 MB, of which 3.2 MB is anonymous. A clean release build took 158 s on 32 busy cores.
+
 ## What did not work
 
 - We expected the third row to gain 2 MB. A trace of page faults showed why it did not: generic functions

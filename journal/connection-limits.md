@@ -35,7 +35,8 @@ take 512. They now leave 768, and the API takes at most a quarter of a low limit
 
 Proxies and forwards accepted until `accept` failed. An established control connection kept working,
 which hid the fault. But when it closed, a waiting client took its descriptor during the backoff, and
-the node could not dial again.
+the node could not dial again. With a limit of 128 and 256 waiting clients, a node of version 0.1.0 was
+still offline 15 s after its controller had restarted.
 
 | option | objection |
 |---|---|

@@ -95,13 +95,7 @@ impl Site {
 
     /// Gives the router another public address, which also drops all of its mappings.
     pub fn rebind(&self) {
-        let number = self.number;
-        let script = format!(
-            "ip address del 203.0.{number}.2/24 dev wan
-             ip address add 203.0.{number}.3/24 dev wan
-             ip route replace default via 203.0.{number}.1"
-        );
-        self.router.run(|| run_script(&script));
+        replace_address(&self.router, "wan", &format!("203.0.{}", self.number));
     }
 
     /// Drops the router's UDP mappings and keeps its TCP mappings.
@@ -111,12 +105,16 @@ impl Site {
 
     /// Gives the host another address, as a modem does when it attaches to another network.
     pub fn replace_host_address(&self) {
-        let number = self.number;
-        let script = format!(
-            "ip address del 192.168.{number}.2/24 dev eth0
-             ip address add 192.168.{number}.3/24 dev eth0
-             ip route replace default via 192.168.{number}.1"
-        );
-        self.host.run(|| run_script(&script));
+        replace_address(&self.host, "eth0", &format!("192.168.{}", self.number));
     }
+}
+
+/// Moves `device` from host 2 to host 3 of the /24 network `prefix`.
+fn replace_address(namespace: &Namespace, device: &str, prefix: &str) {
+    let script = format!(
+        "ip address del {prefix}.2/24 dev {device}
+         ip address add {prefix}.3/24 dev {device}
+         ip route replace default via {prefix}.1"
+    );
+    namespace.run(|| run_script(&script));
 }
