@@ -32,6 +32,9 @@ little. No page is released or hidden: the agent just has fewer neighbours.
 median throughput of 2.25 against 2.23 Gbit/s and a range of 1.6 to 3.5. An agent with `--tun` has
 13.6-14.0 MB, of which 3.2 MB is anonymous. A clean release build took 158 s on 32 busy cores.
 
+Those builds used LLD, Rust's default on x86-64 Linux. GNU ld gave 11.3 MB, but it puts the constants into
+the second executable segment. No ARM build was measured.
+
 ## What did not work
 
 - We expected the third row to gain 2 MB. A trace of page faults showed why it did not: generic functions
