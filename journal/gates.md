@@ -17,6 +17,41 @@ then completes without an `enforced` time; it keeps waiting while a replica is s
 replica's nodes are up and a fifth of the fleet. And a node that leaves an update unanswered for 10 s is
 offline whatever its heartbeat timeout, which costs no extra bytes and bounds the wait of a wave.
 
+## `enforced` waits for a cohort
+
+With 8,800 churning gateways, a rotation was called `enforced` after 92 s and a renumber after 77 s, and a
+rule change for every node never was. The gate asked that no reachable node be behind at one instant. About
+40 gateways return each second, each needs seconds to go through the steps, and some drop off again midway.
+
+| option | result |
+|---|---|
+| Call a returning node live only once it has caught up | Changes what `live` means in every list and metric, and a node with a full disk would never be live |
+| Wait only for the nodes that were live at the start | A node that returns 1 ms after the start would be ignored even on a quiet mesh |
+| Wait for all during the first `step_timeout`, then for those that have stayed reachable | Chosen. A quiet mesh behaves as before, and the set only shrinks |
+
+Shrinking the set is not enough. A returning node's switch is a wave that its peers have to acknowledge,
+and those are in the cohort, so only the waves that switch a member of the cohort count. A rule change that
+has completed stays in the same table, and gets its time later.
+
+`freight-cellular.toml` at scale 0.05 does not show the fault: 13.2 s and 10.6 s before, 13.2 s and 10.2 s
+after, because only 2 gateways return each second. The runs below use 2,200 gateways among 3,760 nodes,
+online for 40 s and offline for 20 s on average, which gives the full fleet's rate.
+
+| seconds to `enforced`, three seeds | before | after |
+|---|---|---|
+| rotation | 36.0, 36.7, 44.3 | 17.0, 15.1, 17.9 |
+| renumber | 30.9, 21.4, 39.7 | 14.0, 11.1, 12.1 |
+| rule changes that got a time, of 149 | 1, 0, 0 | 149, 149, 149 |
+| their median | | 10.2, 10.1, 10.1 |
+| their maximum | | 18.0, 14.3, 16.6 |
+
+The floor is the 10 s after which a silent node is offline. The runs had idle priority on a saturated
+machine. One of each version failed P3, with its probe sender 1.6 s and 2.2 s late; P5 held in all.
+
+The new tests also found two early reports. A repeated policy affects no node, and was `enforced` at once if
+the first had already completed past a silent node. A revocation was `enforced` while a live peer had not
+acknowledged an earlier drop of their peering, because that peer was not in the revocation's audience.
+
 ## An abort is not a renumber with the labels swapped
 
 The first idea was to reverse `old` and `new` and run accept, switch and retire again. Counterexample:

@@ -30,6 +30,10 @@ Release 0.1.0 wrote 1,563 logs with their final states: 1,500 simulation seeds, 
 tests, including the new ones that fail on it. The new code replays each to the same bytes. Eight of
 them are the sample `replay-v1.bin`.
 
+Three real 0.1.0 controllers with 20 nodes were upgraded one at a time, with a rule change, a rotation
+and a renumber at each stage, under old and new leaders. No node resynced, and the state became version
+2 only after the third.
+
 ## What version 2 changes
 
 **A token claims only a row with exactly its tags.** Before, a row needed only to include them, so a
@@ -44,8 +48,8 @@ within a second, and in the simulation an enrollment that committed twice brough
 ID. Each removed node now stays for `offline_deadline`. After that, a node that never got a view and
 still has a valid token can enroll its key again, as it could a fresh one. In 2 of 100,000 seeds a
 restore then went back to the first ID; the node refuses that, and needs a replacement token. IDs are not reused. An offline peer can receive the removal and
-the new owner of an ID in one update, and would keep the old owner's flows. What remains is 8 bytes of
-memory in the node table for each ID, and nothing in a snapshot. The quarantine of freed addresses grew
+the new owner of an ID in one update, and would keep the old owner's flows. What remains for each ID
+is an empty slot in a few tables that are indexed by it, and nothing in a snapshot. The quarantine of freed addresses grew
 in the same way in a /10, and now keeps between 65,536 and 131,072 of them.
 
 **Invalid tokens are deleted** by two passes a week apart on the replicated clock. Deleting at expiry

@@ -11,6 +11,9 @@ use tokio::sync::watch;
 
 use crate::mailbox::{Mailbox, MailboxClosed};
 
+/// The mailboxes of deleted nodes are dropped once in this many node IDs.
+const PRUNE_INTERVAL: usize = 1024;
+
 /// The mailbox of the newest connection of each node, by node ID.
 #[derive(Default)]
 struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
@@ -106,6 +109,11 @@ impl SharedState {
         if let Admission::Accept(session, _) = &admission {
             let index = session.node_id().0 as usize;
             let mailboxes = &mut self.mailboxes.lock().0;
+            if (index + 1) / PRUNE_INTERVAL > mailboxes.len() / PRUNE_INTERVAL {
+                for (mailbox, node_id) in mailboxes.iter_mut().zip((0..).map(NodeId)) {
+                    mailbox.take_if(|_| mesh.get_node(node_id).is_none());
+                }
+            }
             mailboxes.resize(mailboxes.len().max(index + 1), None);
             if let Some(previous) = mailboxes[index].replace(mailbox.clone()) {
                 previous.close(MailboxClosed::Superseded);

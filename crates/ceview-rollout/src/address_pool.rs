@@ -160,3 +160,22 @@ impl AddressPool {
 pub(crate) fn overlaps(first: Ipv4Net, second: Ipv4Net) -> bool {
     first.contains(&second) || second.contains(&first)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_quarantine_keeps_the_addresses_that_were_freed_last() {
+        let mut pool = AddressPool::default();
+        let get_address = |index| Ipv4Addr::from_bits(u32::MAX - index as u32);
+        for index in 0..=MAX_QUARANTINE_COUNT {
+            pool.trim_quarantine();
+            assert_eq!(pool.quarantine.len(), index);
+            pool.release(get_address(index), ClusterTime(index as u64));
+        }
+        pool.trim_quarantine();
+        let expected = (MAX_QUARANTINE_COUNT / 2 + 1..=MAX_QUARANTINE_COUNT).rev().map(get_address);
+        assert!(pool.quarantine.keys().copied().eq(expected));
+    }
+}

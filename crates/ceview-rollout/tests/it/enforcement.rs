@@ -113,3 +113,19 @@ fn a_revocation_is_not_enforced_before_a_live_peer_has_acked_an_earlier_drop() {
     fleet.take_offline("scanner-1");
     assert!(is_enforced(&fleet, id));
 }
+
+#[test]
+fn only_the_newest_complete_changes_wait_for_a_live_node_that_never_acks() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.step_timeout = Duration::ZERO);
+    fleet.freeze("scanner-1");
+    let ids =
+        Vec::from_iter((1..=1030).map(|port| {
+            fleet.apply_grants(&[("tag:scanner", "tag:server", &format!("udp:{port}"))])
+        }));
+    fleet.run_for(SECOND);
+    fleet.bring_online("scanner-1");
+    fleet.run_for(SECOND);
+    let enforced_ids = Vec::from_iter(ids.iter().copied().filter(|&id| is_enforced(&fleet, id)));
+    assert_eq!(enforced_ids, ids[ids.len() - 1024..]);
+}
