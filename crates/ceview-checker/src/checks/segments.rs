@@ -16,6 +16,8 @@ const MIN_STREAM_TIMEOUT: Duration = Duration::from_secs(300);
 struct Outage {
     start: Timestamp,
     end: Timestamp,
+    /// `recovery_timeout` counts from here, also if a cut-off lasts until a later `end`.
+    fault_end: Timestamp,
     /// An end may need a lease or a resync afterwards.
     needs_controller: bool,
     /// An end restarts, is cut off or loses its lease, which can reset its connections.
@@ -77,17 +79,21 @@ fn split_at_outages(
 ) {
     let (history, flow) = (context.history, record.get_declaration());
     let first_contact = record.deliveries[0].iter().find(|one| one.sent_at >= opened_at);
-    let (mut start, mut needs_controller) = (opened_at, true);
+    let (mut start, mut recovery_start, mut needs_controller) = (opened_at, opened_at, true);
     // The start of the first outage since the last delivery, and whether TCP has to survive them.
     let (mut stalled_at, mut is_connected) = (None, false);
-    let last = Outage { start: closed_at, end: Timestamp::MAX, needs_controller, can_reset: true };
+    let end = Timestamp::MAX;
+    let last = Outage { start: closed_at, end, fault_end: end, needs_controller, can_reset: true };
     for outage in outages.iter().filter(|outage| outage.start < closed_at).chain([&last]) {
         let end = outage.start - history.clock_error;
         if start < end {
             let deadline = match needs_controller {
-                true => history.get_recovery_deadline(&[flow.source, flow.destination], start),
-                false => start + history.run.recovery_timeout,
-            };
+                true => {
+                    history.get_recovery_deadline(&[flow.source, flow.destination], recovery_start)
+                }
+                false => recovery_start + history.run.recovery_timeout,
+            }
+            .max(start);
             let connected_since = stalled_at.filter(|_| is_connected);
             let segment = Segment { start, deadline, end, connected_since };
             let deliveries = &record.deliveries[usize::from(flow.has_replies)];
@@ -98,6 +104,9 @@ fn split_at_outages(
             needs_controller = first_contact.is_none_or(|first| first.delivered_at > end);
         }
         is_connected &= !outage.can_reset;
+        if outage.fault_end > recovery_start {
+            recovery_start = outage.fault_end + history.clock_error;
+        }
         if outage.end > start {
             start = outage.end + history.clock_error;
             needs_controller |= outage.needs_controller;
@@ -129,15 +138,21 @@ fn list_outages(context: &Context, ends: [u32; 2]) -> Vec<Outage> {
     let mut outages = Vec::new();
     for node in ends {
         for fault in context.history.iter_faults(node) {
-            let stop = find_exemption(context, node, fault);
+            let (fault_end, stop) = (fault.end, find_exemption(context, node, fault));
             if fault.blocks_tunnel(ends) {
                 let needs_controller = fault.kind != FaultKind::TunnelPartition;
                 let can_reset = fault.kind == FaultKind::NodeDown || stop.is_some();
                 let (start, end) = (fault.start, fault.end);
-                outages.push(Outage { start, end, needs_controller, can_reset });
+                outages.push(Outage { start, end, fault_end, needs_controller, can_reset });
             }
             if let Some(Range { start, end }) = stop {
-                outages.push(Outage { start, end, needs_controller: true, can_reset: true });
+                outages.push(Outage {
+                    start,
+                    end,
+                    fault_end,
+                    needs_controller: true,
+                    can_reset: true,
+                });
             }
         }
     }

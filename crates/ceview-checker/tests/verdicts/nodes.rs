@@ -142,6 +142,15 @@ fn cut_off_just_after_a_return_exempts_traffic_until_the_resync() {
 }
 
 #[test]
+fn late_resync_does_not_extend_recovery_timeout() {
+    let mut fixture = add_resync(create_cut_off(40_500, 40_600));
+    fixture.remove_events(45_502..45_503, |event| matches!(event, Event::Node { .. }));
+    fixture.add_node_event(49_500, GATEWAY, NodeEvent::Forwarding(true));
+    fixture.remove_deliveries(STREAM_FLOW, 46_000..54_000);
+    fixture.assert_fails(Promise::P3, "");
+}
+
+#[test]
 fn later_cut_off_does_not_exempt_an_early_retirement() {
     add_resync(create_cut_off(40_500, 33_000)).assert_fails(Promise::P4, "server retired its key");
 }
