@@ -20,8 +20,9 @@ use super::types::{ControllerId, LogId, Raft, Vote, get_proposer_vote};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An old disk from when this controller was the only voter names nobody to probe. It listens for
-/// this long, in which a leader of a since grown cluster connects several times.
-const SOLE_VOTER_WAIT: Duration = Duration::from_millis(300);
+/// this many election timeouts. In them a since grown cluster connects to it, even if the cluster
+/// has just lost its leader.
+const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 /// How long a recovery is blocked before it logs that, and between repetitions.
 const REPORT_DELAY: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
@@ -120,6 +121,7 @@ impl Replica {
     async fn find_constraints(&self, before_raft: bool) -> Result<Constraints> {
         let mut recovery = Recovery::new(self.id, self.answer_probe(self.id).probe);
         let is_sole_voter = recovery.decide().is_some();
+        let sole_voter_wait = self.options.election_timeout * SOLE_VOTER_TIMEOUT_COUNT;
         let start = Instant::now();
         let mut next_report = start + REPORT_DELAY;
         let (mut contacts, mut contacted) = (FuturesUnordered::new(), BTreeSet::new());
@@ -131,7 +133,7 @@ impl Replica {
             // Even a sole voter hears from each known peer, or fails to, before it decides.
             let has_tried_all = peers.iter().all(|id| failures.contains_key(id));
             let may_decide =
-                !is_sole_voter || (has_tried_all && start.elapsed() >= SOLE_VOTER_WAIT);
+                !is_sole_voter || (has_tried_all && start.elapsed() >= sole_voter_wait);
             if let Some(constraints) = recovery.decide().filter(|_| may_decide) {
                 return Ok(constraints);
             }

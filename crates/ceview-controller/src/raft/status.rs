@@ -83,7 +83,9 @@ impl Replica {
         warnings.extend(
             controllers.iter().filter_map(|controller| describe_problem(controller, leader)),
         );
-        let is_settled = !super::leader::is_joint(membership.membership())
+        // A controller that has just joined first replays the memberships from before its own.
+        let is_settled = membership.membership().get_node(&self.id).is_some()
+            && !super::leader::is_joint(membership.membership())
             && self.machine.read_cluster().membership == membership;
         let is_announced = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
         // Each controller installs new certificates shortly after it has applied them.

@@ -187,6 +187,18 @@ fn a_disk_from_when_the_controller_was_alone_does_not_form_its_own_cluster() {
 }
 
 #[test]
+fn a_disk_from_when_the_controller_was_alone_waits_out_an_election() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-disk"));
+    cluster.grow_to(3);
+    cluster.save_policy(&[0], 1);
+    cluster.kill(&[0]);
+    start_from_old_disk(&mut cluster, 0);
+    cluster.assert_policy(&ALL, 1);
+}
+
+#[test]
 fn a_controller_that_missed_compacted_entries_installs_a_snapshot() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&ALL);
