@@ -90,7 +90,12 @@ README and the runbook on loopback, without systemd, and gave each command wrong
 | `lab up` printed `export CEVIEW_CONFIG="..."` with Rust's quoting, in which a shell expands `$(...)` | reading | `shlex` | `a_shell_does_not_expand_a_quoted_path` |
 | `--deadline 300000y` is beyond JavaScript's `Date`, so formatting it threw on every refresh of the overview | use, then reading | clamped, as in the CLI | `page.test.js` |
 | `retire-ca` within 25 ms of `rotate-ca` was refused, with advice to start or remove a healthy controller that had not yet replaced its certificate | an existing test, which failed once in CI | the leader waits up to 2 s for the controllers that answer | `a_retirement_right_after_a_rotation_waits_for_the_new_certificates` |
+| A controller on a disk from when it was the only voter led alone after 300 ms, and served an old policy to a linearizable read | an existing test, at idle priority beside a 40,000-node run | it listens for two election timeouts, so a lone controller starts 1.5 s later. A longer stall or a partition remains a documented limit | `a_disk_from_when_the_controller_was_alone_waits_for_stalled_peers` |
+| `controller status --wait` called a cluster healthy without the controller that had just joined. Inferred cause: that controller answered while it replayed an earlier membership | the same run | a controller outside its own membership is not settled | none that fails reliably |
 | The web page kept a policy's diff for the life of the tab, also across a restore, which reuses IDs | reading | kept for 30 s and one epoch | none |
+
+The first guess for the stale read, and the message of `1cc5d08`, blame an election. That is wrong: a test that
+restarted the leader passed without the fix, because the others keep dialing it. They had stalled.
 
 ### Checks that could pass wrongly
 
@@ -118,6 +123,8 @@ An expectation's `within` is still a soft limit: a read that waits for a majorit
 | `5f5fbbf` | The oracle's P5 exempts the nodes that a change went on without | No, because `enforced` claims less. The wait for revoked peers also passed for deleted ones, and was tightened |
 | `5881ab5`, `846d763` | The simulation follows the retention of removed nodes and the suspension of flows | Yes |
 | `8afa234` | The black-box check lets a finished change gain its `enforced` time | Yes: once, and no other field may change |
+| `1b61b15` | The black-box check pauses a node in its own rotation | Stricter |
+| `bfe3cb4` | A cut-off just after its fault exempts traffic until the resync | **No:** every cut-off node got a second `recovery_timeout`. It counts from the end of the fault again (`late_resync_does_not_extend_recovery_timeout`) |
 | `a86fee3` | The test of the handshake budget went with the budget | Yes: the lanes' tests check the same priority, and starvation |
 | `e7c89ba` | A property test of `edited_services` | It covered only added rules, and now covers removed ones |
 

@@ -73,8 +73,8 @@ million states.
 - **A disk from when the controller was the only voter names nobody to probe.** It would lead alone. No
   rule can be safe here without giving up single-voter clusters. It listens for 300 ms, in which a real
   leader connects several times, and probes whoever calls. A process test covers the reachable case; a
-  partitioned one remains a documented limit. The 300 ms proved too short: no leader connects during an
-  election, which a restart of the leader itself causes. It is two election timeouts now (`code-review.md`).
+  partitioned one remains a documented limit. That process test failed on an overloaded machine, so the
+  300 ms are two election timeouts now (`code-review.md`).
 - **Holding the entry.** The first rule needs a controller to receive entries while its acknowledgements
   do not count, which openraft has no mode for. The controller instead asks the leader to commit a fence
   while it refuses all Raft messages, and uses the fence's log ID as its minimum log. Both paths then end

@@ -20,8 +20,8 @@ use super::types::{ControllerId, LogId, Raft, Vote, get_proposer_vote};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An old disk from when this controller was the only voter names nobody to probe. It listens for
-/// this many election timeouts. In them a since grown cluster connects to it, even if the cluster
-/// has just lost its leader.
+/// this many election timeouts, which outlast any stall that a since grown cluster tolerates in its
+/// leader.
 const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 /// How long a recovery is blocked before it logs that, and between repetitions.
 const REPORT_DELAY: Duration = Duration::from_secs(2);

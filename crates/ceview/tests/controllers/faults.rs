@@ -187,14 +187,20 @@ fn a_disk_from_when_the_controller_was_alone_does_not_form_its_own_cluster() {
 }
 
 #[test]
-fn a_disk_from_when_the_controller_was_alone_waits_out_an_election() {
+fn a_disk_from_when_the_controller_was_alone_waits_for_stalled_peers() {
     let mut cluster = Cluster::new();
     cluster.create(0, "init --range 10.10.0.0/16");
     copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-disk"));
     cluster.grow_to(3);
     cluster.save_policy(&[0], 1);
     cluster.kill(&[0]);
-    start_from_old_disk(&mut cluster, 0);
+    copy_directory(&cluster.get_path("old-disk"), &cluster.get_data_directory(0));
+    cluster.edit_config(0, |text| text.replace("\"900ms\"", "\"4s\""));
+    (1..3).for_each(|machine| cluster.send_signal(machine, Signal::STOP));
+    cluster.spawn(0);
+    let client = cluster.connect(&[0]).with_timeout(SHORT_TIMEOUT);
+    cluster.runtime.block_on(client.get_policy()).unwrap_err();
+    (1..3).for_each(|machine| cluster.send_signal(machine, Signal::CONT));
     cluster.assert_policy(&ALL, 1);
 }
 
