@@ -98,14 +98,15 @@ impl SharedState {
     }
 
     /// Decides on `request`. If it is accepted, `mailbox` receives every later notice for it.
+    /// `mesh` is this state's guard, which one caller can keep for many requests.
     pub(crate) fn admit(
         &self,
+        mesh: &RwLockReadGuard<'_, Mesh>,
         request: &AdmissionRequest,
         replica: ReplicaId,
         mailbox: &Arc<Mailbox>,
     ) -> Admission {
-        let mesh = self.read();
-        let admission = request.admit(&mesh, replica);
+        let admission = request.admit(mesh, replica);
         if let Admission::Accept(session, _) = &admission {
             let index = session.node_id().0 as usize;
             let mailboxes = &mut self.mailboxes.lock().0;

@@ -29,8 +29,7 @@ pub async fn admit(
     socket.set_nodelay(true)?;
     let (node, hello) =
         timeout(HELLO_TIMEOUT, receive_hello(server, socket)).await.context("no Hello")??;
-    drop(permit);
-    timeout(ADMISSION_TIMEOUT, negotiate(server, node, hello))
+    timeout(ADMISSION_TIMEOUT, negotiate(server, node, hello, permit))
         .await
         .context("admission timed out")?
 }
@@ -56,14 +55,19 @@ async fn negotiate(
     server: &Arc<Server>,
     mut node: AcceptedNode,
     hello: Hello,
+    permit: OwnedSemaphorePermit,
 ) -> anyhow::Result<Connection> {
+    let mut permit = Some(permit);
     let heartbeat_timeout = hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT);
     let mut request = AdmissionRequest::new(hello, node.identity_key);
     let mailbox = Arc::new(Mailbox::default());
     let mut is_up_to_date = false;
     let mut rejection = Rejection::Unavailable;
     for _ in 0..MAX_ROUND_COUNT {
-        match decide(server, &request, &mailbox).await? {
+        let admission = server.admitter.admit(&request, &mailbox).await?;
+        // Held until the first decision, so that handshakes start no faster than nodes are admitted.
+        drop(permit.take());
+        match admission {
             Admission::Accept(session, output) => {
                 node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
                 return Ok(Connection::new(node, session, output, mailbox, heartbeat_timeout));
@@ -102,15 +106,4 @@ async fn negotiate(
     node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
     node.stream.close().await?;
     Err(rejection.into())
-}
-
-async fn decide(
-    server: &Arc<Server>,
-    request: &AdmissionRequest,
-    mailbox: &Arc<Mailbox>,
-) -> anyhow::Result<Admission> {
-    let _permit = server.admissions.acquire().await?;
-    let (server, request, mailbox) = (server.clone(), request.clone(), mailbox.clone());
-    let admit = move || server.state.admit(&request, server.replica_id, &mailbox);
-    Ok(tokio::task::spawn_blocking(admit).await?)
 }

@@ -1,5 +1,6 @@
 //! Serves nodes from this replica's applied state: one task for each connection.
 
+mod admitter;
 mod batcher;
 mod connection;
 mod handshake;
@@ -15,13 +16,12 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::raft::Replica;
 use crate::state::SharedState;
+use admitter::Admitter;
 use batcher::Batcher;
 use rebalance::Redirects;
 
 /// Admission control (R13): further clients wait in the kernel's accept queue.
 const MAX_HANDSHAKE_COUNT: usize = 512;
-/// Admissions wait for the state lock on blocking threads, so only a few run at once.
-const MAX_ADMISSION_COUNT: usize = 2;
 /// File descriptors that node connections leave for Raft, storage and the API.
 const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -35,7 +35,7 @@ struct Server {
     batcher: Batcher,
     /// Whether this replica's proposals commit. Without that, its nodes are better off elsewhere.
     is_healthy: watch::Receiver<bool>,
-    admissions: Semaphore,
+    admitter: Admitter,
     redirects: Redirects,
 }
 
@@ -50,6 +50,7 @@ pub async fn serve(
 ) {
     let replica_id = ReplicaId::new(&advertised_address, rand::random());
     let (batcher, is_healthy, commit_loop) = Batcher::new(replica.clone(), replica_id);
+    let (admitter, admit_loop) = Admitter::new(state.clone(), replica_id);
     let server = Arc::new(Server {
         acceptor,
         state,
@@ -57,11 +58,12 @@ pub async fn serve(
         replica_id,
         batcher,
         is_healthy,
-        admissions: Semaphore::new(MAX_ADMISSION_COUNT),
+        admitter,
         redirects: Redirects::default(),
     });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
+    tasks.spawn(admit_loop);
     tasks.spawn(rebalance::watch_loads(server.clone()));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
