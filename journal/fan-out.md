@@ -32,25 +32,41 @@ backlogs are written after the last notice. Three alternating runs, at a load av
 **Responders first** in the agent's handshake budget is in `crypto-budget.md`, and shedding stale
 initiations is in `handshake-pacing.md`. Without them the mesh collapsed at 10,000 nodes.
 
+**Revalidating only what a change names.** After a rule change, each of 220,000 flow entries evaluated the
+rules on its next packet, from cold memory: about 1 core-second for each change in a profile, and a timer
+on every node to reset idle connections. An update now lists the services of its rules. An entry that saw
+the previous version and has another port keeps its verdict, and the timer is set only for TCP rules. A
+small delta is also applied in place, where it used to sort the node's rules. The functions left the
+profile. Their effect on p99 is within the 15 ms by which runs differ, since most of that work came later.
+
+**A faster state machine.** On saturated cores the accept step of a renumber took 300 ms before its first
+notice, and rule changes waited behind it. Three alternating runs of `cargo bench -p ceview-rollout`, at a
+load average near 50. Each row has its own change, except that the sorted vectors help the last three:
+
+| time to the first notice, ms | change | before | after |
+|---|---|---|---|
+| rule change for every node | one pass over the nodes for each selector, so that cache misses overlap | 6.8-8.6 | 2.6-5.0 |
+| renumber, switch | peerings in sorted vectors; a stable radix sort of the deliveries | 36-55 | 20-24 |
+| renumber, accept | also a flag vector in place of a hash set of 700,000 recipients | 54-74 | 37-43 |
+| rotation, switch | also a flag vector in place of a bitmap | 76-105 | 42-98 |
+
+An index from tag to nodes was the planned fix for the first row. It would have been one more invariant in
+replicated state, and the loop order gave most of its gain.
+
 ## What stands between the figures and the targets
 
-A profile of the first three seconds of a rotation (10,000 nodes on 8 cores) had 2% idle time and no
-symbol of this project above 1.5%: 54% in the nodes, 20% in the five state machines, 10% in the node
-connections, and 6% in the kernel zeroing new pages. On one machine a step of a rotation or renumber is
-CPU-bound, and a host's 4,750 nodes share one FIFO run queue with their packets. That is the likely cause
-of the gaps of 0.4-0.7 s: the same workload had a gap of 88 ms on 100 machines, and 4,000 nodes on one
-machine had 73-89 ms.
+A profile of one rule change in steps of 10 ms: the request, the commit and the state machine take 25-35 ms.
+The controllers then use 13-16 cores for 65 ms, which is 26 µs for each node and what a bare broadcast
+needs. The hosts get the other 12-15 cores, about what their packets need, and finish 40-50 ms later. On one
+machine the probes and the fan-out compete for the same cores.
 
-Applying large updates under the handshake budget would let packets pass them. It was not built: each
-grant costs two passes through the run queue, which would lengthen a renumber that already misses its
-1 s, and it would help only hosts of thousands of nodes.
+A renumber starts 5 s after the rotation has switched, when the tunnels' handshakes still use 6-8 cores.
+Those are X25519 in the engine's portable code. The engine has no interface for a faster implementation.
 
 Turning huge pages off in every process made the median p99 161 ms against 142 ms (one run each), so
-hosts keep them.
+hosts keep them. The gaps in traffic are in `host-scheduler.md`.
 
 ## Considered and left
 
-- The 7 ms before the first notice of a rule change is three cache misses for each node, to read its
-  tags. An index from tag to nodes would remove most of it, for one more invariant in replicated state.
 - Encoding a frame once for each class of nodes saves about 0.1 µs of the 10 µs that a write costs. The
   delta is shared, and its encoding is not.

@@ -1,0 +1,56 @@
+# Scheduling thousands of nodes in one process
+
+## Problem
+
+At 40,000 nodes the longest gap in allowed traffic was 487-671 ms against a target of 100 ms, and 88 ms on
+100 machines. Each node was one tokio task. A step of a rotation or renumber wakes all 4,750 nodes of a
+host, and a probe passes that first-in, first-out queue three times. A hub was worse off: it read 16
+datagrams and went to the back. On a machine that compilers also used, the hub with 9,475 peers fell 4 s
+behind, and the run failed P3 with 1,058 violations.
+
+## Options
+
+| option | result |
+|---|---|
+| Large updates under the handshake semaphore | Not built. Each grant costs two more passes through the same queue |
+| Own worker threads beside tokio's I/O thread | Not built. Every packet would cross threads, also in a single agent |
+| One tokio task for each worker, which takes turns from a queue for each class of work | Chosen |
+
+A node's sources already had a waker each, so a waker now names a lane. The lanes replace the semaphore's
+two priorities, and its step counts became a weight: a hub stays at the front of a lane for more turns. A
+lane that reaches the front while its node runs in another lane is served by the same worker right
+afterwards. Without that, a flooded hub would never be free for an update.
+
+## Measurements
+
+A shortened freight run at 40,000 nodes on an idle 32-core machine, one run for each row. Rule-change
+times vary by about 15 ms between equal runs, so only the gap is a clear result.
+
+| variant | longest gap, ms | rule change p99, median, ms | renumber, s |
+|---|---|---|---|
+| tokio's queue (three runs) | 487-671 | 119-145 | 1.04-1.34 |
+| lanes, packets overdue after 10 ms | 116 | 122 | 1.10 |
+| an idle worker is woken only for 8 entries for each busy one | 108 (while profiled) | 146 | 1.65 |
+| that, without prefetching the node's struct | 122 | 127 | 0.91 |
+| that, with packets overdue after 25 ms | 125 | 106 | 1.43 |
+| that, with 6 workers for each host and not 4 | 153 | 118 | 1.75 |
+
+## Wrong guesses
+
+- **Prefetching.** A packet costs about 38 µs of CPU on these hosts, against 1 µs for the warm data plane alone, and the
+  cipher is 2% of it. We expected loading the node's struct in one go to hide a third of the cache misses.
+  They are spread over some fifty functions and the kernel, and the prefetch gained nothing measurable.
+- **Fewer wakeups.** Waking idle workers is a fifth of a host's CPU time, but only while cores are idle.
+- **A share of time against starvation.** The first version gave each lane 0.5 ms in 5 ms, and counted it
+  after the turn. All four workers then chose the same starved lane at once, and gaps stayed at 300-870 ms
+  on 8-core machines. The second gave one turn in 10 ms, which a reader showed to be 47 s for a host's acks
+  under a lasting packet overload. Each lane now has a number of turns that is counted when it is chosen.
+- **Lower priority for other work is no substitute for an idle machine.** Compilers under `SCHED_IDLE` still
+  took 8 to 12 of 32 cores, and equal 8-core virtual machines differed by a factor of three.
+
+## What is left
+
+The longest gap is nearly always on the largest hub. Each key step polls all its tunnels in one call,
+which takes 25-35 ms for 8,000 tunnels in `cargo bench -p ceview-tunnel`, and longer among saturated cores.
+The probe interval adds 20 ms, and the lab's own sender was up to 36-49 ms late. Spreading that call over
+several turns would leave sessions on a retired key alive after the ack, so it was not done.
