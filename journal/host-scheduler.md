@@ -35,6 +35,15 @@ times vary by about 15 ms between equal runs, so only the gap is a clear result.
 | that, with packets overdue after 25 ms | 125 | 106 | 1.43 |
 | that, with 6 workers for each host and not 4 | 153 | 118 | 1.75 |
 
+The 25 ms row was worth repeating, because during a fan-out the controllers leave the hosts about as much
+CPU as their packets need. Overdue packets then go first, and the updates wait until the fan-out has ended.
+Alternating runs of 20 changes each, with the faster state machine of `fan-out.md`:
+
+| packets are overdue after | rule change p99, median and worst, ms | longest gap, ms | renumber, s |
+|---|---|---|---|
+| 10 ms | 119, 170; 104, 142 | 154; 126 | 0.97; 0.91 |
+| 30 ms (chosen) | 87, 107; 82, 109 | 143; 164 | 0.81; 0.85 |
+
 ## Wrong guesses
 
 - **Prefetching.** A packet costs about 38 µs of CPU on these hosts, against 1 µs for the warm data plane alone, and the

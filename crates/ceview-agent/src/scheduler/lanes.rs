@@ -25,7 +25,7 @@ impl Lane {
 }
 
 /// Packets that have waited this long go before updates, which bounds the gap that a change adds.
-const MAX_PACKET_DELAY: Duration = Duration::from_millis(10);
+const MAX_PACKET_DELAY: Duration = Duration::from_millis(30);
 /// Each lane gets this many turns in each `PERIOD`, whatever its priority. They take about 1 ms.
 const GUARANTEED_TURN_COUNTS: [u8; Lane::ALL.len()] = [32, 32, 32, 2, 1];
 const PERIOD: Duration = Duration::from_millis(10);
@@ -106,8 +106,9 @@ mod tests {
     fn updates_go_first_until_packets_are_overdue() {
         let turns = list_turns(&[Lane::Updates, Lane::Packets], 2 * MAX_PACKET_DELAY);
         let (before, after) = turns.split_at(turns.len() / 2);
-        assert_eq!(count_turns(before, Lane::Packets), get_guarantee(Lane::Packets));
-        assert_eq!(count_turns(after, Lane::Updates), get_guarantee(Lane::Updates));
+        let period_count = MAX_PACKET_DELAY.div_duration_f64(PERIOD).round() as usize;
+        assert_eq!(count_turns(before, Lane::Packets), period_count * get_guarantee(Lane::Packets));
+        assert_eq!(count_turns(after, Lane::Updates), period_count * get_guarantee(Lane::Updates));
     }
 
     #[test]
