@@ -145,6 +145,8 @@ first. Suspending the host process for 30 ms of every 100 did, in alternating ru
 | skips | 3 | all fail, with 80% to 86% of the required probes |
 | catches up | 3 | all pass |
 
+At `1cc5d08` the same command passed all 483 tests in 821 s, again on cores that other work shared.
+
 ### Structure
 
 The simulation's operations and faults were numbers in two `match` statements, and a trace printed
@@ -154,3 +156,8 @@ The CLI and the lab spelled out the routes of controllers, which are now calls o
 CI ran every step in turn. Lint, package installs and builds now overlap, and on 16 cores or more so
 do the three test suites, which mostly wait: they took 240, 154 and 53 s side by side. No step built the
 release profile, which the README's first command uses; the black-box check now runs on it.
+
+No cold run of the final script passed from start to end on an idle machine. One without the release build took 565 s
+at a load average of 60. With it the builds took 348 s, and at `1cc5d08` the black-box check took 150 s and the system
+tests 265 s (141 s in an earlier, quieter run). At idle priority beside a 40,000-node run, the black-box check failed
+with gaps of up to 13 s, and two controller tests failed; those two are in the table of faults above.
