@@ -110,12 +110,25 @@ async def _apply_changes_and_faults(
             tasks.create_task(_repeat_action(action, end=end))
 
 
+async def _confirm_replaced_machines_down(cluster: Cluster) -> None:
+    """Follows the runbook for a revocation that waits for a machine which the run has wiped."""
+    replaced = {fault.target for fault in cluster.history.faults if fault.kind == "replace"}
+    for row in cluster.latest["changes"]:
+        if row["kind"] == "revocation" and row["state"] not in FINAL_STATES:
+            call = await cluster.call("change", "show", str(row["id"]))
+            for straggler in call.output["stragglers"]["nodes"] if call.exit_status == 0 else []:
+                name, is_removed, _ = straggler["name"].partition("~")
+                if is_removed and name in replaced:
+                    await cluster.record_call("node", "confirm-down", straggler["name"])
+
+
 async def _wait_until_converged(cluster: Cluster) -> None:
     """Returns at the timeout too: the checker then names what is unfinished."""
     await cluster.require_call("controller", "status", "--wait")
     deadline = get_time() + CONVERGENCE_TIMEOUT_SECONDS
     while get_time() < deadline:
         await asyncio.sleep(1)
+        await _confirm_replaced_machines_down(cluster)
         if all(row["state"] in FINAL_STATES for row in cluster.latest["changes"]) and all(
             row["state"] == "live" for row in cluster.latest["nodes"]
         ):

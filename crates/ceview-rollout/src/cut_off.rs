@@ -62,7 +62,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
         if self.find_node(name).is_err()
-            && let Some(removed) = self.find_awaited_removed_node(name)
+            && let Some(removed) = self.find_removed_node(name)
         {
             self.nodes[removed].lease.is_released = true;
             return Ok(());

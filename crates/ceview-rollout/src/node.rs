@@ -140,6 +140,15 @@ impl Node {
         &self.record.identity.name
     }
 
+    /// Returns the name by which an operator can refer to the node. That of a removed node is
+    /// `NAME~ID`, because a replacement may have taken `NAME`.
+    pub fn get_unique_name(&self) -> String {
+        match self.membership {
+            Membership::Removed => format!("{}~{}", self.name(), self.id()),
+            _ => self.name().to_string(),
+        }
+    }
+
     /// Returns whether the node is enrolled and neither cut off nor revoked.
     pub fn is_active(&self) -> bool {
         self.membership == Membership::Active

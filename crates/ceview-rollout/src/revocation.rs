@@ -95,13 +95,16 @@ impl Mesh {
         self.revoked_peers.range((id, NodeId(0))..=(id, NodeId(u32::MAX))).map(|&(_, peer)| peer)
     }
 
-    /// Returns a removed node named `name` for whose lease a revocation waits.
-    pub(crate) fn find_awaited_removed_node(&self, name: &str) -> Option<NodeId> {
+    /// Returns the removed node whose unique name is `name`, or else one that was called `name` and
+    /// for whose lease a revocation waits.
+    pub(crate) fn find_removed_node(&self, name: &str) -> Option<NodeId> {
+        let is_named = |node: &&Node| node.get_unique_name().eq_ignore_ascii_case(name);
+        let named = self.nodes.iter_removed().find(is_named);
         let mut peers = self.revoked_peers.iter().map(|&(_, peer)| &self.nodes[peer]);
-        let node = peers.find(|node| {
+        let awaited = peers.find(|node| {
             node.membership == Membership::Removed && node.name().eq_ignore_ascii_case(name)
         });
-        node.map(Node::id)
+        named.filter(|_| self.version >= FormatVersion::V2).or(awaited).map(Node::id)
     }
 
     pub(crate) fn advance_revocations(&mut self) {

@@ -107,7 +107,7 @@ fn describe_stragglers(
     let to_straggler = |response: &PendingResponse| {
         let node = get_known_node(mesh, response.node_id);
         Straggler {
-            name: node.name().to_string(),
+            name: node.get_unique_name(),
             state: get_node_state(mesh, node),
             awaited: response.kind.to_string(),
             since_unix_ms: mesh.to_unix_ms(response.since),
@@ -122,8 +122,8 @@ fn describe_stragglers(
 fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
     let [source, destination] = [flow.source, flow.destination].map(|id| get_known_node(mesh, id));
     OpenFlow {
-        source: source.name().to_string(),
-        destination: destination.name().to_string(),
+        source: source.get_unique_name(),
+        destination: destination.get_unique_name(),
         services: flow.services.iter().map(ToString::to_string).collect(),
         until_unix_ms: mesh.to_unix_ms(source.lease.expires_at.min(destination.lease.expires_at)),
     }

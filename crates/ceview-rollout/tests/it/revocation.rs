@@ -59,6 +59,23 @@ fn confirm_down_reaches_an_awaited_peer_that_was_removed() {
 }
 
 #[test]
+fn confirm_down_tells_an_awaited_peer_from_the_node_that_took_its_name() {
+    let mut fleet = create_site_with_short_leases();
+    let old_id = fleet.get_id("server-1");
+    fleet.take_offline("server-1");
+    let id = fleet.submit(Action::Revoke("scanner-1".into()));
+    fleet.submit(Action::Remove("server-1".into()));
+    let new_id = fleet.enroll("server-1").unwrap();
+    fleet.run_for(SECOND);
+    assert_ne!(fleet.get_state(id), ChangeState::Complete);
+    let name = fleet.mesh.get_node(old_id).unwrap().get_unique_name();
+    assert_eq!(name, format!("server-1~{old_id}"));
+    fleet.operate(Action::ConfirmDown(name.into())).unwrap();
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert!(fleet.mesh.get_node(new_id).unwrap().is_active());
+}
+
+#[test]
 fn a_removed_node_is_deleted_once_nothing_can_refer_to_it() {
     let mut fleet = create_site_with_short_leases();
     let removed_id = fleet.get_id("scanner-1");
