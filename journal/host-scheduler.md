@@ -44,6 +44,10 @@ Alternating runs of 20 changes each, with the faster state machine of `fan-out.m
 | 10 ms | 119, 170; 104, 142 | 154; 126 | 0.97; 0.91 |
 | 30 ms (chosen) | 87, 107; 82, 109 | 143; 164 | 0.81; 0.85 |
 
+The three final runs then had gaps of 150, 188 and 236 ms, two of them on a busy host. The longer delay
+therefore probably costs some tens of milliseconds of gap, which these two pairs did not show. It stays,
+because the rule change is the figure that matters most and the gap misses its target with either value.
+
 ## Wrong guesses
 
 - **Prefetching.** A packet costs about 38 µs of CPU on these hosts, against 1 µs for the warm data plane alone, and the
@@ -56,6 +60,14 @@ Alternating runs of 20 changes each, with the faster state machine of `fan-out.m
   under a lasting packet overload. Each lane now has a number of turns that is counted when it is chosen.
 - **Lower priority for other work is no substitute for an idle machine.** Compilers under `SCHED_IDLE` still
   took 8 to 12 of 32 cores, and equal 8-core virtual machines differed by a factor of three.
+
+## Overload
+
+100,000 nodes on one 32-core machine failed P3 from about 205 s on, with gaps of 20 s and more. That is when the
+first sessions expire. A rotation was then 70 s old and unfinished. New handshakes are the last lane, and their
+guarantee is one turn in 10 ms for the whole host, so a saturated host probably renews too slowly. This was
+not traced. A higher lane for renewals near their expiry is the next thing to try. The same scenario passes
+on 110 machines.
 
 ## What is left
 

@@ -34,6 +34,12 @@ Runs 3 to 5 have 40,000 nodes, 2,000 of them offline, and 110,600 tunnels.
 | controller memory (MB) | 618 | 625 | 594 |
 | clock error (ms) | 9.8 | 6.2 | 13.4 |
 
+Runs 6 and 7 are commit 98afabc on 24 machines of 8 cores and 86 of 4: `freight-100000-light.toml` and
+`freight.toml`. Both passed, and `docs/performance.md` has their figures. The rule change of run 7 was slower
+than that of run 4 (716 against 437 ms), although it is faster on one machine. Other machines or a denser
+burst, which this network drops, could explain that; neither was checked. In run 6 a rule change for one
+site took 0.1 to 1.0 s, which was not traced either.
+
 ## Run 2: a congestion collapse
 
 The busiest hub's machine was saturated. First contact took 4 minutes, and a rotation did not complete.

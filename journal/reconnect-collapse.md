@@ -22,8 +22,10 @@ same way (`handshake-pacing.md`): a first-in, first-out queue that is deeper in 
 
 One task decides on up to 256 admissions under one hold of the lock, and skips those that have timed out.
 A connection keeps its handshake permit until that decision, so at most 512 wait, and the others cost
-nothing in the kernel's accept queue. The two were not measured apart. First contact then took 65 s.
+nothing in the kernel's accept queue. The two were not measured apart. First contact then took about a
+minute. The run failed later, for lack of CPU time (`host-scheduler.md`).
 
 A longer timeout on the node was the alternative. It would only move the size at which the queue tips over.
 
-No quick test covers this, because it needs a saturated machine; `scenarios/freight-100000-light.toml` does.
+No quick test covers this, because it needs a saturated machine. The first contact of
+`scenarios/freight-100000-light.toml` on one machine reproduces it.
