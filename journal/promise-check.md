@@ -162,3 +162,15 @@ was cut off before it could acknowledge anything, and resynced. R18 allows that,
 accepted both cut-offs. But its P3 exemption ended with the fault, on the assumption that a cut-off comes first.
 It now lasts until the node forwards again, only for a node that was really cut off, and at most
 `recovery_timeout`. The same history then passes, with gaps of 218 ms and 1,827 ms. The scenario is unchanged.
+
+## The final check
+
+Both audits passed at 40,000 nodes with new seeds, and so did seeds 201, 203 and 204 of the black-box check.
+Seed 202 failed P6: three revocations were still open at the end. They waited for a machine that had been
+down and was then replaced, whose lease had 24 hours left. That wait is intended since revoking a peer no
+longer completes a revocation, so the check's expectation was outdated. Following the product's advice
+then showed a real fault: `node confirm-down n3` cut off the new n3, and left the wait in place.
+
+A removed node is now `NAME~ID`. The check confirms such a machine down, and still requires every change to
+complete. Its second reader found that the first version would also hide a lease that fails to expire, and a
+wait for a machine that was replaced before the revocation. It now does neither.

@@ -8,7 +8,7 @@ from random import Random
 
 from .cluster import Cluster, RunError
 from .faults import Faults, save_copies
-from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_SECONDS
+from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
 from .history import History, Stall, Violation, get_time
 from .script import Script, scan_disks
 from .traffic import Traffic
@@ -111,14 +111,18 @@ async def _apply_changes_and_faults(
 
 
 async def _confirm_replaced_machines_down(cluster: Cluster) -> None:
-    """Follows the runbook for a revocation that waits for a machine which the run has wiped."""
-    replaced = {fault.target for fault in cluster.history.faults if fault.kind == "replace"}
-    for row in cluster.latest["changes"]:
+    """Follows the runbook for a revocation that waits for a machine which was replaced after it.
+
+    Any other wait, and that for a short lease, has to end by itself.
+    """
+    changes = cluster.latest["changes"]
+    for row in changes:
         if row["kind"] == "revocation" and row["state"] not in FINAL_STATES:
+            later = {change["description"] for change in changes if change["id"] > row["id"]}
             call = await cluster.call("change", "show", str(row["id"]))
             for straggler in call.output["stragglers"]["nodes"] if call.exit_status == 0 else []:
-                name, is_removed, _ = straggler["name"].partition("~")
-                if is_removed and name in replaced:
+                name, separator, _ = straggler["name"].partition("~")
+                if separator and name != SHORT_LEASE_NODE and f"replace {name}" in later:
                     await cluster.record_call("node", "confirm-down", straggler["name"])
 
 

@@ -21,9 +21,9 @@ export function renderLink(content, screen, parameters = {}, attributes = {}) {
   });
 }
 
-/** @param {string} name */
+/** @param {string} name A removed node's is `NAME~ID`, and it has no page. */
 export function renderNodeLink(name) {
-  return renderLink(name, "nodes", { name });
+  return name.includes("~") ? name : renderLink(name, "nodes", { name });
 }
 
 /** @param {number} id */

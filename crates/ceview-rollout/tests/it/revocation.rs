@@ -59,7 +59,7 @@ fn confirm_down_reaches_an_awaited_peer_that_was_removed() {
 }
 
 #[test]
-fn confirm_down_tells_an_awaited_peer_from_the_node_that_took_its_name() {
+fn confirm_down_distinguishes_an_awaited_peer_from_the_node_that_took_its_name() {
     let mut fleet = create_site_with_short_leases();
     let old_id = fleet.get_id("server-1");
     fleet.take_offline("server-1");

@@ -186,7 +186,8 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
             "only if it is certainly powered off",
         );
     }
-    if let Some(node) = stragglers.nodes.iter().find(|node| node.error.is_some()) {
+    let mut members = stragglers.nodes.iter().filter(|node| node.state != NodeState::Revoked);
+    if let Some(node) = members.find(|node| node.error.is_some()) {
         add(format!("ceview node show {}", node.name), "see why it cannot apply changes");
     }
     if change.kind == ChangeKind::Policy && detail.open_flow_count > 0 {
