@@ -174,3 +174,7 @@ then showed a real fault: `node confirm-down n3` cut off the new n3, and left th
 A removed node is now `NAME~ID`. The check confirms such a machine down, and still requires every change to
 complete. Its second reader found that the first version would also hide a lease that fails to expire, and a
 wait for a machine that was replaced before the revocation. It now does neither.
+
+On commit 6fb0617, seeds 202, 208 and 209 pass, and so do `audit-charging.toml` with seed 20270305 and
+`audit.toml` with seed 20270306. Over the last three runs of the former, the longest gap on TCP, whose connections cross up to two
+lossy links, was 1,737, 1,997 and 1,589 ms, so P3 holds there with no margin.
