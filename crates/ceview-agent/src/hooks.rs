@@ -1,4 +1,4 @@
-//! Observation and fault injection for tests. A node runs its hooks on its own task, so they must
+//! Observation and fault injection for tests. A node runs its hooks in its own turns, so they must
 //! not block.
 
 use std::net::SocketAddr;

@@ -33,7 +33,7 @@ impl Observer for Mailboxes {
 #[derive(Default)]
 pub struct SharedState {
     mesh: RwLock<Mesh>,
-    /// Locked only while `mesh` is, so that a connection misses no notice and gets none twice.
+    /// Edited only while `mesh` is locked, so that a connection misses no notice and gets none twice.
     mailboxes: Mutex<Mailboxes>,
     /// Published after the notices of its generation, and readable while an entry is applied.
     head: RwLock<Head>,

@@ -1,4 +1,4 @@
-//! UDP echo flows. One thread sends for the whole host, and each node answers on its own task, so
+//! UDP echo flows. One thread sends for the whole host, and each node answers in its own turns, so
 //! a probe costs no socket, timer or task of its own (`journal/lab-traffic.md`).
 
 use std::collections::BTreeMap;
