@@ -106,9 +106,11 @@ fn build_peer_tls(
     let roots = tls::build_root_store(&anchors)?.into();
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots, tls::get_crypto_provider()).build()?;
-    let mut server = tls::build_server_config(certificate.clone(), verifier, PEER_PROTOCOL);
+    let mut server = tls::build_server_config(certificate.clone(), verifier, PEER_PROTOCOL.name);
+    server.alpn_protocols = PEER_PROTOCOL.list_names();
     server.time_provider = Arc::new(FixedTime);
-    let mut client = tls::build_client_config(&anchors, PEER_PROTOCOL)?;
+    let mut client = tls::build_client_config(&anchors, PEER_PROTOCOL.name)?;
+    client.alpn_protocols = PEER_PROTOCOL.list_names();
     client.client_auth_cert_resolver = certificate.clone();
     client.time_provider = Arc::new(FixedTime);
     Ok(PeerTls {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ceview_model::{Head, NodeId};
 use ceview_rollout::{
-    Admission, AdmissionRequest, Entry, Mesh, Notice, Observer, ReplicaId, Reply,
+    Admission, AdmissionRequest, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId, Reply,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
@@ -37,6 +37,7 @@ pub struct SharedState {
     mailboxes: Mutex<Mailboxes>,
     /// Published after the notices of its generation, and readable while an entry is applied.
     head: RwLock<Head>,
+    format_version: RwLock<FormatVersion>,
     applied: watch::Sender<()>,
 }
 
@@ -48,6 +49,7 @@ impl SharedState {
         let mut mesh = self.mesh.write();
         let reply = mesh.apply(entry, &mut *self.mailboxes.lock());
         *self.head.write() = mesh.head();
+        *self.format_version.write() = mesh.format_version();
         drop(mesh);
         self.applied.send_replace(());
         reply
@@ -60,6 +62,7 @@ impl SharedState {
             mailbox.close(MailboxClosed::StateReplaced);
         }
         *self.head.write() = mesh.head();
+        *self.format_version.write() = mesh.format_version();
         *current = mesh;
         drop(current);
         self.applied.send_replace(());
@@ -95,6 +98,11 @@ impl SharedState {
     /// Returns a head for which every notice is already in the mailboxes.
     pub fn head(&self) -> Head {
         *self.head.read()
+    }
+
+    /// Does not wait for an entry that is being applied.
+    pub fn get_format_version(&self) -> FormatVersion {
+        *self.format_version.read()
     }
 
     /// Decides on `request`. If it is accepted, `mailbox` receives every later notice for it.

@@ -4,13 +4,16 @@
 //! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
 
 pub mod control;
+pub mod encoding;
 mod ids;
 mod record;
+mod release;
 mod rules;
 mod view;
 
 pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
 pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
+pub use release::{Capabilities, Capability, Release};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,
 };

@@ -1,4 +1,7 @@
-//! Messages on a byte stream: a 32-bit big-endian length, then that many bytes of postcard.
+//! Messages on a byte stream: a 32-bit big-endian length, then an encoded message.
+//!
+//! A message that the receiver's release does not have is dropped: by the sender on a stream with
+//! [`Encoding::V1`], and otherwise by the receiver.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -8,6 +11,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use ceview_model::encoding::{self, Encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,25 +29,27 @@ pub enum FrameError {
     #[error("frame of size={size} bytes exceeds max_size={max_size}")]
     TooLarge { size: usize, max_size: usize },
     #[error("frame of size={size} bytes is not a valid message: {cause}")]
-    Malformed { size: usize, cause: String },
+    Malformed { size: usize, cause: encoding::Error },
     #[error("the connection closed in the middle of a frame")]
     Truncated,
 }
 
-/// An encoded `T`. Clones share the bytes, so one encoding serves any number of connections.
+/// An encoded `T`. Clones share the bytes, so one frame serves all connections with its encoding.
 #[derive(Debug)]
 pub struct Frame<T>(Bytes, PhantomData<fn(T)>);
 
 impl<T: Serialize> Frame<T> {
+    /// Fails if `message` has a variant that is newer than `encoding`.
+    ///
     /// # Panics
-    /// If `message` needs 4 GiB or more, or its `Serialize` implementation fails.
-    pub fn encode(message: &T) -> Self {
+    /// If `message` needs 4 GiB or more.
+    pub fn encode(message: &T, encoding: Encoding) -> Result<Self, encoding::Error> {
         let mut bytes = Vec::with_capacity(64);
         bytes.extend([0; HEADER_BYTES]);
-        postcard::to_extend(message, &mut bytes).expect("message types serialize infallibly");
+        encoding.try_encode_into(message, &mut bytes)?;
         let size = u32::try_from(bytes.len() - HEADER_BYTES).expect("messages are under 4 GiB");
         bytes[..HEADER_BYTES].copy_from_slice(&size.to_be_bytes());
-        Self(bytes.into(), PhantomData)
+        Ok(Self(bytes.into(), PhantomData))
     }
 }
 
@@ -77,6 +83,7 @@ pub enum StreamEvent<In> {
 /// write queue with [`Self::get_queued_bytes`].
 pub struct MessageStream<S, In, Out> {
     io: S,
+    encoding: Encoding,
     max_frame_bytes: usize,
     read_buffer: Vec<u8>,
     /// The start of the first undecoded frame in `read_buffer`.
@@ -89,9 +96,10 @@ pub struct MessageStream<S, In, Out> {
 
 impl<S, In, Out> MessageStream<S, In, Out> {
     /// Wraps `io`. An incoming frame larger than `max_frame_bytes` is an error.
-    pub fn new(io: S, max_frame_bytes: usize) -> Self {
+    pub fn new(io: S, encoding: Encoding, max_frame_bytes: usize) -> Self {
         Self {
             io,
+            encoding,
             max_frame_bytes,
             read_buffer: Vec::new(),
             read_offset: 0,
@@ -104,6 +112,10 @@ impl<S, In, Out> MessageStream<S, In, Out> {
 
     pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
         self.max_frame_bytes = max_frame_bytes;
+    }
+
+    pub fn get_encoding(&self) -> Encoding {
+        self.encoding
     }
 
     pub fn get_ref(&self) -> &S {
@@ -127,12 +139,16 @@ impl<S, In, Out> MessageStream<S, In, Out> {
         self.needs_flush = true;
     }
 
-    /// Queues `message` without writing it.
+    /// Queues `message` without writing it, unless the stream's encoding cannot carry it.
     pub fn queue(&mut self, message: &Out)
     where
         Out: Serialize,
     {
-        self.queue_frame(Frame::encode(message));
+        match Frame::encode(message, self.encoding) {
+            Ok(frame) => self.queue_frame(frame),
+            Err(encoding::Error::UnknownVariant { .. }) => {}
+            Err(error) => panic!("message types serialize infallibly: {error}"),
+        }
     }
 }
 
@@ -165,23 +181,28 @@ impl<S: AsyncRead + Unpin, In: DeserializeOwned, Out> MessageStream<S, In, Out> 
     }
 
     fn decode_buffered_frame(&mut self) -> Result<Option<In>, FrameError> {
-        let Some((header, rest)) = self.read_buffer[self.read_offset..].split_first_chunk() else {
-            return Ok(None);
-        };
-        let size = u32::from_be_bytes(*header) as usize;
-        if size > self.max_frame_bytes {
-            return Err(FrameError::TooLarge { size, max_size: self.max_frame_bytes });
+        while let Some((header, rest)) = self.read_buffer[self.read_offset..].split_first_chunk() {
+            let size = u32::from_be_bytes(*header) as usize;
+            if size > self.max_frame_bytes {
+                return Err(FrameError::TooLarge { size, max_size: self.max_frame_bytes });
+            }
+            let Some(body) = rest.get(..size) else { break };
+            let message = match self.encoding.decode(body) {
+                Ok(message) => Some(message),
+                Err(encoding::Error::UnknownMessage { .. }) => None,
+                Err(cause) => return Err(FrameError::Malformed { size, cause }),
+            };
+            self.read_offset += HEADER_BYTES + size;
+            if self.read_offset == self.read_buffer.len() {
+                self.read_offset = 0;
+                self.read_buffer.clear();
+                self.read_buffer.shrink_to(IDLE_BUFFER_BYTES);
+            }
+            if message.is_some() {
+                return Ok(message);
+            }
         }
-        let Some(body) = rest.get(..size) else { return Ok(None) };
-        let message = postcard::from_bytes_exact(body)
-            .map_err(|error| FrameError::Malformed { size, cause: error.to_string() })?;
-        self.read_offset += HEADER_BYTES + size;
-        if self.read_offset == self.read_buffer.len() {
-            self.read_offset = 0;
-            self.read_buffer.clear();
-            self.read_buffer.shrink_to(IDLE_BUFFER_BYTES);
-        }
-        Ok(Some(message))
+        Ok(None)
     }
 }
 
@@ -269,7 +290,7 @@ mod tests {
     #[tokio::test]
     async fn large_messages_cross_in_both_directions_and_buffers_shrink() {
         async fn exchange(io: tokio::io::DuplexStream) {
-            let mut stream = MessageStream::<_, Vec<u8>, Vec<u8>>::new(io, 1 << 20);
+            let mut stream = MessageStream::<_, Vec<u8>, Vec<u8>>::new(io, Encoding::V2, 1 << 20);
             let expected: Vec<_> = (0..40).map(|index| vec![index as u8; index * 3001]).collect();
             expected.iter().for_each(|message| stream.queue(message));
             let mut received = Vec::new();
@@ -290,16 +311,24 @@ mod tests {
     async fn bad_frames_are_errors_that_name_the_cause() {
         let test_cases: [(&[u8], &str); 4] = [
             (b"GET / HTTP/1.1", "frame of size=1195725856 bytes exceeds max_size=1000000"),
-            (&[0, 0, 0, 1, 99], "frame of size=1 bytes is not a valid message"),
+            (&[0, 0, 0, 2, 8, 99], "frame of size=2 bytes is not a valid message"),
             (&[0, 0, 0, 2, 1, 0], "frame of size=2 bytes is not a valid message"),
             (&[0, 15, 0, 0, 1], "the connection closed in the middle of a frame"),
         ];
         for (bytes, expected_error) in test_cases {
-            let mut reader = Reader::<NodeMessage>::new(bytes, 1_000_000);
+            let mut reader = Reader::<NodeMessage>::new(bytes, Encoding::V2, 1_000_000);
             let error = reader.receive().await.unwrap_err().to_string();
             assert!(error.starts_with(expected_error), "bytes={bytes:?} error={error}");
             assert!(reader.read_buffer.capacity() <= IDLE_BUFFER_BYTES);
         }
+    }
+
+    #[tokio::test]
+    async fn message_of_a_later_release_is_skipped() {
+        let bytes = [0, 0, 0, 3, 99, 5, 5, 0, 0, 0, 1, 1, 0, 0, 0, 1, 98];
+        let mut reader = Reader::new(&bytes, Encoding::V2, 1000);
+        assert_eq!(reader.receive().await.unwrap(), Some(NodeMessage::Heartbeat));
+        assert_eq!(reader.receive().await.unwrap(), None);
     }
 
     proptest! {
@@ -314,10 +343,10 @@ mod tests {
             fn check<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(bytes: &[u8]) {
                 let decode = |bytes: &[u8]| {
                     let mut context = Context::from_waker(std::task::Waker::noop());
-                    Reader::<T>::new(bytes, 1000).poll_receive(&mut context).map(Result::ok)
+                    Reader::<T>::new(bytes, Encoding::V2, 1000).poll_receive(&mut context).map(Result::ok)
                 };
                 if let Poll::Ready(Some(Some(message))) = decode(bytes) {
-                    let frame = Frame::encode(&message);
+                    let frame = Frame::encode(&message, Encoding::V2).unwrap();
                     assert_eq!(decode(frame.as_bytes()), Poll::Ready(Some(Some(message))));
                 }
             }

@@ -18,11 +18,12 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::identity::parse_spki;
-use crate::tls::{self, ReplaceableCertificate};
+use crate::tls::{self, Protocol, ReplaceableCertificate};
 use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
 
-/// The ALPN name, which carries the version of the messages in [`ceview_model::control`].
-pub const NODE_PROTOCOL: &str = "ceview-node/1";
+/// Carries the messages in [`ceview_model::control`].
+pub const NODE_PROTOCOL: Protocol =
+    Protocol { name: "ceview-node/2", previous_name: "ceview-node/1" };
 /// The limit on a frame from a node that is not yet authorized.
 pub const MAX_HELLO_FRAME_BYTES: usize = 2 << 10;
 /// The limit on a frame from an authorized node.
@@ -56,7 +57,9 @@ pub struct NodeAcceptor(TlsAcceptor);
 
 impl NodeAcceptor {
     pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
-        let config = tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
+        let mut config =
+            tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL.name);
+        config.alpn_protocols = NODE_PROTOCOL.list_names();
         Self(Arc::new(config).into())
     }
 
@@ -68,12 +71,12 @@ impl NodeAcceptor {
         // Boxed, so that the handshake's state is not a permanent part of the connection's task.
         let tls_stream = Box::pin(self.0.accept(io)).await.map_err(classify_error)?;
         let connection = tls_stream.get_ref().1;
-        tls::check_protocol(connection, NODE_PROTOCOL)?;
+        let encoding = NODE_PROTOCOL.get_encoding(connection)?;
         let identity_key = (connection.peer_certificates())
             .and_then(|certificates| parse_spki(certificates.first()?))
-            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL))?;
+            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL.name))?;
         let binding = export_binding(connection)?;
-        let stream = MessageStream::new(tls_stream, MAX_HELLO_FRAME_BYTES);
+        let stream = MessageStream::new(tls_stream, encoding, MAX_HELLO_FRAME_BYTES);
         Ok(AcceptedNode { stream, identity_key, binding })
     }
 }
@@ -85,7 +88,9 @@ pub struct NodeConnector(Arc<rustls::ClientConfig>);
 impl NodeConnector {
     /// `trust_anchors` are DER certificates, from the enrollment token or a `ClusterInfo`.
     pub fn new(trust_anchors: &[Vec<u8>]) -> Result<Self, HandshakeError> {
-        Ok(Self(Arc::new(tls::build_client_config(trust_anchors, NODE_PROTOCOL)?)))
+        let mut config = tls::build_client_config(trust_anchors, NODE_PROTOCOL.name)?;
+        config.alpn_protocols = NODE_PROTOCOL.list_names();
+        Ok(Self(Arc::new(config)))
     }
 
     /// The caller sets `TCP_NODELAY` on `io`, and applies a timeout.
@@ -104,15 +109,15 @@ impl NodeConnector {
             Box::pin(TlsConnector::from(config).connect(tls::get_controller_name(), io))
                 .await
                 .map_err(classify_error)?;
-        tls::check_protocol(tls_stream.get_ref().1, NODE_PROTOCOL)?;
+        let encoding = NODE_PROTOCOL.get_encoding(tls_stream.get_ref().1)?;
         let binding = export_binding(tls_stream.get_ref().1)?;
-        let stream = MessageStream::new(tls_stream, MAX_CONTROLLER_FRAME_BYTES);
+        let stream = MessageStream::new(tls_stream, encoding, MAX_CONTROLLER_FRAME_BYTES);
         Ok(ConnectedController { stream, binding })
     }
 }
 
 fn classify_error(error: std::io::Error) -> HandshakeError {
-    HandshakeError::from_io(error, NODE_PROTOCOL)
+    HandshakeError::from_io(error, NODE_PROTOCOL.name)
 }
 
 fn export_binding<Side>(

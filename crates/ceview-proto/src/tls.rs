@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::{Arc, LazyLock};
 
+use ceview_model::encoding::Encoding;
 use parking_lot::RwLock;
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -46,15 +47,31 @@ impl HandshakeError {
     }
 }
 
-/// Fails unless `connection` negotiated `protocol`. TLS itself accepts an end that names none.
-pub fn check_protocol(
-    connection: &rustls::CommonState,
-    protocol: &'static str,
-) -> Result<(), HandshakeError> {
-    if connection.alpn_protocol() == Some(protocol.as_bytes()) {
-        return Ok(());
+/// The ALPN names of a protocol. A connection uses the newest one that both ends have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Protocol {
+    pub name: &'static str,
+    /// The name that release 0.1.0 uses, with [`Encoding::V1`].
+    pub previous_name: &'static str,
+}
+
+impl Protocol {
+    /// Lists the names, the preferred one first.
+    pub fn list_names(self) -> Vec<Vec<u8>> {
+        vec![self.name.into(), self.previous_name.into()]
     }
-    Err(HandshakeError::WrongProtocol(protocol))
+
+    /// Fails unless `connection` negotiated this protocol. TLS itself accepts an end that names none.
+    pub fn get_encoding(
+        self,
+        connection: &rustls::CommonState,
+    ) -> Result<Encoding, HandshakeError> {
+        match connection.alpn_protocol() {
+            Some(name) if name == self.name.as_bytes() => Ok(Encoding::V2),
+            Some(name) if name == self.previous_name.as_bytes() => Ok(Encoding::V1),
+            _ => Err(HandshakeError::WrongProtocol(self.name)),
+        }
+    }
 }
 
 pub fn get_controller_name() -> ServerName<'static> {

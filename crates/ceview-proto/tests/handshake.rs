@@ -86,7 +86,9 @@ async fn another_protocol_version_and_garbage_are_refused() {
     let (client_io, server_io) = duplex(1 << 16);
     let connect = connector.connect(tls::get_controller_name(), client_io);
     let (_, server) = tokio::join!(connect, acceptor.accept(server_io));
-    assert!(matches!(server, Err(HandshakeError::WrongProtocol(NODE_PROTOCOL))));
+    assert!(
+        matches!(server, Err(HandshakeError::WrongProtocol(name)) if name == NODE_PROTOCOL.name)
+    );
 
     let (mut client_io, server_io) = duplex(1 << 16);
     client_io.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();

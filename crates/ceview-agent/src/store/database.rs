@@ -7,17 +7,21 @@
 //! redb never overwrites a row: its bytes stay in a free page until that page is reused. A private
 //! key therefore leaves the file only through [`Database::write_copy`].
 
+mod previous_release;
+
 use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
+use ceview_model::encoding::Encoding;
 use ceview_node::{Checkpoint, Header, LogRecord, StoredNode, Write};
 use redb::{ReadableDatabase, ReadableTable, Table, TableDefinition};
 use smol_str::SmolStr;
 
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
+const ENCODING: Encoding = Encoding::V2;
 const VERSION_KEY: &str = "format_version";
 /// Leaves room for redb's own fields in a 4 KiB page.
 const CHUNK_CAPACITY: usize = 4000;
@@ -93,10 +97,13 @@ impl Database {
         File::open(path.parent().unwrap_or(path))?.sync_all()?;
         let version =
             file.begin_read()?.open_table(METADATA)?.get(VERSION_KEY)?.map_or(0, |row| row.value());
-        ensure!(
-            version == FORMAT_VERSION,
-            "format_version={version} differs from this program's format_version={FORMAT_VERSION}"
-        );
+        match version {
+            FORMAT_VERSION => {}
+            previous_release::FORMAT_VERSION => previous_release::upgrade_file(&file)?,
+            _ => bail!(
+                "format_version={version} differs from this program's format_version={FORMAT_VERSION}"
+            ),
+        }
         Ok(Self { index: build_index(&file)?, file })
     }
 
@@ -109,16 +116,16 @@ impl Database {
         let transaction = self.file.begin_read()?;
         let mut stored = StoredNode::default();
         if let Some(row) = transaction.open_table(HEADERS)?.get(name)? {
-            stored.header = postcard::from_bytes_exact(row.value())?;
+            stored.header = ENCODING.decode(row.value())?;
         }
         if let Some(row) = transaction.open_table(CHECKPOINTS)?.get(name)? {
-            stored.checkpoint = postcard::from_bytes_exact(row.value().1)?;
+            stored.checkpoint = ENCODING.decode(row.value().1)?;
         }
         let log = transaction.open_table(LOG)?;
         for &chunk in self.index.chunks_by_name.get(name).into_iter().flatten() {
             let row = log.get(chunk)?.with_context(|| format!("log chunk={chunk} is missing"))?;
             for (_, records) in decode_chunk(row.value())?.iter().filter(|entry| entry.0 == name) {
-                stored.log.extend(postcard::from_bytes_exact::<Vec<LogRecord>>(records)?);
+                stored.log.extend(ENCODING.decode::<Vec<LogRecord>>(records)?);
             }
         }
         Ok(stored)
@@ -139,25 +146,25 @@ impl Database {
             let (mut chunk, mut records) = (Vec::new(), Vec::new());
             for Mutation { name, write, is_reset } in mutations {
                 if let Some(header) = &write.header {
-                    let bytes = zeroize::Zeroizing::new(postcard::to_vec(header)?);
+                    let bytes = zeroize::Zeroizing::new(ENCODING.encode(header));
                     if let Some(row) = headers.insert(name.as_str(), bytes.as_slice())? {
-                        let previous: Header = postcard::from_bytes_exact(row.value())?;
+                        let previous: Header = ENCODING.decode(row.value())?;
                         has_dropped_key |= previous.keys.iter().any(|it| !header.keys.contains(it));
                     }
                 }
                 if write.checkpoint.is_some() || *is_reset {
                     let checkpoint: Option<&Checkpoint> = write.checkpoint.as_deref();
-                    let bytes = postcard::to_vec(&checkpoint)?;
+                    let bytes = ENCODING.encode(&checkpoint);
                     checkpoints.insert(name.as_str(), (self.index.next_chunk, bytes.as_slice()))?;
                     self.index.delete_log(name, &mut log)?;
                 }
                 if !write.log.is_empty() {
                     records.clear();
-                    postcard::to_extend(&write.log, &mut records)?;
+                    ENCODING.encode_into(&write.log, &mut records);
                     if chunk.len() + name.len() + records.len() > CHUNK_CAPACITY {
                         self.index.append_chunk(&mut chunk, &mut log)?;
                     }
-                    postcard::to_extend(&(name.as_str(), records.as_slice()), &mut chunk)?;
+                    ENCODING.encode_into(&(name.as_str(), records.as_slice()), &mut chunk);
                     self.index.add_reference(name.clone(), self.index.next_chunk);
                 }
             }
@@ -233,7 +240,7 @@ fn build_index(file: &redb::Database) -> anyhow::Result<LogIndex> {
 fn decode_chunk(mut bytes: &[u8]) -> anyhow::Result<Vec<(&str, &[u8])>> {
     let mut entries = Vec::new();
     while !bytes.is_empty() {
-        let (entry, remainder) = postcard::take_from_bytes(bytes)?;
+        let (entry, remainder) = ENCODING.decode_prefix(bytes)?;
         entries.push(entry);
         bytes = remainder;
     }

@@ -5,13 +5,17 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use ceview_model::encoding::Encoding;
+use openraft::EntryPayload;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::types::{ControllerId, LogEntry, LogId, Vote, decode, encode};
+use super::previous_release;
+use super::types::{ControllerId, LogData, LogEntry, LogId, Vote, decode, split_command};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+const ENCODING: Encoding = Encoding::V2;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 const CACHE_BYTES: usize = 4 << 20;
@@ -55,49 +59,26 @@ impl LogFile {
         OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
         let transaction = database.begin_write()?;
-        let mut metadata = transaction.open_table(METADATA)?;
-        metadata.insert("version", encode(&FORMAT_VERSION).as_slice())?;
-        metadata.insert("identity", encode(&identity).as_slice())?;
-        drop(metadata);
-        commit_writes(transaction, writes)
+        write_header(&transaction, identity)?;
+        commit_writes(transaction, ENCODING, writes)
     }
 
     /// Locks and reads the file at `path`.
     pub fn open(path: &Path) -> Result<(Self, Identity, LogContents)> {
         let database = open_database(path)?;
-        let transaction = database.begin_read()?;
-        let metadata = transaction.open_table(METADATA)?;
-        let version: Option<u32> = read_metadata(&metadata, "version")?;
-        ensure!(
-            version == Some(FORMAT_VERSION),
-            "the log has version={version:?}, and this release reads version={FORMAT_VERSION}"
-        );
-        let identity = read_metadata(&metadata, "identity")?.context("the log has no identity")?;
-        let mut contents = LogContents {
-            vote: read_metadata(&metadata, "vote")?,
-            committed: read_metadata(&metadata, "committed")?.flatten(),
-            last_purged: read_metadata(&metadata, "last_purged")?,
-            entries: Default::default(),
-        };
-        for row in transaction.open_table(ENTRIES)?.iter()? {
-            let entry: LogEntry = decode(row?.1.value())?;
-            let previous =
-                contents.entries.back().map(|entry| entry.log_id).or(contents.last_purged);
-            if let Some(previous) = previous {
-                ensure!(
-                    entry.log_id.index == previous.index + 1,
-                    "the log has a gap after {previous}"
-                );
-            }
-            contents.entries.push_back(entry);
-        }
+        let (identity, contents) = read_contents(&database)?;
         Ok((Self { path: path.into(), database: Some(database) }, identity, contents))
     }
 
     /// Makes `writes` durable in one transaction. After an error, repeat the same `writes`.
     pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
         let database = self.database.take().map_or_else(|| open_database(&self.path), Ok)?;
-        commit_writes(database.begin_write()?, writes)?;
+        let mut encoding = read_encoding(&database.begin_read()?.open_table(METADATA)?)?;
+        if encoding != ENCODING && writes.iter().any(has_current_command) {
+            convert_to_current_format(&database)?;
+            encoding = ENCODING;
+        }
+        commit_writes(database.begin_write()?, encoding, writes)?;
         self.database = Some(database);
         Ok(())
     }
@@ -114,14 +95,82 @@ fn open_database(path: &Path) -> Result<Database> {
     }
 }
 
-fn read_metadata<T: DeserializeOwned>(
-    table: &impl ReadableTable<&'static str, &'static [u8]>,
-    key: &str,
-) -> Result<Option<T>> {
-    Ok(table.get(key)?.map(|value| decode(value.value())).transpose()?)
+fn read_encoding(metadata: &impl ReadableTable<&'static str, &'static [u8]>) -> Result<Encoding> {
+    match read_metadata(metadata, ENCODING, "version")? {
+        Some(FORMAT_VERSION) => Ok(ENCODING),
+        Some(previous_release::LOG_VERSION) => Ok(Encoding::V1),
+        version => {
+            bail!(
+                "the log has version={version:?}, and this release reads version={FORMAT_VERSION}"
+            )
+        }
+    }
 }
 
-fn commit_writes(transaction: redb::WriteTransaction, writes: &[LogWrite]) -> Result<()> {
+fn read_contents(database: &Database) -> Result<(Identity, LogContents)> {
+    let transaction = database.begin_read()?;
+    let metadata = transaction.open_table(METADATA)?;
+    let encoding = read_encoding(&metadata)?;
+    let identity =
+        read_metadata(&metadata, encoding, "identity")?.context("the log has no identity")?;
+    let mut contents = LogContents {
+        vote: read_metadata(&metadata, encoding, "vote")?,
+        committed: read_metadata(&metadata, encoding, "committed")?.flatten(),
+        last_purged: read_metadata(&metadata, encoding, "last_purged")?,
+        entries: Default::default(),
+    };
+    for row in transaction.open_table(ENTRIES)?.iter()? {
+        let entry: LogEntry = decode(encoding, row?.1.value())?;
+        let previous = contents.entries.back().map(|entry| entry.log_id).or(contents.last_purged);
+        if let Some(previous) = previous {
+            ensure!(entry.log_id.index == previous.index + 1, "the log has a gap after {previous}");
+        }
+        contents.entries.push_back(entry);
+    }
+    Ok((identity, contents))
+}
+
+fn write_header(transaction: &redb::WriteTransaction, identity: Identity) -> Result<()> {
+    let mut metadata = transaction.open_table(METADATA)?;
+    metadata.insert("version", ENCODING.encode(&FORMAT_VERSION).as_slice())?;
+    metadata.insert("identity", ENCODING.encode(&identity).as_slice())?;
+    Ok(())
+}
+
+/// Returns whether `write` appends a command that the previous release cannot read.
+fn has_current_command(write: &LogWrite) -> bool {
+    let LogWrite::Append(entries) = write else { return false };
+    entries.iter().any(|entry| match &entry.payload {
+        EntryPayload::Normal(LogData::Mesh { command, .. }) => split_command(command).0 == ENCODING,
+        _ => false,
+    })
+}
+
+/// Writes every row of the previous release's file again, in one transaction.
+fn convert_to_current_format(database: &Database) -> Result<()> {
+    let (identity, LogContents { vote, committed, last_purged, entries }) =
+        read_contents(database)?;
+    let mut writes = vec![LogWrite::Append(entries.into()), LogWrite::SetCommitted(committed)];
+    writes.extend(vote.map(LogWrite::SetVote));
+    writes.extend(last_purged.map(LogWrite::Purge));
+    let transaction = database.begin_write()?;
+    write_header(&transaction, identity)?;
+    commit_writes(transaction, ENCODING, &writes)
+}
+
+fn read_metadata<T: DeserializeOwned>(
+    table: &impl ReadableTable<&'static str, &'static [u8]>,
+    encoding: Encoding,
+    key: &str,
+) -> Result<Option<T>> {
+    Ok(table.get(key)?.map(|value| decode(encoding, value.value())).transpose()?)
+}
+
+fn commit_writes(
+    transaction: redb::WriteTransaction,
+    encoding: Encoding,
+    writes: &[LogWrite],
+) -> Result<()> {
     let mut entries = transaction.open_table(ENTRIES)?;
     let mut metadata = transaction.open_table(METADATA)?;
     let mut set_metadata = |key, value: Vec<u8>| metadata.insert(key, value.as_slice()).map(drop);
@@ -129,16 +178,16 @@ fn commit_writes(transaction: redb::WriteTransaction, writes: &[LogWrite]) -> Re
         match write {
             LogWrite::Append(appended) => {
                 for entry in appended {
-                    entries.insert(entry.log_id.index, encode(entry).as_slice())?;
+                    entries.insert(entry.log_id.index, encoding.encode(entry).as_slice())?;
                 }
             }
             LogWrite::Truncate(index) => entries.retain_in(*index.., |_, _| false)?,
             LogWrite::Purge(log_id) => {
                 entries.retain_in(..=log_id.index, |_, _| false)?;
-                set_metadata("last_purged", encode(log_id))?;
+                set_metadata("last_purged", encoding.encode(log_id))?;
             }
-            LogWrite::SetVote(vote) => set_metadata("vote", encode(vote))?,
-            LogWrite::SetCommitted(log_id) => set_metadata("committed", encode(log_id))?,
+            LogWrite::SetVote(vote) => set_metadata("vote", encoding.encode(vote))?,
+            LogWrite::SetCommitted(log_id) => set_metadata("committed", encoding.encode(log_id))?,
         }
     }
     drop((entries, metadata));

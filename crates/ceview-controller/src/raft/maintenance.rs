@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use ceview_api::controllers::RotateAuthorityRequest;
 use ceview_model::control::ClusterInfo;
-use ceview_rollout::{Action, Command, Request};
+use ceview_rollout::{Action, Command, FormatVersion, Request};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -15,13 +15,13 @@ use super::planning::{describe_cluster, is_in_last_fraction, plan_promotion};
 use super::replica::{Replica, get_leader_silence};
 use super::snapshot::ClusterState;
 use super::state_machine::StateMachine;
-use super::types::{Raft, encode};
+use super::types::{Raft, encode_command};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A leader commits ten entries a second, so this long without one means that it does not work.
 const MIN_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const DUTY_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(10);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// The leader rotates the authority in the last tenth of its lifetime.
 const ROTATION_DIVISOR: u32 = 10;
@@ -34,7 +34,7 @@ impl Replica {
             self.track_cluster_state(raft),
             self.propose_ticks(raft),
             self.compact_log(raft),
-            self.run_cluster_duties(raft),
+            self.reconcile_cluster_state(raft),
             self.detect_removal(),
             self.upgrade_mesh(raft),
         )
@@ -110,13 +110,13 @@ impl Replica {
 
     /// Advances the replicated clock while no other entry does.
     async fn propose_ticks(&self, raft: &Raft) -> Result<()> {
-        let tick = bytes::Bytes::from(encode(&Command::Tick));
         loop {
+            let tick = encode_command(Command::Tick, self.get_format_version())?;
             let due = *self.leader.last_proposal.lock().await + Command::TICK_INTERVAL;
             if Instant::now() < due {
                 sleep_until(due).await;
             } else if !raft.is_leader()
-                || self.execute_as_leader(LeaderRequest::Propose(tick.clone())).await.is_err()
+                || self.execute_as_leader(LeaderRequest::Propose(tick)).await.is_err()
             {
                 sleep(POLL_INTERVAL).await;
             }
@@ -153,7 +153,7 @@ impl Replica {
     }
 
     /// Proposes whatever the replicated state lacks. A step that fails is tried again.
-    async fn run_cluster_duties(&self, raft: &Raft) -> Result<()> {
+    async fn reconcile_cluster_state(&self, raft: &Raft) -> Result<()> {
         let mut announced = None;
         loop {
             sleep(POLL_INTERVAL).await;
@@ -161,7 +161,7 @@ impl Replica {
                 continue;
             }
             let cluster = self.machine.read_cluster().clone();
-            let duties = async {
+            let reconcile = async {
                 self.announce_addresses(&cluster).await?;
                 if raft.is_leader() {
                     self.promote_learners(raft, &cluster).await?;
@@ -172,7 +172,9 @@ impl Replica {
                 }
                 anyhow::Ok(())
             };
-            if let Err(error) = timeout(DUTY_TIMEOUT, duties).await.map_err(Into::into).flatten() {
+            if let Err(error) =
+                timeout(RECONCILIATION_TIMEOUT, reconcile).await.map_err(Into::into).flatten()
+            {
                 tracing::info!("a cluster update failed and will be repeated: {error:#}");
                 sleep(10 * POLL_INTERVAL).await;
             }
@@ -215,10 +217,10 @@ impl Replica {
     async fn announce_cluster(
         &self,
         cluster: &ClusterState,
-        announced: &mut Option<(u64, ClusterInfo)>,
+        announced: &mut Option<(u64, FormatVersion, ClusterInfo)>,
     ) -> Result<()> {
         let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
-        let expected = Some((term, describe_cluster(cluster)));
+        let expected = Some((term, self.get_format_version(), describe_cluster(cluster)));
         if *announced != expected && !self.is_cluster_announced().await {
             self.propose_action(Action::SetCluster(describe_cluster(cluster))).await?;
         }

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
+use ceview_proto::tls::Protocol;
 use ceview_rollout::{FormatVersion, Refusal, Reply};
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
@@ -15,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::recovery::Probe;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 
-/// The ALPN name, which carries the version of these messages and of the log entries.
-pub const PEER_PROTOCOL: &str = "ceview-peer/1";
+pub const PEER_PROTOCOL: Protocol =
+    Protocol { name: "ceview-peer/2", previous_name: "ceview-peer/1" };
 pub const MAX_COMMAND_BYTES: usize = 96 << 20;
 pub const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
 pub const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
@@ -81,8 +82,7 @@ pub enum Request {
     SnapshotChunk(Bytes),
     InstallSnapshot(Vote),
     Leader(LeaderRequest),
-    /// Asks for the newest version of the mesh state that the controller supports. Release 0.1.0
-    /// cannot decode this, and closes the connection.
+    /// Asks for the newest version of the mesh state that the controller supports.
     GetFormatVersion,
 }
 

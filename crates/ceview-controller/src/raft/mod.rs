@@ -16,6 +16,7 @@ mod maintenance;
 mod messages;
 mod network;
 mod planning;
+mod previous_release;
 pub mod recovery;
 mod replica;
 mod server;

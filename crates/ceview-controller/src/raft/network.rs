@@ -121,9 +121,9 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
         while self.requests.is_some() || !self.in_flight.is_empty() {
             let in_flight_bytes = self.in_flight.iter().sum();
             let deadline = self.waiting_since + get_transfer_timeout(in_flight_bytes);
-            let has_room = self.in_flight.len() < MAX_IN_FLIGHT_REQUESTS
+            let has_capacity = self.in_flight.len() < MAX_IN_FLIGHT_REQUESTS
                 && in_flight_bytes < MAX_IN_FLIGHT_BYTES;
-            let can_send = has_room && self.requests.is_some();
+            let can_send = has_capacity && self.requests.is_some();
             tokio::select! {
                 biased;
                 request = async { self.requests.as_mut()?.next().await }, if can_send => match request {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ceview_api::controllers::{ControllerAddresses, JoinRequest, RotateAuthorityRequest};
-use ceview_rollout::{Command, Refusal, Reply};
+use ceview_rollout::{Command, FormatVersion, Refusal, Reply};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -29,7 +29,7 @@ use super::startup::RecoveryPhase;
 use super::state_machine::{CompactionLimits, StateMachine};
 use super::storage::Storage;
 use super::transport::{CallError, Transport};
-use super::types::{ControllerId, LogId, Member, Raft, StoredMembership, encode};
+use super::types::{ControllerId, LogId, Member, Raft, StoredMembership, encode_command};
 use crate::credentials::Credentials;
 
 /// How long a request is repeated while there is no working leader.
@@ -159,7 +159,10 @@ impl Replica {
     /// Every command but `Enroll` is repeated across a failover, and can then be applied twice.
     pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
         let is_repeatable = !matches!(command, Command::Enroll(_));
-        let bytes = encode(&command);
+        let bytes = match encode_command(command, self.get_format_version()) {
+            Ok(bytes) => bytes,
+            Err(refusal) => return Ok(Reply::Operated(Err(refusal))),
+        };
         if bytes.len() > MAX_COMMAND_BYTES {
             let message = format!(
                 "the command has {} bytes, and the limit is {MAX_COMMAND_BYTES}",
@@ -167,7 +170,7 @@ impl Replica {
             );
             return Err(ProposeError::NotSaved(message));
         }
-        match self.submit(LeaderRequest::Propose(bytes.into()), is_repeatable).await {
+        match self.submit(LeaderRequest::Propose(bytes), is_repeatable).await {
             Ok(response) => Ok(response.reply.unwrap_or(Reply::Applied)),
             Err(AdminError::OutcomeUnknown(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
             Err(error) => Err(ProposeError::NotSaved(error.to_string())),
@@ -240,6 +243,10 @@ impl Replica {
     /// Stops trusting the authorities before the current one.
     pub async fn retire_authorities(&self) -> Result<(), AdminError> {
         self.submit(LeaderRequest::RetireAuthorities, true).await.map(drop)
+    }
+
+    pub(super) fn get_format_version(&self) -> FormatVersion {
+        self.machine.get_shared_state().get_format_version()
     }
 
     /// Returns the last membership in the log, committed or not.

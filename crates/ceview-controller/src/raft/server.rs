@@ -83,15 +83,15 @@ async fn serve_connection(
 
 async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
     let raft = wait_for_participation(replica).await?;
-    let (reader, writer) = tokio::io::split(io);
-    let reader = MessageStream::<_, _, ()>::new(reader, MAX_FRAME_BYTES);
+    let (reader, writer) = tokio::io::split(io.stream);
+    let reader = MessageStream::<_, _, ()>::new(reader, io.encoding, MAX_FRAME_BYTES);
     let requests =
         futures::stream::unfold((reader, replica.log.clone()), async |(mut reader, log)| {
             let request = reader.receive().await.ok()??;
             // Entries that cannot be written would accumulate in memory.
             log.get_disk_error().is_none().then_some((request, (reader, log)))
         });
-    let mut writer = MessageStream::<_, (), _>::new(writer, 0);
+    let mut writer = MessageStream::<_, (), _>::new(writer, io.encoding, 0);
     let mut responses = std::pin::pin!(raft.stream_append(requests));
     while let Some(response) = responses.next().await {
         writer.send(&AppendResponse::from(response?)).await?;
@@ -103,7 +103,7 @@ async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
 }
 
 async fn serve_calls(io: PeerIo, sender: ControllerId, replica: &Replica) -> Result<()> {
-    let mut connection = MessageStream::new(io, MAX_FRAME_BYTES);
+    let mut connection = io.into_connection();
     let mut snapshot_bytes = Vec::new();
     while let Some(request) = connection.receive().await? {
         // A caller that gives up closes the connection, which cancels its request here.

@@ -1,6 +1,6 @@
 //! The snapshot format, which is also the backup format, and the file of the newest snapshot.
 //!
-//! A snapshot is [`MAGIC`], the BLAKE3 hash of the rest, a postcard [`ClusterState`], and the
+//! A snapshot is [`MAGIC`], the BLAKE3 hash of the rest, the encoded [`ClusterState`], and the
 //! encoded mesh.
 
 use std::fs::File;
@@ -8,14 +8,16 @@ use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use ceview_model::encoding::Encoding;
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::Mesh;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::types::{ControllerId, LogId, StoredMembership, encode};
+use super::previous_release;
+use super::types::{ControllerId, LogId, StoredMembership};
 
-const MAGIC: &[u8] = b"ceview snapshot 1\n";
+const MAGIC: &[u8] = b"ceview snapshot 2\n";
 pub const MAGIC_WITHOUT_VERSION: &[u8] = b"ceview snapshot ";
 
 /// The replicated state that is not part of the mesh.
@@ -27,6 +29,13 @@ pub struct ClusterState {
     /// The highest ID that was ever a member.
     pub max_controller_id: ControllerId,
     pub authority: CertificateAuthority,
+}
+
+fn get_magic(encoding: Encoding) -> &'static [u8] {
+    match encoding {
+        Encoding::V1 => previous_release::SNAPSHOT_MAGIC,
+        Encoding::V2 => MAGIC,
+    }
 }
 
 pub fn encode_snapshot(cluster: &ClusterState, mesh: &Mesh) -> Vec<u8> {
@@ -41,8 +50,9 @@ pub fn write_snapshot(
     cluster: &ClusterState,
     mesh: &Mesh,
 ) -> io::Result<()> {
-    output.write_all(&[MAGIC, &[0; blake3::OUT_LEN]].concat())?;
-    let (buffer, hasher) = (encode(cluster), blake3::Hasher::new());
+    let encoding = previous_release::select_encoding(mesh.format_version());
+    output.write_all(&[get_magic(encoding), &[0; blake3::OUT_LEN]].concat())?;
+    let (buffer, hasher) = (encoding.encode(cluster), blake3::Hasher::new());
     let mut sink = HashingSink { output, buffer, hasher, result: Ok(()) };
     mesh.encode_into(&mut sink);
     sink.flush_buffer();
@@ -83,12 +93,13 @@ impl<W: Write> Extend<u8> for HashingSink<'_, W> {
 
 /// Verifies `bytes`, and returns the cluster state and the encoded mesh.
 pub fn split_snapshot(bytes: &[u8]) -> Result<(ClusterState, &[u8])> {
-    let Some(rest) = bytes.strip_prefix(MAGIC) else {
+    let strip_magic = |encoding| Some((encoding, bytes.strip_prefix(get_magic(encoding))?));
+    let Some((encoding, rest)) = strip_magic(Encoding::V2).or(strip_magic(Encoding::V1)) else {
         ensure!(bytes.starts_with(MAGIC_WITHOUT_VERSION), "it is not a Ceview snapshot or backup");
-        bail!("its format version is not 1; use the release that wrote it, or a later one");
+        bail!("its format version is not 1 or 2; use the release that wrote it, or a later one");
     };
     match rest.split_first_chunk() {
-        Some((hash, body)) if blake3::hash(body) == *hash => Ok(postcard::take_from_bytes(body)?),
+        Some((hash, body)) if blake3::hash(body) == *hash => Ok(encoding.decode_prefix(body)?),
         _ => bail!("its checksum does not match: it is truncated or corrupt"),
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use super::leader::to_unix_ms;
 use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
 use super::types::{
-    LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode, get_entry_bytes,
+    LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
 };
 use crate::state::SharedState;
 
@@ -115,7 +115,8 @@ impl StateMachine {
         backlog.bytes += get_entry_bytes(&entry) as u64;
         let reply = match &entry.payload {
             EntryPayload::Normal(LogData::Mesh { stamp, command }) => {
-                let reply = self.0.state.apply(&Entry { stamp: *stamp, command: decode(command)? });
+                let reply =
+                    self.0.state.apply(&Entry { stamp: *stamp, command: decode_command(command)? });
                 tracing::debug!(
                     index = entry.log_id.index,
                     bytes = command.len(),

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{Action, Command, Mesh, Request, Stamp};
+use ceview_rollout::{Action, Command, FormatVersion, Mesh, Request, Stamp};
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
 
-use super::log_file::{Identity, LogContents, LogFile};
+use super::log_file::{Identity, LogContents, LogFile, LogWrite};
 use super::log_store::LogStore;
 use super::snapshot::{ClusterState, SnapshotFile, encode_snapshot, split_snapshot};
 use super::state_machine::StateMachine;
@@ -75,7 +75,7 @@ fn build_membership() -> Membership {
     Membership::new(vec![BTreeSet::from([id])], BTreeMap::from([(id, member)])).unwrap()
 }
 
-fn build_command_entry(log_id: LogId, command: Vec<u8>) -> LogEntry {
+fn build_command_entry(log_id: LogId, command: impl Into<bytes::Bytes>) -> LogEntry {
     let stamp = Stamp { clock_id: 1, monotonic_ms: 2, unix_ms: 3 };
     LogEntry {
         log_id,
@@ -84,7 +84,8 @@ fn build_command_entry(log_id: LogId, command: Vec<u8>) -> LogEntry {
 }
 
 /// Writes a log at `path` with every kind of write, and returns what it should hold.
-async fn write_log(path: &Path) -> LogContents {
+async fn write_log(path: &Path, version: FormatVersion) -> LogContents {
+    let encode = |command| encode_command(command, version).unwrap();
     let action = Action::Initialize { range: "10.10.0.0/16".parse().unwrap() };
     let request = Request { idempotency_key: 5, actor: "admin".into(), action };
     let kept = [
@@ -93,13 +94,13 @@ async fn write_log(path: &Path) -> LogContents {
             log_id: build_log_id(2, 3),
             payload: EntryPayload::Membership(build_membership()),
         },
-        build_command_entry(build_log_id(2, 4), encode(&Command::Operate(request.into()))),
+        build_command_entry(build_log_id(2, 4), encode(Command::Operate(request.into()))),
     ];
     let (vote, committed, purged) =
         (get_proposer_vote(&kept[0].log_id), Some(kept[1].log_id), build_log_id(1, 1));
     let mut log = create_log_store(path);
     let ticks =
-        (0..7).map(|index| build_command_entry(build_log_id(1, index), encode(&Command::Tick)));
+        (0..7).map(|index| build_command_entry(build_log_id(1, index), encode(Command::Tick)));
     log.append(ticks, IOFlushed::noop()).await.unwrap();
     log.save_vote(&vote).await.unwrap();
     log.truncate_after(Some(purged)).await.unwrap();
@@ -110,10 +111,11 @@ async fn write_log(path: &Path) -> LogContents {
     LogContents { vote: Some(vote), committed, last_purged: Some(purged), entries: kept.into() }
 }
 
-/// Returns the path of a committed sample. `CEVIEW_WRITE_SAMPLES=1` first replaces it by `current`.
+/// Returns the path of a committed sample. With `CEVIEW_WRITE_SAMPLES=1`, a missing one is first
+/// created from `current`.
 fn locate_sample(name: &str, current: &Path) -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/v1").join(name);
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name);
+    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() && !path.exists() {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::copy(current, &path).unwrap();
     }
@@ -124,11 +126,20 @@ fn locate_sample(name: &str, current: &Path) -> PathBuf {
 async fn a_new_log_and_the_version_1_sample_reopen_with_every_write() {
     let directory = TempDir::new().unwrap();
     let (path, sample_copy) = (directory.path().join("log"), directory.path().join("sample"));
-    let expected = write_log(&path).await;
+    let expected = write_log(&path, FormatVersion::V2).await;
     redb::Database::open(&path).unwrap().compact(Default::default()).unwrap();
-    std::fs::copy(locate_sample("log.redb", &path), &sample_copy).unwrap();
+    std::fs::copy(locate_sample("v1/log.redb", &path), &sample_copy).unwrap();
     for path in [path, sample_copy] {
-        let (_, identity, contents) = LogFile::open(&path).unwrap();
+        let (mut file, identity, contents) = LogFile::open(&path).unwrap();
+        assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
+
+        // The first command of the upgraded state converts the previous release's file.
+        let tick = encode_command(Command::Tick, FormatVersion(3)).unwrap();
+        let tick = build_command_entry(build_log_id(2, 5), tick);
+        file.write(&[LogWrite::Append(vec![tick.clone()])]).unwrap();
+        drop(file);
+        let (_, identity, mut contents) = LogFile::open(&path).unwrap();
+        assert_eq!(contents.entries.pop_back(), Some(tick));
         assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
     }
 }
@@ -140,7 +151,7 @@ fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
     let expected = ClusterState { last_applied, membership, ..build_empty_cluster() };
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, encode_snapshot(&expected, &Mesh::default())).unwrap();
-    let sample = std::fs::read(locate_sample("snapshot", file.path())).unwrap();
+    let sample = std::fs::read(locate_sample("v1/snapshot", file.path())).unwrap();
 
     // The mesh has its own version and sample.
     let (cluster, _) = split_snapshot(&sample).unwrap();
@@ -160,7 +171,7 @@ fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
 fn the_version_1_configuration_opens() {
     let directory = TempDir::new().unwrap();
     build_config().save(directory.path()).unwrap();
-    let sample = locate_sample("controller.toml", &directory.path().join("controller.toml"));
+    let sample = locate_sample("v1/controller.toml", &directory.path().join("controller.toml"));
     assert_eq!(ControllerConfig::load(sample.parent().unwrap()).unwrap(), build_config());
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use ceview_model::encoding::Encoding;
 use ceview_proto::{HandshakeError, MessageStream, tls};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -25,9 +26,24 @@ const MAX_GREETING_BYTES: usize = 4 << 10;
 /// Closes the connections of a machine that vanished.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 
-pub type PeerIo = TlsStream<TcpStream>;
-pub type Connection<In, Out> = MessageStream<PeerIo, In, Out>;
+pub type Connection<In, Out> = MessageStream<TlsStream<TcpStream>, In, Out>;
 type CallConnection = Connection<Response, Request>;
+
+/// An authenticated connection, with the encoding that it negotiated.
+pub struct PeerIo {
+    pub stream: TlsStream<TcpStream>,
+    pub encoding: Encoding,
+}
+
+impl PeerIo {
+    fn new(stream: TlsStream<TcpStream>) -> Result<Self, HandshakeError> {
+        Ok(Self { encoding: PEER_PROTOCOL.get_encoding(stream.get_ref().1)?, stream })
+    }
+
+    pub fn into_connection<In, Out>(self) -> Connection<In, Out> {
+        MessageStream::new(self.stream, self.encoding, MAX_FRAME_BYTES)
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
@@ -171,7 +187,7 @@ impl Transport {
         }
         let io =
             result.with_context(|| format!("cannot reach controller {target} at {address}"))?;
-        Ok(MessageStream::new(io, MAX_FRAME_BYTES))
+        Ok(io.into_connection())
     }
 
     async fn connect_to_address(
@@ -189,8 +205,7 @@ impl Transport {
         }
         let connect =
             self.credentials.get_peer_connector().connect(tls::get_controller_name(), result?);
-        let mut io = PeerIo::from(connect.await.map_err(classify_handshake_error)?);
-        tls::check_protocol(io.get_ref().1, PEER_PROTOCOL)?;
+        let mut io = PeerIo::new(connect.await.map_err(classify_handshake_error)?.into())?;
         let greeting = Greeting {
             cluster_id: self.identity.cluster_id,
             sender: self.identity.controller_id,
@@ -198,7 +213,7 @@ impl Transport {
             target,
             purpose,
         };
-        let mut stream = MessageStream::new(&mut io, MAX_GREETING_BYTES);
+        let mut stream = MessageStream::new(&mut io.stream, io.encoding, MAX_GREETING_BYTES);
         stream.send(&greeting).await?;
         receive::<_, Result<(), String>, _>(&mut stream).await?.map_err(anyhow::Error::msg)?;
         Ok(io)
@@ -217,9 +232,8 @@ impl Transport {
     /// Authenticates an incoming connection and reads its greeting.
     pub async fn accept(&self, socket: TcpStream) -> Result<(Greeting, PeerIo)> {
         let accept = self.credentials.get_peer_acceptor().accept(configure_socket(socket)?);
-        let mut io = PeerIo::from(accept.await.map_err(classify_handshake_error)?);
-        tls::check_protocol(io.get_ref().1, PEER_PROTOCOL)?;
-        let mut stream = MessageStream::new(&mut io, MAX_GREETING_BYTES);
+        let mut io = PeerIo::new(accept.await.map_err(classify_handshake_error)?.into())?;
+        let mut stream = MessageStream::new(&mut io.stream, io.encoding, MAX_GREETING_BYTES);
         let greeting: Greeting = receive(&mut stream).await?;
         let result = self.check_greeting(&greeting);
         stream.send(&result.as_ref().map_err(ToString::to_string)).await?;
@@ -247,7 +261,7 @@ impl Transport {
 }
 
 fn classify_handshake_error(error: std::io::Error) -> HandshakeError {
-    HandshakeError::from_io(error, PEER_PROTOCOL)
+    HandshakeError::from_io(error, PEER_PROTOCOL.name)
 }
 
 fn configure_socket(socket: TcpStream) -> std::io::Result<TcpStream> {

@@ -4,12 +4,15 @@ use std::fmt;
 
 use bytes::Bytes;
 use ceview_api::controllers::ControllerAddresses;
+use ceview_model::encoding::Encoding;
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{Reply, Stamp};
+use ceview_rollout::{Command, FormatVersion, Refusal, Reply, Stamp};
 use derive_more::{Display, From, FromStr};
 use openraft::EntryPayload;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
+
+use super::previous_release;
 
 /// Identifies one data directory. Never reused within a cluster.
 #[derive(
@@ -42,7 +45,7 @@ pub struct Member {
 /// The payload of a log entry.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogData {
-    /// `command` is an encoded `Command`, so that forwarding, storing and replicating it only
+    /// `command` is from [`encode_command`], so that forwarding, storing and replicating it only
     /// copies bytes.
     Mesh { stamp: Stamp, command: Bytes },
     /// Ignored unless the current authority has the name `replaces`.
@@ -90,12 +93,32 @@ pub fn get_proposer_vote(log_id: &LogId) -> Vote {
     Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id)
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("replicated types serialize infallibly")
+/// The first byte of a command in [`Encoding::V2`]. One in [`Encoding::V1`] starts with its variant
+/// index, which is lower.
+const COMMAND_V2_PREFIX: u8 = 0x72;
+
+pub fn encode_command(command: Command, version: FormatVersion) -> Result<Bytes, Refusal> {
+    match previous_release::select_encoding(version) {
+        Encoding::V1 => previous_release::encode_command(command),
+        Encoding::V2 => Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into()),
+    }
 }
 
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> std::io::Result<T> {
-    postcard::from_bytes_exact(bytes).map_err(|error| {
+/// Returns the encoding of a command, and the bytes that follow its prefix.
+pub fn split_command(bytes: &[u8]) -> (Encoding, &[u8]) {
+    match bytes {
+        [COMMAND_V2_PREFIX, body @ ..] => (Encoding::V2, body),
+        body => (Encoding::V1, body),
+    }
+}
+
+pub fn decode_command(bytes: &[u8]) -> std::io::Result<Command> {
+    let (encoding, body) = split_command(bytes);
+    decode(encoding, body)
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(encoding: Encoding, bytes: &'a [u8]) -> std::io::Result<T> {
+    encoding.decode(bytes).map_err(|error| {
         let message = format!("cannot decode {}: {error}", std::any::type_name::<T>());
         std::io::Error::new(std::io::ErrorKind::InvalidData, message)
     })

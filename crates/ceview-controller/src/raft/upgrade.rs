@@ -7,7 +7,6 @@ use ceview_rollout::{Action, FormatVersion};
 
 use super::messages::{Request, Response};
 use super::replica::Replica;
-use super::state_machine::StateMachine;
 use super::status::STATUS_TIMEOUT;
 use super::types::{ControllerId, Raft};
 
@@ -16,7 +15,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl Replica {
     /// Returns once the mesh has the newest version.
     pub(super) async fn upgrade_mesh(&self, raft: &Raft) -> Result<()> {
-        while self.read_format_version().await? < FormatVersion::LATEST {
+        while self.get_format_version() < FormatVersion::LATEST {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
                 && let Err(error) = self.propose_action(Action::UpgradeToVersion2).await
@@ -29,7 +28,7 @@ impl Replica {
     }
 
     pub(super) async fn get_upgrade_warning(&self) -> Option<String> {
-        let version = self.read_format_version().await.ok()?;
+        let version = self.get_format_version();
         if version == FormatVersion::LATEST {
             return None;
         }
@@ -42,11 +41,6 @@ impl Replica {
                 ids.join(" ")
             )
         })
-    }
-
-    async fn read_format_version(&self) -> std::io::Result<FormatVersion> {
-        let read = |machine: StateMachine| Ok(machine.get_shared_state().read().format_version());
-        self.machine.run_blocking(read).await
     }
 
     /// Lists the other members, voting or not, that do not answer that they support

@@ -125,18 +125,15 @@ fn random_commits_and_reopens_match_an_in_memory_disk() {
     assert_eq!(count_chunks(&database), 0);
 }
 
-/// Set `CEVIEW_WRITE_SAMPLES=1` to write the sample of a new format version.
 #[test]
-fn sample_of_the_current_format_opens() {
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        let _ = std::fs::remove_file(SAMPLE_PATH);
-        commit_write(&mut Database::open(SAMPLE_PATH.as_ref()).unwrap(), "gateway", build_sample());
-    }
+fn sample_of_the_previous_release_opens_before_and_after_its_upgrade() {
     let copy = tempfile::NamedTempFile::new().unwrap();
     std::fs::copy(SAMPLE_PATH, &copy).unwrap();
     let mut expected = StoredNode::default();
     expected.apply_write(build_sample());
-    assert_eq!(Database::open(copy.path()).unwrap().load_node("gateway").unwrap(), expected);
+    for _ in 0..2 {
+        assert_eq!(Database::open(copy.path()).unwrap().load_node("gateway").unwrap(), expected);
+    }
 }
 
 #[test]

@@ -1,0 +1,60 @@
+//! What each end of a control connection says about its program.
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// A behavior that an earlier release lacks. The value is a bit index, and is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Capability {
+    /// Since 0.2.0: reads added fields, and ignores messages of a later release.
+    ExtensibleMessages = 0,
+}
+
+/// A set of [`Capability`] values, which may include those of a later release.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Capabilities(u64);
+
+impl Capabilities {
+    pub const NONE: Self = Self(0);
+    /// The capabilities of this program.
+    pub const SUPPORTED: Self = Self::NONE.with(Capability::ExtensibleMessages);
+
+    pub const fn with(self, capability: Capability) -> Self {
+        Self(self.0 | 1 << capability as u8)
+    }
+
+    pub fn contains(self, capability: Capability) -> bool {
+        self == self.with(capability)
+    }
+}
+
+/// The program at one end of a control connection. The default describes release 0.1.0, which
+/// reports nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Release {
+    /// The package version, for display. Behavior depends only on `capabilities`.
+    pub version: SmolStr,
+    pub capabilities: Capabilities,
+}
+
+impl Release {
+    pub const CURRENT: Self = Self {
+        version: SmolStr::new_static(env!("CARGO_PKG_VERSION")),
+        capabilities: Capabilities::SUPPORTED,
+    };
+    const MAX_VERSION_BYTES: usize = 32;
+
+    /// Returns whether `version` is short and safe to print.
+    pub fn is_valid(&self) -> bool {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".+-".contains(&byte);
+        self.version.len() <= Self::MAX_VERSION_BYTES
+            && self.version.starts_with(|first: char| first.is_ascii_digit())
+            && self.version.bytes().all(is_allowed)
+    }
+}
+
+impl Default for Release {
+    fn default() -> Self {
+        Self { version: SmolStr::new_static("0.1.0"), capabilities: Capabilities::NONE }
+    }
+}
