@@ -25,7 +25,6 @@ fn create_network() -> Network {
     network.set_rules(&[0, 1], &[build_echo_rule(), build_rule(0, 1, TCP, Some(22))]);
     // With both ends switched, every packet on an old address is translated.
     (0..2).for_each(|index| network.broadcast(Network::plan_renumber(index)[1].clone()));
-    network[0].data_plane.set_egress_check_skipped(true);
     network
 }
 
@@ -39,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let [sender, receiver] = &mut nodes[..] else { panic!("expected two nodes") };
         let (mut sent, mut received) = (Output::default(), Output::default());
         let context = &mut Context { view: &sender.view, now: *now, output: &mut sent };
-        sender.data_plane.handle_packet(context, &packet);
+        sender.data_plane.handle_packet_ignoring_rules(context, &packet);
 
         let context = &mut Context { view: &receiver.view, now: *now, output: &mut received };
         receiver.data_plane.handle_datagram(context, sender.socket_address, bytes);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use smol_str::SmolStr;
 
 use crate::hooks::Hooks;
+use crate::platform::{OperatingSystem, Platform};
 
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -24,6 +25,7 @@ pub struct NodeConfig {
     /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
     pub waits_for_listeners: bool,
     pub hooks: Hooks,
+    pub platform: Arc<dyn Platform>,
 }
 
 impl NodeConfig {
@@ -37,6 +39,7 @@ impl NodeConfig {
             is_metered: false,
             waits_for_listeners: false,
             hooks: Hooks::default(),
+            platform: Arc::new(OperatingSystem),
         }
     }
 }

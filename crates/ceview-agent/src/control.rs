@@ -22,7 +22,7 @@ use self::dial::{DialError, DialRequest, Dialed};
 use self::relays::RelayResolver;
 pub use self::timing::{FailureKind, HeartbeatSettings};
 use self::timing::{Liveness, get_max_backoff};
-use crate::hooks::LinkShaper;
+use crate::platform::Platform;
 use crate::{ControlCounters, NodeConfig};
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ struct Dial {
 pub struct ControlLink {
     dialer: Arc<Dialer>,
     source: Option<IpAddr>,
-    link_shaper: Option<Arc<dyn LinkShaper>>,
+    platform: Arc<dyn Platform>,
     is_metered: bool,
     open: Option<Box<OpenConnection>>,
     dial: Option<Dial>,
@@ -81,7 +81,7 @@ impl ControlLink {
         Self {
             dialer,
             source: config.control_source,
-            link_shaper: config.hooks.link_shaper.clone(),
+            platform: config.platform.clone(),
             is_metered: config.is_metered,
             open: None,
             dial: None,
@@ -123,7 +123,7 @@ impl ControlLink {
         now: Instant,
     ) -> Poll<LinkEvent> {
         if let Some(open) = &mut self.open {
-            let cause = match open.connection.poll_receive(context, now) {
+            let cause = match open.connection.poll_receive(context) {
                 Poll::Ready(Ok(Some(message))) => return Poll::Ready(LinkEvent::Message(message)),
                 Poll::Ready(Ok(None)) => Some("it closed the connection".into()),
                 Poll::Ready(Err(error)) => Some(error.to_string()),
@@ -203,12 +203,12 @@ impl ControlLink {
                 client.poll_message(now.boot_ms, |pair| create_proof(pair, &binding))
         {
             observe(&message);
-            open.connection.queue_message(message, now.instant);
+            open.connection.queue_message(&message);
             open.liveness.record_sent(now.instant);
         }
         open.liveness.set_owes_ack(client.owes_ack(), now.instant);
         let was_full = !open.connection.has_capacity();
-        match open.connection.flush(context, now.instant) {
+        match open.connection.flush(context) {
             Ok(()) if was_full && open.connection.has_capacity() => context.waker().wake_by_ref(),
             Ok(()) => {}
             // The receiving side reports the failure, after any rejection that is still unread.
@@ -246,8 +246,7 @@ impl ControlLink {
     pub fn poll_timeout(&self, client: &ControlClient, now: Instant) -> Option<Instant> {
         let dial_time = self.get_dial_time().filter(|_| client.get_tls_keys().is_some());
         let Some(open) = &self.open else { return dial_time };
-        let timeouts = [dial_time, open.connection.poll_timeout(now)];
-        Some(timeouts.into_iter().flatten().fold(open.liveness.poll_timeout(now), Instant::min))
+        Some(dial_time.into_iter().fold(open.liveness.poll_timeout(now), Instant::min))
     }
 
     fn get_dial_time(&self) -> Option<Instant> {
@@ -272,7 +271,7 @@ impl ControlLink {
             keys,
             source: self.source,
             handshake_timeout: self.handshake_timeout,
-            link_shaper: self.link_shaper.clone(),
+            platform: self.platform.clone(),
         };
         let dialer = self.dialer.clone();
         let task = AbortOnDropHandle::new(tokio::spawn(async move { dialer.dial(request).await }));
@@ -309,8 +308,8 @@ impl ControlLink {
             .handle_connect(dialed.tls_key, |pair| create_proof(pair, &dialed.controller.binding));
         let settings = Self::get_heartbeat_settings(self.is_metered);
         let liveness = Liveness::new(settings, dialed.round_trip_time, rand::random(), now);
-        let mut connection = Connection::new(dialed, self.link_shaper.clone());
-        connection.queue_message(hello, now);
+        let mut connection = Connection::new(dialed);
+        connection.queue_message(&hello);
         if self.untried.is_empty() || self.failure_count == 0 {
             self.untried = client.cluster().controllers.clone();
             self.untried.retain(|other| *other != address);

@@ -28,14 +28,14 @@ pub struct NodeState {
 type ViewReader = Box<dyn FnOnce(Option<&NodeView>) + Send>;
 
 pub(crate) enum Command {
-    SendPackets { batch: PacketBatch, is_egress_checked: bool },
+    SendPackets(PacketBatch),
+    SendPacketsIgnoringRules(PacketBatch),
     OpenPort(mpsc::Sender<PortEvent>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadView(ViewReader),
     GetStatus(oneshot::Sender<StatusReport>),
     SetListenersBound,
     HandleRouteChange,
-    SetDiskFull(bool),
     ShutDown,
     Crash,
 }
@@ -75,7 +75,7 @@ impl NodeHandle {
     }
 
     pub fn get_packet_sender(&self) -> PacketSender {
-        PacketSender { commands: self.commands.clone(), is_egress_checked: true }
+        PacketSender { commands: self.commands.clone() }
     }
 
     /// Returns the address to use for `target`, after peering with it if this is the first use.
@@ -108,11 +108,6 @@ impl NodeHandle {
     /// Makes the node check whether its address has changed. [`crate::watch_routes`] calls it.
     pub async fn handle_route_change(&self) {
         self.send_command(Command::HandleRouteChange).await;
-    }
-
-    /// Makes this node's writes fail as on a full disk, or succeed again.
-    pub async fn set_disk_full(&self, is_full: bool) {
-        self.send_command(Command::SetDiskFull(is_full)).await;
     }
 
     /// Waits until the node has a view, and returns its addresses.

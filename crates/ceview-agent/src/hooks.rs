@@ -1,9 +1,8 @@
-//! Observation and fault injection for tests. A node runs its hooks in its own turns, so they must
+//! Callbacks for a program that embeds the agent. A node runs them in its own turns, so they must
 //! not block.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ceview_model::control::{LeaseGrant, ResyncReason};
 use ceview_model::{Head, NodeView, Update, ViewChange};
@@ -15,7 +14,6 @@ use crate::PacketBatch;
 pub struct Hooks {
     pub observer: Option<Arc<dyn Observer>>,
     pub packet_handler: Option<Arc<dyn PacketHandler>>,
-    pub link_shaper: Option<Arc<dyn LinkShaper>>,
 }
 
 pub trait Observer: Send + Sync {
@@ -61,42 +59,4 @@ pub trait PacketHandler: Send + Sync {
     /// Receives each IP packet that passed the filter, and may push outbound packets to `replies`.
     /// Returns `false` to pass `packet` on to the node's packet port.
     fn handle_packet(&self, packet: &[u8], replies: &mut PacketBatch) -> bool;
-}
-
-pub trait LinkShaper: Send + Sync {
-    /// Returns the current condition of `link`. Called for each datagram, message and dial.
-    fn get_condition(&self, link: Link) -> LinkCondition;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Link {
-    pub channel: Channel,
-    pub direction: Direction,
-    /// The underlay address of the controller or peer.
-    pub remote: SocketAddr,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Channel {
-    Control,
-    Tunnel,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    Inbound,
-    Outbound,
-}
-
-/// The impairments of one direction of a link. The default is none.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct LinkCondition {
-    pub delay: Duration,
-    /// The upper bound of a uniformly distributed extra delay.
-    pub jitter: Duration,
-    /// The probability, from 0 to 1, that a datagram is dropped. A lost control message is delayed
-    /// by a TCP retransmission timeout, together with the messages behind it.
-    pub loss: f64,
-    /// Drops datagrams, holds control messages and lets dials time out, all without an error.
-    pub is_blackholed: bool,
 }

@@ -20,7 +20,6 @@ use crate::control::{ControlLink, Dialer};
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
-use crate::udp::TunnelSocket;
 use crate::{AgentError, NodeConfig, NodeHandle, NodeState};
 
 const LOCK_FILE_NAME: &str = "lock";
@@ -105,10 +104,9 @@ impl Host {
         if token.is_none() && stored.header.keys.is_empty() {
             return Err(AgentError::MissingToken { name });
         }
-        let socket =
-            TunnelSocket::bind(config.listen, stored.header.listen_port).map_err(|error| {
-                AgentError::Bind { address: config.listen, cause: error.to_string() }
-            })?;
+        let socket = config.platform.bind_udp(config.listen, stored.header.listen_port).map_err(
+            |error| AgentError::Bind { address: config.listen, cause: error.to_string() },
+        )?;
         let listen = socket.local_address();
         let mut fallback_controllers =
             token.as_ref().map_or(Vec::new(), |token| token.controllers.clone());

@@ -96,28 +96,27 @@ pub enum SendError {
 #[derive(Clone)]
 pub struct PacketSender {
     pub(crate) commands: mpsc::Sender<Command>,
-    pub(crate) is_egress_checked: bool,
 }
 
 impl PacketSender {
     /// Waits for room in the node's outbound queue.
     pub async fn send(&self, batch: PacketBatch) -> Result<(), SendError> {
-        self.commands.send(self.wrap_batch(batch)).await.map_err(|_| SendError::Stopped)
+        self.commands.send(Command::SendPackets(batch)).await.map_err(|_| SendError::Stopped)
     }
 
     pub fn try_send(&self, batch: PacketBatch) -> Result<(), SendError> {
-        self.commands.try_send(self.wrap_batch(batch)).map_err(|error| match error {
+        self.try_send_command(Command::SendPackets(batch))
+    }
+
+    /// Sends as a compromised node would, to test the filter of the receiver.
+    pub fn try_send_ignoring_rules(&self, batch: PacketBatch) -> Result<(), SendError> {
+        self.try_send_command(Command::SendPacketsIgnoringRules(batch))
+    }
+
+    fn try_send_command(&self, command: Command) -> Result<(), SendError> {
+        self.commands.try_send(command).map_err(|error| match error {
             TrySendError::Full(_) => SendError::Full,
             TrySendError::Closed(_) => SendError::Stopped,
         })
-    }
-
-    /// Returns a sender that behaves like a compromised node, to test the peers' ingress check.
-    pub fn without_egress_check(self) -> Self {
-        Self { is_egress_checked: false, ..self }
-    }
-
-    fn wrap_batch(&self, batch: PacketBatch) -> Command {
-        Command::SendPackets { batch, is_egress_checked: self.is_egress_checked }
     }
 }

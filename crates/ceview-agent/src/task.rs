@@ -18,16 +18,16 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
 use self::commands::Lookup;
-use self::packets::{DelayedDatagram, DriverDrops};
+use self::packets::DriverDrops;
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlLink;
 use crate::handle::Command;
 use crate::hooks::NodeEvent;
 use crate::host::HostState;
+use crate::platform::{DatagramSocket, DiskWrite};
 use crate::scheduler::{Events, Slot, Task};
-use crate::shaper::DelayQueue;
 use crate::store::{Mutation, WriteResult, flatten_reply};
-use crate::udp::{ReceiveBuffer, TunnelSocket};
+use crate::udp::ReceiveBuffer;
 use crate::wakers::{Source, Wakers};
 use crate::{AgentError, NodeConfig, NodeState, PacketBatch, PortEvent};
 
@@ -82,7 +82,7 @@ pub struct NodeTask {
     host: Arc<HostState>,
     config: NodeConfig,
     wakers: Wakers,
-    socket: TunnelSocket,
+    socket: Box<dyn DatagramSocket>,
     link: ControlLink,
     commands: mpsc::Receiver<Command>,
     port: Option<mpsc::Sender<PortEvent>>,
@@ -92,12 +92,10 @@ pub struct NodeTask {
     timer: Pin<Box<Sleep>>,
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
-    write: Option<oneshot::Receiver<WriteResult>>,
+    write: Option<DiskWrite>,
     lookups: Vec<Lookup>,
-    delayed_datagrams: DelayQueue<DelayedDatagram>,
     drops: DriverDrops,
     is_connected: bool,
-    is_disk_full: bool,
     /// A peer said that this node is cut off, and no controller has answered since.
     has_cut_off_notice: bool,
     shutdown_deadline: Option<Instant>,
@@ -109,7 +107,7 @@ impl NodeTask {
         node: Node,
         host: Arc<HostState>,
         config: NodeConfig,
-        socket: TunnelSocket,
+        socket: Box<dyn DatagramSocket>,
         commands: mpsc::Receiver<Command>,
         state: watch::Sender<NodeState>,
     ) -> Self {
@@ -130,10 +128,8 @@ impl NodeTask {
             timer_deadline: Some(now),
             write: None,
             lookups: Vec::new(),
-            delayed_datagrams: DelayQueue::default(),
             drops: DriverDrops::default(),
             is_connected: false,
-            is_disk_full: false,
             has_cut_off_notice: false,
             shutdown_deadline: None,
             exit: None,
@@ -201,7 +197,6 @@ impl NodeTask {
 
     fn handle_timeout(&mut self, turn: &mut TurnContext<'_>) {
         self.node.handle_timeout(turn.now, turn.output);
-        self.release_delayed_datagrams(turn);
         self.answer_lookups(turn.now);
     }
 
@@ -221,7 +216,6 @@ impl NodeTask {
         let deadlines = [
             self.node.poll_timeout(now),
             self.link.poll_timeout(self.node.client(), now.instant),
-            self.delayed_datagrams.get_next_arrival(),
             self.lookups.first().map(|lookup| lookup.deadline),
             self.shutdown_deadline,
         ];
@@ -242,29 +236,26 @@ impl NodeTask {
         else {
             return;
         };
-        if self.is_disk_full {
-            let cause = std::io::Error::from_raw_os_error(libc::ENOSPC);
-            return self
-                .handle_write_result(Err(format!("cannot write to disk: {cause}").into()), now);
-        }
         let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
-        let mut receiver = self.host.store.submit_write(mutation);
-        match Pin::new(&mut receiver).poll(&mut self.wakers.get_context(Source::Store)) {
-            Poll::Ready(reply) => {
-                self.handle_write_result(flatten_reply(reply), now);
+        let host = self.host.clone();
+        let commit = async move { flatten_reply(host.store.submit_write(mutation).await) };
+        let mut write = self.config.platform.schedule_write(Box::pin(commit));
+        match write.as_mut().poll(&mut self.wakers.get_context(Source::Store)) {
+            Poll::Ready(result) => {
+                self.handle_write_result(result, now);
                 self.wakers.mark_ready(Source::Store);
             }
-            Poll::Pending => self.write = Some(receiver),
+            Poll::Pending => self.write = Some(write),
         }
     }
 
     fn poll_write_result(&mut self, now: Now) {
-        if let Some(receiver) = &mut self.write
-            && let Poll::Ready(reply) =
-                Pin::new(receiver).poll(&mut self.wakers.get_context(Source::Store))
+        if let Some(write) = &mut self.write
+            && let Poll::Ready(result) =
+                write.as_mut().poll(&mut self.wakers.get_context(Source::Store))
         {
             self.write = None;
-            self.handle_write_result(flatten_reply(reply), now);
+            self.handle_write_result(result, now);
         }
     }
 

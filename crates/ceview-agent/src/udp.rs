@@ -9,6 +9,8 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use crate::platform::DatagramSocket;
+
 const RECEIVE_BATCH_SIZE: usize = 16;
 /// The most that generic receive offload returns in one message.
 const MESSAGE_CAPACITY: usize = 1 << 16;
@@ -37,6 +39,18 @@ impl ReceiveBuffer {
     /// Returns whether the socket may hold more datagrams.
     pub fn is_full(&self) -> bool {
         self.message_count == RECEIVE_BATCH_SIZE
+    }
+
+    pub fn clear(&mut self) {
+        self.message_count = 0;
+    }
+
+    /// Appends one datagram. Panics if the buffer is full.
+    pub fn push_datagram(&mut self, source: SocketAddr, bytes: &[u8]) {
+        let message = &mut self.messages[self.message_count];
+        (message.addr, message.len, message.stride) = (source, bytes.len(), bytes.len());
+        self.bytes[self.message_count * MESSAGE_CAPACITY..][..bytes.len()].copy_from_slice(bytes);
+        self.message_count += 1;
     }
 
     /// Iterates over the datagrams of the last receive, with their sources.
@@ -72,13 +86,14 @@ impl TunnelSocket {
         let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
         Ok(Self { socket, state, local_address })
     }
+}
 
-    pub fn local_address(&self) -> SocketAddr {
+impl DatagramSocket for TunnelSocket {
+    fn local_address(&self) -> SocketAddr {
         self.local_address
     }
 
-    /// Fills `buffer` with one system call. Unless it is then full, `context` is woken for more.
-    pub fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()> {
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()> {
         let Ok(mut readiness) = ready!(self.socket.poll_read_ready(context)) else {
             // The runtime is shutting down.
             return Poll::Pending;
@@ -103,8 +118,7 @@ impl TunnelSocket {
         Poll::Ready(())
     }
 
-    /// Sends without waiting, and returns the number of datagrams that the kernel refused.
-    pub fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
+    fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
         let Transmit { mut destination, contents, segment_size } = transmit;
         if let (true, IpAddr::V4(address)) = (self.local_address.is_ipv6(), destination.ip()) {
             destination.set_ip(address.to_ipv6_mapped().into());

@@ -141,11 +141,11 @@ impl Node {
         self.run_data_plane(now, output, |plane, context| plane.handle_packet(context, packet));
     }
 
-    /// Test hook: sends packets that the rules deny, as a compromised node would.
-    pub fn set_egress_check_skipped(&mut self, is_skipped: bool) {
-        if let Some(data_plane) = &mut self.data_plane {
-            data_plane.set_egress_check_skipped(is_skipped);
-        }
+    /// See [`DataPlane::handle_packet_ignoring_rules`].
+    pub fn handle_packet_ignoring_rules(&mut self, packet: &[u8], now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.handle_packet_ignoring_rules(context, packet)
+        });
     }
 
     pub fn has_handshake_work(&self) -> bool {

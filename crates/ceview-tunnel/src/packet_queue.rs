@@ -15,16 +15,9 @@ const MAX_TOTAL_BYTES: usize = 8 << 20;
 #[derive(Clone, Default)]
 pub(crate) struct QueueBudget(Arc<AtomicUsize>);
 
-/// What a packet keeps when it moves from one queue to another.
-#[derive(Clone, Copy)]
-pub(crate) struct PacketOptions {
-    pub expires_at: Instant,
-    pub is_egress_check_skipped: bool,
-}
-
 pub(crate) struct QueuedPacket {
     pub bytes: Box<[u8]>,
-    pub options: PacketOptions,
+    pub expires_at: Instant,
     budget: QueueBudget,
 }
 
@@ -39,13 +32,13 @@ pub(crate) struct PacketQueue(VecDeque<QueuedPacket>);
 
 impl PacketQueue {
     /// Returns false if the queue or `budget` is full.
-    pub fn push(&mut self, budget: &QueueBudget, bytes: &[u8], options: PacketOptions) -> bool {
+    pub fn push(&mut self, budget: &QueueBudget, bytes: &[u8], expires_at: Instant) -> bool {
         let total_bytes = budget.0.load(Ordering::Relaxed) + bytes.len();
         if self.0.len() >= MAX_QUEUE_LENGTH || total_bytes > MAX_TOTAL_BYTES {
             return false;
         }
         budget.0.fetch_add(bytes.len(), Ordering::Relaxed);
-        self.0.push_back(QueuedPacket { bytes: bytes.into(), options, budget: budget.clone() });
+        self.0.push_back(QueuedPacket { bytes: bytes.into(), expires_at, budget: budget.clone() });
         true
     }
 
@@ -58,13 +51,13 @@ impl PacketQueue {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.0.front().map(|packet| packet.options.expires_at)
+        self.0.front().map(|packet| packet.expires_at)
     }
 
     /// Returns the number of packets that it removed.
     pub fn remove_expired(&mut self, now: Instant) -> usize {
         let length = self.0.len();
-        self.0.retain(|packet| packet.options.expires_at > now);
+        self.0.retain(|packet| packet.expires_at > now);
         length - self.0.len()
     }
 }

@@ -12,16 +12,14 @@ use ceview_node::KeyPair;
 use ceview_proto::{ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::budget::CryptoBudget;
-use crate::hooks::{Channel, Direction, Link, LinkShaper};
+use crate::platform::{ByteStream, Platform};
 
 /// Allows for one lost SYN, which Linux retransmits after a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
-const SYN_INTERVAL: Duration = Duration::from_secs(1);
 /// The handshakes that a host has in progress with one controller. More would only wait in the
 /// controller's queue until they time out.
 const MAX_HANDSHAKE_COUNT: usize = 96;
@@ -54,11 +52,11 @@ pub struct DialRequest {
     pub keys: KeyPair,
     pub source: Option<IpAddr>,
     pub handshake_timeout: Duration,
-    pub link_shaper: Option<Arc<dyn LinkShaper>>,
+    pub platform: Arc<dyn Platform>,
 }
 
 pub struct Dialed {
-    pub controller: ConnectedController,
+    pub controller: ConnectedController<Box<dyn ByteStream>>,
     pub tls_key: IdentityKey,
     pub local: SocketAddr,
     pub remote: SocketAddr,
@@ -72,20 +70,16 @@ impl Dialer {
 
     pub async fn dial(&self, request: DialRequest) -> Result<Box<Dialed>, DialError> {
         let connector = self.get_connector(&request.cluster.trust_anchors)?;
-        let resolve = resolve_address(&request.address, request.source);
+        let resolve = resolve_address(&request);
         let remote =
             timeout(request.handshake_timeout, resolve).await.map_err(|_| DialError::Timeout)??;
-        let shaped_round_trip = match &request.link_shaper {
-            Some(shaper) => wait_for_shaped_link(shaper.as_ref(), remote).await?,
-            None => Duration::ZERO,
-        };
         let slots = self.get_handshake_slots(remote);
         let _slot = timeout(CONNECT_TIMEOUT, slots.acquire()).await.map_err(|_| DialError::Busy)?;
         let started_at = Instant::now();
-        let connect = connect_tcp(request.source, remote);
+        let connect = request.platform.connect_tcp(request.source, remote);
         let stream = timeout(CONNECT_TIMEOUT, connect).await.map_err(|_| DialError::Timeout)??;
-        let round_trip_time = started_at.elapsed() + shaped_round_trip;
-        let local = stream.local_addr()?;
+        let round_trip_time = started_at.elapsed();
+        let local = stream.get_local_address()?;
         let handshake = self.budget.run_future(async {
             connector
                 .connect(stream, &IdentityKeyPair::from_seed(request.keys.secrets.identity))
@@ -119,51 +113,11 @@ impl Dialer {
     }
 }
 
-async fn resolve_address(address: &str, source: Option<IpAddr>) -> io::Result<SocketAddr> {
+async fn resolve_address(request: &DialRequest) -> io::Result<SocketAddr> {
+    let DialRequest { address, source, platform, .. } = request;
     let is_usable =
         |remote: &SocketAddr| source.is_none_or(|source| source.is_ipv4() == remote.is_ipv4());
-    let remotes = tokio::net::lookup_host(address).await?.filter(is_usable);
+    let remotes = platform.resolve_host(address).await?.into_iter().filter(is_usable);
     let remote = remotes.choose(&mut rand::rng());
     remote.ok_or_else(|| io::Error::other("it has no address of the source address's family"))
-}
-
-async fn connect_tcp(source: Option<IpAddr>, remote: SocketAddr) -> io::Result<TcpStream> {
-    let socket = ceview_proto::create_tcp_socket(remote)?;
-    socket.set_nodelay(true)?;
-    if let Some(source) = source {
-        // Defers the choice of a port to `connect`, where it has to be unique only per destination.
-        nix::sys::socket::setsockopt(
-            &socket,
-            nix::sys::socket::sockopt::IpBindAddressNoPort,
-            &true,
-        )?;
-        socket.bind(SocketAddr::new(source, 0))?;
-    }
-    socket.connect(remote).await
-}
-
-/// Takes as long as the TCP and TLS handshakes would on the shaped link, and returns its round trip.
-async fn wait_for_shaped_link(
-    shaper: &dyn LinkShaper,
-    remote: SocketAddr,
-) -> Result<Duration, DialError> {
-    let get_conditions = || {
-        [Direction::Outbound, Direction::Inbound].map(|direction| {
-            shaper.get_condition(Link { channel: Channel::Control, direction, remote })
-        })
-    };
-    let wait_for_route = async {
-        while get_conditions().iter().any(|condition| condition.is_blackholed) {
-            sleep(SYN_INTERVAL).await;
-        }
-    };
-    timeout(CONNECT_TIMEOUT, wait_for_route).await.map_err(|_| DialError::Timeout)?;
-    let conditions = get_conditions();
-    let sample_round_trip =
-        || conditions.iter().map(|it| it.sample_segment_delay()).sum::<Duration>();
-    let round_trip_time = sample_round_trip();
-    if !round_trip_time.is_zero() {
-        sleep(round_trip_time + sample_round_trip()).await;
-    }
-    Ok(round_trip_time)
 }

@@ -39,7 +39,7 @@ impl NodeTask {
                 return;
             };
             packet_count += match &command {
-                Command::SendPackets { batch, .. } => batch.len().max(1),
+                Command::SendPackets(batch) => batch.len().max(1),
                 _ => 1,
             };
             self.handle_command(command, turn);
@@ -49,13 +49,11 @@ impl NodeTask {
 
     fn handle_command(&mut self, command: Command, turn: &mut TurnContext<'_>) {
         match command {
-            Command::SendPackets { batch, is_egress_checked: true } => {
-                self.send_packets(&batch, turn)
-            }
-            Command::SendPackets { batch, is_egress_checked: false } => {
-                self.node.set_egress_check_skipped(true);
-                self.send_packets(&batch, turn);
-                self.node.set_egress_check_skipped(false);
+            Command::SendPackets(batch) => self.send_packets(&batch, turn),
+            Command::SendPacketsIgnoringRules(batch) => {
+                for packet in batch.iter() {
+                    self.node.handle_packet_ignoring_rules(packet, turn.now, turn.output);
+                }
             }
             Command::OpenPort(port) => self.port = Some(port),
             Command::Resolve(target, reply) => {
@@ -72,7 +70,6 @@ impl NodeTask {
                 self.flush_output(turn);
             }
             Command::HandleRouteChange => self.handle_route_change(turn),
-            Command::SetDiskFull(is_full) => self.is_disk_full = is_full,
             Command::ShutDown => {
                 self.flush_output(turn);
                 self.node.shut_down();

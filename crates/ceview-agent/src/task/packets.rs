@@ -1,14 +1,10 @@
 //! The packet path between the UDP socket, the data plane and the applications.
 
-use std::net::SocketAddr;
-use std::time::Instant;
-
-use ceview_tunnel::{Event, Transmit};
+use ceview_tunnel::Event;
 use tokio::sync::mpsc::error::TrySendError;
 
 use super::{NodeTask, TurnContext};
 use crate::clock::read_now;
-use crate::hooks::{Channel, Direction, Link};
 use crate::udp::ReceiveBuffer;
 use crate::wakers::Source;
 use crate::{PacketBatch, PortEvent};
@@ -26,12 +22,6 @@ pub(super) struct DriverDrops {
     pub port_full: u64,
 }
 
-/// A datagram on a shaped link.
-pub(super) struct DelayedDatagram {
-    link: Link,
-    bytes: Box<[u8]>,
-}
-
 impl NodeTask {
     pub(super) fn poll_socket(&mut self, turn: &mut TurnContext<'_>, buffer: &mut ReceiveBuffer) {
         let mut datagram_count = 0;
@@ -42,9 +32,7 @@ impl NodeTask {
             }
             for (source, bytes) in buffer.iter_datagrams() {
                 datagram_count += 1;
-                if self.pass_shaper(Direction::Inbound, source, bytes, turn.now.instant) {
-                    self.node.handle_datagram(source, bytes, turn.now, turn.output);
-                }
+                self.node.handle_datagram(source, bytes, turn.now, turn.output);
             }
             if !buffer.is_full() {
                 return;
@@ -72,7 +60,7 @@ impl NodeTask {
                 return;
             }
             for transmit in turn.output.iter_transmits() {
-                self.send_transmit(transmit, turn.now.instant);
+                self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
             }
             // A refusal goes first, so that it explains the reset that follows it.
             for event in turn.output.events.drain(..) {
@@ -132,60 +120,6 @@ impl NodeTask {
             }
             Some(Err(TrySendError::Closed(_))) => self.port = None,
             _ => {}
-        }
-    }
-
-    fn send_transmit(&mut self, transmit: Transmit<'_>, now: Instant) {
-        let link = Link {
-            channel: Channel::Tunnel,
-            direction: Direction::Outbound,
-            remote: transmit.destination,
-        };
-        let shaper = self.config.hooks.link_shaper.as_ref();
-        if shaper.is_none_or(|shaper| shaper.get_condition(link) == Default::default()) {
-            self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
-            return;
-        }
-        for bytes in transmit.iter_datagrams() {
-            if self.pass_shaper(Direction::Outbound, transmit.destination, bytes, now) {
-                self.send_datagram(transmit.destination, bytes);
-            }
-        }
-    }
-
-    fn send_datagram(&mut self, destination: SocketAddr, contents: &[u8]) {
-        let transmit = Transmit { destination, contents, segment_size: contents.len() };
-        self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
-    }
-
-    /// Returns whether the datagram passes at once. Otherwise it is lost or delayed.
-    fn pass_shaper(
-        &mut self,
-        direction: Direction,
-        remote: SocketAddr,
-        bytes: &[u8],
-        now: Instant,
-    ) -> bool {
-        let Some(shaper) = &self.config.hooks.link_shaper else { return true };
-        let link = Link { channel: Channel::Tunnel, direction, remote };
-        let Some(delay) = shaper.get_condition(link).sample_datagram_delay() else { return false };
-        if !delay.is_zero() && !self.delayed_datagrams.is_full() {
-            self.delayed_datagrams
-                .insert(now + delay, DelayedDatagram { link, bytes: bytes.into() });
-        }
-        delay.is_zero()
-    }
-
-    pub(super) fn release_delayed_datagrams(&mut self, turn: &mut TurnContext<'_>) {
-        while let Some(DelayedDatagram { link, bytes }) =
-            self.delayed_datagrams.pop_arrived(turn.now.instant)
-        {
-            match link.direction {
-                Direction::Inbound => {
-                    self.node.handle_datagram(link.remote, &bytes, turn.now, turn.output)
-                }
-                Direction::Outbound => self.send_datagram(link.remote, &bytes),
-            }
         }
     }
 }

@@ -172,12 +172,13 @@ impl Bundle {
                 push_datagram(&mut batch, source, destination, Probe::new(flow, slot, now));
                 self.node.history.record_at(now, Event::Sent { flow: flow.id });
             }
-            let mut sender = handle.get_packet_sender();
-            if flows[self.slots.start].outgoing.flow.skips_egress_check {
-                sender = sender.without_egress_check();
-            }
+            let sender = handle.get_packet_sender();
             // A full queue loses the probes, and the checker sees the gap.
-            let _ = sender.try_send(batch);
+            let _ = if flows[self.slots.start].outgoing.flow.skips_egress_check {
+                sender.try_send_ignoring_rules(batch)
+            } else {
+                sender.try_send(batch)
+            };
         });
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ceview_agent::{DiskImage, Host, NodeHandle};
+use ceview_agent::{DiskImage, Host};
 use ceview_checker::{Event, FaultKind, HistoryWriter, NodeEvent, Timestamp};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -59,7 +59,7 @@ impl FaultInjector {
             node.recorder.cancel_measurements();
             match effect {
                 Effect::Impair(ref impairment) => {
-                    node.shaper.add_impairment(occurrence, impairment.clone())
+                    node.platform.link.add_impairment(occurrence, impairment.clone())
                 }
                 Effect::Churn { mean_online, mean_offline } => {
                     let rng =
@@ -78,7 +78,7 @@ impl FaultInjector {
             Effect::Down { is_clean, .. } => {
                 drop(join_all(nodes.iter().map(|node| node.stop(is_clean))).await)
             }
-            Effect::DiskFull => set_disks_full(&nodes, true).await,
+            Effect::DiskFull => set_disks_full(&nodes, true),
             Effect::Impair(_) | Effect::Churn { .. } => {}
         }
         self.active.lock().insert(occurrence, ActiveFault { nodes, effect, windows, churn_tasks });
@@ -91,8 +91,8 @@ impl FaultInjector {
         let stopwatch =
             Stopwatch { name: format!("{name}.recovery_ms").into(), started_at: Timestamp::now() };
         for node in &fault.nodes {
-            node.shaper.remove_impairment(occurrence);
-            if !node.shaper.is_impaired() && !matches!(fault.effect, Effect::Churn { .. }) {
+            node.platform.link.remove_impairment(occurrence);
+            if !node.platform.link.is_impaired() && !matches!(fault.effect, Effect::Churn { .. }) {
                 node.recorder.measure_recovery(stopwatch.clone(), generation);
             }
         }
@@ -106,7 +106,7 @@ impl FaultInjector {
                 )
                 .await?;
             }
-            Effect::DiskFull => set_disks_full(&fault.nodes, false).await,
+            Effect::DiskFull => set_disks_full(&fault.nodes, false),
             Effect::Impair(_) | Effect::Churn { .. } => {}
         }
         fault.windows.iter().for_each(FaultWindow::close);
@@ -159,10 +159,8 @@ fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
     }
 }
 
-async fn set_disks_full(nodes: &[Arc<LabNode>], is_full: bool) {
-    for handle in nodes.iter().filter_map(|node| node.with_handle(NodeHandle::clone)) {
-        handle.set_disk_full(is_full).await;
-    }
+fn set_disks_full(nodes: &[Arc<LabNode>], is_full: bool) {
+    nodes.iter().for_each(|node| node.platform.disk.lock().is_full = is_full);
 }
 
 /// Takes `node` offline and back until the task is aborted. It starts in the stationary state.
@@ -172,7 +170,7 @@ async fn run_churn(node: Arc<LabNode>, occurrence: u32, means: [Duration; 2], mu
 
     impl Drop for Outage<'_> {
         fn drop(&mut self) {
-            self.0.shaper.remove_impairment(self.1);
+            self.0.platform.link.remove_impairment(self.1);
             self.2.close();
         }
     }
@@ -183,7 +181,7 @@ async fn run_churn(node: Arc<LabNode>, occurrence: u32, means: [Duration; 2], mu
             let window =
                 FaultWindow::open(&node.history, FaultKind::NodeOffline, vec![node.setup.index]);
             let partition = Impairment::Partition { direction: Direction::Both, links: Links::All };
-            node.shaper.add_impairment(occurrence, partition);
+            node.platform.link.add_impairment(occurrence, partition);
             Outage(&node, occurrence, window)
         });
         let exponential_factor = -(1.0 - rng.random::<f64>()).ln();

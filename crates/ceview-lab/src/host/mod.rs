@@ -2,12 +2,12 @@
 //! history file. It takes requests on stdin, and exits when that closes.
 
 mod datagrams;
+mod emulation;
 mod faults;
 pub mod messages;
 mod node;
 mod probe;
 mod recorder;
-mod shaper;
 mod streams;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,11 +20,11 @@ use ceview_checker::{Event, HistoryWriter, Timestamp};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use emulation::BlockedControllers;
 use faults::FaultInjector;
 use messages::{HostRequest, HostSetup, OutgoingFlow, Tally};
 use node::LabNode;
 use recorder::Stopwatch;
-use shaper::BlockedControllers;
 
 pub async fn serve_host() -> Result<()> {
     let state = Arc::new(OnceLock::<HostProcess>::new());
@@ -154,7 +154,7 @@ impl HostProcess {
             Stopwatch { name: format!("{name}.reconnect_ms").into(), started_at: Timestamp::now() };
         self.history.record(Event::Measurement { name: stopwatch.name.to_string(), value: 0.0 });
         for node in self.nodes.values() {
-            if !node.shaper.is_impaired() && node.with_handle(|_| ()).is_some() {
+            if !node.platform.link.is_impaired() && node.with_handle(|_| ()).is_some() {
                 node.recorder.measure_reconnect(&stopwatch);
             }
         }

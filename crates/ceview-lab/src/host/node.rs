@@ -11,9 +11,9 @@ use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
 use parking_lot::{Mutex, RwLock};
 
 use super::datagrams::DatagramFlow;
+use super::emulation::{BlockedControllers, EmulatedLink, EmulatedPlatform};
 use super::messages::{NodeSetup, OutgoingFlow};
 use super::recorder::Recorder;
-use super::shaper::{BlockedControllers, Shaper};
 use super::streams::{self, StreamFlow, StreamTasks};
 
 pub struct LabNode {
@@ -21,7 +21,7 @@ pub struct LabNode {
     /// Starts as the one in `setup`.
     pub token: Mutex<Arc<str>>,
     pub history: HistoryWriter,
-    pub shaper: Arc<Shaper>,
+    pub platform: Arc<EmulatedPlatform>,
     pub recorder: Arc<Recorder>,
     pub is_traffic_stopped: Arc<AtomicBool>,
     /// The flows of which this node is the source. Set when the traffic starts.
@@ -42,8 +42,9 @@ impl LabNode {
         blocked: BlockedControllers,
         is_traffic_stopped: Arc<AtomicBool>,
     ) -> Self {
+        let link = Arc::new(EmulatedLink::new(setup.link, blocked));
         Self {
-            shaper: Arc::new(Shaper::new(setup.link, blocked)),
+            platform: Arc::new(EmulatedPlatform { link, disk: Mutex::default() }),
             recorder: Arc::new(Recorder::new(setup.index, history.clone())),
             token: Mutex::new(setup.token.as_str().into()),
             datagram_flows: OnceLock::new(),
@@ -63,11 +64,9 @@ impl LabNode {
         config.is_metered = setup.is_metered;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
         config.advertise.extend(Some(setup.advertise).filter(|address| *address != setup.listen));
-        config.hooks = Hooks {
-            observer: Some(self.recorder.clone()),
-            packet_handler: Some(self.clone()),
-            link_shaper: Some(self.shaper.clone()),
-        };
+        config.hooks =
+            Hooks { observer: Some(self.recorder.clone()), packet_handler: Some(self.clone()) };
+        config.platform = self.platform.clone();
         let handle = host.start_node(config).await;
         let handle = handle.with_context(|| format!("cannot start node {}", setup.name))?;
         *self.running.write() = Some(RunningAgent { handle: handle.clone(), streams: None });

@@ -14,6 +14,7 @@ use crate::scenario::{
 /// The name whose `done` event follows the `done` event of every change.
 pub const ALL_CHANGES: &str = "changes";
 const MAX_REPEAT_COUNT: usize = 100_000;
+const MIN_MTU: u16 = 576;
 const MAX_DURATION: Duration = Duration::from_secs(30 * 24 * 3600);
 const NODE_STATES: &[&str] = &["live", "offline", "cut_off", "revoked"];
 const CHANGE_STATES: &[&str] = &["queued", "running", "enforced", "complete", "aborted", "open"];
@@ -62,7 +63,10 @@ fn validate_durations(scenario: &Scenario) -> Result<()> {
             .extend([fault.duration, fault.mean_online, fault.mean_offline].into_iter().flatten());
         links.extend(fault.link);
     }
-    for Link { delay, jitter, loss } in links {
+    for Link { delay, jitter, loss, mtu, .. } in links {
+        if let Some(mtu) = mtu {
+            ensure!(mtu >= MIN_MTU, "mtu={mtu} is below {MIN_MTU}");
+        }
         ensure!((0.0..1.0).contains(&loss), "loss={loss} is not a probability; write 1% as 0.01");
         durations.extend([delay, jitter]);
     }

@@ -5,6 +5,7 @@ mod timeline;
 mod trigger;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -197,12 +198,17 @@ pub struct Link {
     pub jitter: Duration,
     /// A probability from 0 to 1.
     pub loss: f64,
+    /// The rate of IP packets.
+    pub rate_kbit_s: Option<NonZeroU32>,
+    /// A larger IP packet is dropped, and no ICMP message says so.
+    pub mtu: Option<u16>,
+    pub block_udp: bool,
 }
 
 impl Link {
     pub fn combine_worst(self, other: Self) -> Self {
         let (delay, jitter) = (self.delay.max(other.delay), self.jitter.max(other.jitter));
-        Self { delay, jitter, loss: self.loss.max(other.loss) }
+        Self { delay, jitter, loss: self.loss.max(other.loss), ..self }
     }
 }
 

@@ -176,8 +176,11 @@ impl Machine {
     pub(super) fn send_packet(&mut self, packet: &[u8]) {
         let now = self.get_now();
         if let Some(process) = &mut self.process {
-            process.node.set_egress_check_skipped(self.is_hostile);
-            process.node.handle_packet(packet, now, &mut self.output);
+            if self.is_hostile {
+                process.node.handle_packet_ignoring_rules(packet, now, &mut self.output);
+            } else {
+                process.node.handle_packet(packet, now, &mut self.output);
+            }
             process.node.reconcile(now, &mut self.output);
         }
     }

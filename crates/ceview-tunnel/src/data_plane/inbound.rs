@@ -1,6 +1,7 @@
 //! The path of a datagram from the socket to a local application or to the handshake queue.
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use ceview_model::NodeId;
 
@@ -13,7 +14,7 @@ use crate::engine::{
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::handshake_queue::{Job, QueuedResponse, Received};
 use crate::packet::{Packet, Payload};
-use crate::packet_queue::{PacketOptions, QUEUE_TIMEOUT};
+use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::relay::Frame;
 use crate::transport::{Path, get_relay_path, parse_unknown_session};
 use crate::tunnel::{Plaintext, TunnelContext};
@@ -113,8 +114,7 @@ impl DataPlane {
         let result = match state.tunnel.receive_transport(tunnel_context, path, header, datagram) {
             Ok(Plaintext::Packet(length)) => {
                 let expires_at = context.now + QUEUE_TIMEOUT;
-                let options = PacketOptions { expires_at, is_egress_check_skipped: false };
-                self.deliver_packet(context, peer_id, length, options)
+                self.deliver_packet(context, peer_id, length, expires_at)
             }
             result => result.map(drop),
         };
@@ -130,7 +130,7 @@ impl DataPlane {
         context: &mut Context<'_>,
         peer_id: NodeId,
         length: usize,
-        options: PacketOptions,
+        expires_at: Instant,
     ) -> Result<(), DropReason> {
         let (view, now, output) = (context.view, context.now, &mut *context.output);
         let (state, peer) = (self.peers.get_mut(&peer_id))
@@ -148,7 +148,8 @@ impl DataPlane {
                 Err(Denial::InvalidAddress) => return Err(DropReason::InvalidAddress),
                 Err(Denial::OrphanFragment) => {
                     let bytes = output.stage_packet(packet.length);
-                    let is_queued = state.orphan_fragments.push(&self.queue_budget, bytes, options);
+                    let is_queued =
+                        state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
                     return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
                 }
             };
@@ -162,7 +163,8 @@ impl DataPlane {
             for fragment in state.orphan_fragments.take_packets() {
                 let length = fragment.bytes.len();
                 context.output.stage_packet(length).copy_from_slice(&fragment.bytes);
-                if let Err(reason) = self.deliver_packet(context, peer_id, length, fragment.options)
+                if let Err(reason) =
+                    self.deliver_packet(context, peer_id, length, fragment.expires_at)
                 {
                     self.transport.counters.count_drop(reason);
                 }

@@ -1,5 +1,6 @@
 //! The interface of the data plane, and the state that it keeps for each active peer.
 
+mod compromised;
 mod inbound;
 mod outbound;
 mod suspension;
@@ -74,7 +75,6 @@ pub struct DataPlane {
     /// Holds an outbound packet during its translation.
     translation_buffer: Vec<u8>,
     is_forwarding: bool,
-    is_egress_check_skipped: bool,
 }
 
 struct PeerState {
@@ -125,7 +125,6 @@ impl DataPlane {
             queue_budget: QueueBudget::default(),
             translation_buffer: Vec::new(),
             is_forwarding: false,
-            is_egress_check_skipped: false,
         };
         for peer in view.peers.values() {
             data_plane.directory.insert_new(None, &peer.record);
@@ -163,12 +162,6 @@ impl DataPlane {
     /// Sets `peering_idle_timeout`. No peer is reported idle before the first call.
     pub fn set_idle_timeout(&mut self, timeout: Duration) {
         self.idle.set_timeout(timeout);
-    }
-
-    /// Test hook: the packets that follow are sent even if the rules deny them, as a hostile node
-    /// would send them.
-    pub fn set_egress_check_skipped(&mut self, is_skipped: bool) {
-        self.is_egress_check_skipped = is_skipped;
     }
 
     /// Sets the addresses of the UDP socket and the relay, which is the address of the controller

@@ -1,6 +1,7 @@
 //! The path of a packet from a local application into a tunnel.
 
 use std::net::Ipv4Addr;
+use std::time::Instant;
 
 use ceview_model::control::PeeringRefusal;
 use ceview_model::{Addresses, NodeId};
@@ -8,7 +9,7 @@ use ceview_model::{Addresses, NodeId};
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::packet::{Packet, write_rejection};
-use crate::packet_queue::{PacketOptions, PacketQueue, QUEUE_TIMEOUT, QueueBudget};
+use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
 use crate::{DropReason, RefusalReason};
 
@@ -22,20 +23,16 @@ fn queue_for_peering(
     queue: Option<&mut PacketQueue>,
     budget: &QueueBudget,
     bytes: &[u8],
-    options: PacketOptions,
+    expires_at: Instant,
 ) -> Result<(), Failure> {
-    let is_queued = queue.is_some_and(|queue| queue.push(budget, bytes, options));
+    let is_queued = queue.is_some_and(|queue| queue.push(budget, bytes, expires_at));
     is_queued.then_some(()).ok_or(Failure::Dropped(DropReason::NoSession))
 }
 
 impl DataPlane {
     /// Handles one IP packet from a local application, with complete checksums or with none.
     pub fn handle_packet(&mut self, context: &mut Context<'_>, packet: &[u8]) {
-        let options = PacketOptions {
-            expires_at: context.now + QUEUE_TIMEOUT,
-            is_egress_check_skipped: self.is_egress_check_skipped,
-        };
-        self.send_packet(context, packet, options);
+        self.send_packet(context, packet, context.now + QUEUE_TIMEOUT);
         self.poll_relays(context);
     }
 
@@ -58,7 +55,7 @@ impl DataPlane {
             .counters
             .count_drops(DropReason::NoSession, queue.remove_expired(context.now));
         for packet in queue.take_packets() {
-            self.send_packet(context, &packet.bytes, packet.options);
+            self.send_packet(context, &packet.bytes, packet.expires_at);
         }
     }
 
@@ -67,13 +64,13 @@ impl DataPlane {
         &mut self,
         context: &mut Context<'_>,
         bytes: &[u8],
-        options: PacketOptions,
+        expires_at: Instant,
     ) {
         let Some(packet) = Packet::parse(bytes) else {
             return self.transport.counters.count_drop(DropReason::MalformedPacket);
         };
         let bytes = &bytes[..packet.length];
-        match self.route_packet(context, &packet, bytes, options) {
+        match self.route_packet(context, &packet, bytes, expires_at) {
             Ok(()) => {}
             Err(Failure::Dropped(reason)) => self.transport.counters.count_drop(reason),
             Err(Failure::Refused(reason)) => {
@@ -88,11 +85,11 @@ impl DataPlane {
         context: &mut Context<'_>,
         packet: &Packet,
         bytes: &[u8],
-        options: PacketOptions,
+        expires_at: Instant,
     ) -> Result<(), Failure> {
         if let Some(address) = self.suspensions.find_request_address(context.now, packet) {
             let queue = self.peerings.request(context, address);
-            return queue_for_peering(queue, &self.queue_budget, bytes, options);
+            return queue_for_peering(queue, &self.queue_budget, bytes, expires_at);
         }
         let local = &context.view.local;
         let former_owner = self.find_former_owner(context, packet);
@@ -112,9 +109,9 @@ impl DataPlane {
         let Some(peer_id) =
             former_owner.or_else(|| self.directory.find_by_address(packet.destination))
         else {
-            return self.wait_for_peering(context, packet, bytes, options);
+            return self.wait_for_peering(context, packet, bytes, expires_at);
         };
-        let result = self.send_to_peer(context, peer_id, packet, bytes, options);
+        let result = self.send_to_peer(context, peer_id, packet, bytes, expires_at);
         if self.peers.get(&peer_id).is_some_and(|state| state.needs_poll()) {
             self.poll_peer(context, peer_id);
         }
@@ -137,7 +134,7 @@ impl DataPlane {
         context: &mut Context<'_>,
         packet: &Packet,
         bytes: &[u8],
-        options: PacketOptions,
+        expires_at: Instant,
     ) -> Result<(), Failure> {
         if !context.view.local.addresses.contains(packet.source) {
             return Err(self.classify_invalid_address(packet));
@@ -149,7 +146,7 @@ impl DataPlane {
         if let Some(reason) = is_retired.then_some(RefusalReason::AddressRetired).or(refusal) {
             return Err(Failure::Refused(reason));
         }
-        queue_for_peering(queue.flatten(), &self.queue_budget, bytes, options)
+        queue_for_peering(queue.flatten(), &self.queue_budget, bytes, expires_at)
     }
 
     fn send_to_peer(
@@ -158,7 +155,7 @@ impl DataPlane {
         peer_id: NodeId,
         packet: &Packet,
         bytes: &[u8],
-        options: PacketOptions,
+        expires_at: Instant,
     ) -> Result<(), Failure> {
         let (view, now, transport) = (context.view, context.now, &mut self.transport);
         let peer =
@@ -176,8 +173,6 @@ impl DataPlane {
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
         match verdict {
             Ok(_) => {}
-            Err(Denial::NotAllowed | Denial::OrphanFragment) if options.is_egress_check_skipped => {
-            }
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
@@ -199,7 +194,7 @@ impl DataPlane {
             .send_packet(&mut TunnelContext { node: context, transport, peer }, wire_bytes)
         {
             transport.counters.sent_packet_count += 1;
-        } else if !state.outbound.push(&self.queue_budget, bytes, options) {
+        } else if !state.outbound.push(&self.queue_budget, bytes, expires_at) {
             return Err(Failure::Dropped(DropReason::NoSession));
         }
         Ok(())

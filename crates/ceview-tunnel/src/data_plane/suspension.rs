@@ -104,7 +104,7 @@ impl DataPlane {
         suspensions.peers.insert(record.id, peer);
         if let Some(queue) = self.peerings.request(context, request_address) {
             for packet in state.outbound.take_packets() {
-                queue.push(&self.queue_budget, &packet.bytes, packet.options);
+                queue.push(&self.queue_budget, &packet.bytes, packet.expires_at);
             }
         }
     }

@@ -133,7 +133,7 @@ impl DataPlane {
             self.remove_peer(context, peer_id);
         }
         for packet in released.into_iter().flatten() {
-            self.send_packet(context, &packet.bytes, packet.options);
+            self.send_packet(context, &packet.bytes, packet.expires_at);
         }
     }
 

@@ -33,14 +33,14 @@ pub fn assert_passes(network: &mut Network, sender: usize, packet: &[u8]) {
 /// Asserts that the sender's filter and the receiver's each block `packet` on their own.
 fn assert_blocked_at_both_ends(network: &mut Network, sender: usize, packet: &[u8]) {
     let receiver = 1 - sender;
-    for is_skipped in [false, true] {
-        network[sender].data_plane.set_egress_check_skipped(is_skipped);
+    for ignores_rules in [false, true] {
+        network[sender].ignores_rules = ignores_rules;
         let initial_count = network[receiver].get_drop_count(DropReason::IngressDenied);
         assert!(!network.transfer(sender, receiver, packet).contains(&packet.to_vec()));
         let drop_count = network[receiver].get_drop_count(DropReason::IngressDenied);
-        assert_eq!(drop_count - initial_count, u64::from(is_skipped));
+        assert_eq!(drop_count - initial_count, u64::from(ignores_rules));
     }
-    network[sender].data_plane.set_egress_check_skipped(false);
+    network[sender].ignores_rules = false;
 }
 
 /// The client's next sequence number is then 101, and the server's is 501.
@@ -60,6 +60,9 @@ pub fn build_server_segment() -> Vec<u8> {
 
 pub fn create_network(rules: &[Rule]) -> Network {
     let mut network = Network::new_pair(1);
+    // A node that ignores its rules needs a session.
+    network.echo_for(millis(20));
+    network[0].inbox.clear();
     network.set_rules(BOTH, rules);
     network
 }
@@ -109,7 +112,7 @@ fn flow_passes_only_while_a_rule_allows_its_original_direction() {
 fn unsolicited_reply_is_not_delivered() {
     for (rule, _, reply) in list_exchanges() {
         let mut network = create_network(&[rule]);
-        network[1].data_plane.set_egress_check_skipped(true);
+        network[1].ignores_rules = true;
         assert!(network.transfer(1, 0, &reply).is_empty());
         assert_eq!(network[0].get_drop_count(DropReason::IngressDenied), 1);
     }
@@ -209,7 +212,8 @@ fn retagging_revokes_a_flow() {
 
 #[test]
 fn queued_packet_is_filtered_when_it_leaves() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let mut network = Network::new_pair(1);
+    network.set_rules(BOTH, &[build_rule(0, 1, UDP, Some(22))]);
     network.send(0, &build_udp(get_client(), get_server(), b"queued"));
     network.set_rules(&[0], &[]);
     network.run_for(seconds(1));
@@ -237,7 +241,7 @@ fn fragments_follow_the_verdict_on_their_first_fragment() {
 
     // The denied datagram reuses the identification of the allowed one.
     let denied = build_udp(get_client(), (get_server().0, 23), &[2; 3000]);
-    network[0].data_plane.set_egress_check_skipped(true);
+    network[0].ignores_rules = true;
     for fragment in split_packet(&denied, 1, 1200) {
         assert!(network.transfer(0, 1, &fragment).is_empty());
     }

@@ -43,7 +43,7 @@ fn mutate(rng: &mut StdRng, original: &[u8]) -> Vec<u8> {
 fn pass_packet(sender: &mut Node, receiver: &mut Node, packet: &[u8], now: Instant) -> Output {
     let (mut sent, mut received) = (Output::default(), Output::default());
     let context = &mut Context { view: &sender.view, now, output: &mut sent };
-    sender.data_plane.handle_packet(context, packet);
+    sender.data_plane.handle_packet_ignoring_rules(context, packet);
     for datagram in sent.iter_transmits().flat_map(|transmit| transmit.iter_datagrams()) {
         let context = &mut Context { view: &receiver.view, now, output: &mut received };
         receiver.data_plane.handle_datagram(context, sender.socket_address, datagram);
@@ -74,7 +74,6 @@ fn mutated_packets_from_a_hostile_peer_reach_only_the_allowed_port() {
     let [sender, receiver] = &mut nodes[..] else { panic!("expected two nodes") };
     let mut delivered_count = 0;
     for _ in 0..get_iteration_count() {
-        sender.data_plane.set_egress_check_skipped(rng.random());
         let seed = seeds.choose(rng).unwrap();
         for packet in pass_packet(sender, receiver, &mutate(rng, seed), *now).iter_packets() {
             delivered_count += 1;

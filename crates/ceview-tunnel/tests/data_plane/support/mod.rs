@@ -197,7 +197,12 @@ impl Network {
     }
 
     pub fn send(&mut self, index: usize, packet: &[u8]) {
-        self.call(index, |data_plane, context| data_plane.handle_packet(context, packet));
+        let handle_packet = if self[index].ignores_rules {
+            DataPlane::handle_packet_ignoring_rules
+        } else {
+            DataPlane::handle_packet
+        };
+        self.call(index, |data_plane, context| handle_packet(data_plane, context, packet));
     }
 
     /// Sends `packet` from `sender`, waits 100 ms, and returns what `receiver` got meanwhile.

@@ -32,6 +32,8 @@ pub struct Node {
     /// Whether the node can send and receive, and whether its endpoints reach its peers.
     pub is_reachable: bool,
     pub has_controller: bool,
+    /// Whether the node sends packets that its rules deny.
+    pub ignores_rules: bool,
     /// Inbound packets other than echo requests, with their arrival times.
     pub inbox: Vec<(Instant, Vec<u8>)>,
     pub events: Vec<Event>,
@@ -71,6 +73,7 @@ impl Node {
             nat: None,
             is_reachable: true,
             has_controller: true,
+            ignores_rules: false,
             inbox: Vec::new(),
             events: Vec::new(),
             wire_byte_count: 0,

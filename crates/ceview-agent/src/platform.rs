@@ -1,0 +1,137 @@
+//! The boundary between a node and the machine that it runs on.
+//!
+//! A node opens every underlay socket and starts every disk write through its [`Platform`]. The lab
+//! wraps [`OperatingSystem`] to emulate networks and disks, so the agent holds no fault injection.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+pub use ceview_tunnel::Transmit;
+use futures::future::BoxFuture;
+use nix::sys::socket::{setsockopt, sockopt};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+pub use crate::store::WriteResult;
+pub use crate::udp::ReceiveBuffer;
+use crate::udp::TunnelSocket;
+
+/// A write that starts when it is first polled, and completes once it is durable.
+pub type DiskWrite = BoxFuture<'static, WriteResult>;
+
+pub trait Platform: Send + Sync {
+    /// Binds `address`. If its port is 0, tries `previous_port` first, which peers still know.
+    fn bind_udp(
+        &self,
+        address: SocketAddr,
+        previous_port: u16,
+    ) -> io::Result<Box<dyn DatagramSocket>>;
+
+    /// Resolves a `host:port`.
+    fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>>;
+
+    /// Connects with `TCP_NODELAY`. The caller applies a timeout.
+    fn connect_tcp(
+        &self,
+        source: Option<IpAddr>,
+        remote: SocketAddr,
+    ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
+
+    /// Returns the future that the node polls in order to run `write`.
+    fn schedule_write(&self, write: DiskWrite) -> DiskWrite;
+}
+
+pub trait DatagramSocket: Send + Sync {
+    fn local_address(&self) -> SocketAddr;
+
+    /// Replaces the contents of `buffer`. Unless it is then full, `context` is woken for more.
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()>;
+
+    /// Sends without waiting, and returns the number of datagrams that the kernel refused.
+    fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
+}
+
+/// A TCP connection.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn get_local_address(&self) -> io::Result<SocketAddr>;
+
+    fn read_statistics(&self) -> io::Result<StreamStatistics>;
+}
+
+/// The kernel's counters of one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamStatistics {
+    pub acked_byte_count: u64,
+    pub received_byte_count: u64,
+    pub sent_segment_count: u64,
+    pub received_segment_count: u64,
+    /// The time since payload last arrived.
+    pub receive_idle_time: Duration,
+}
+
+/// The kernel's sockets and the real disk.
+pub struct OperatingSystem;
+
+impl Platform for OperatingSystem {
+    fn bind_udp(
+        &self,
+        address: SocketAddr,
+        previous_port: u16,
+    ) -> io::Result<Box<dyn DatagramSocket>> {
+        Ok(Box::new(TunnelSocket::bind(address, previous_port)?))
+    }
+
+    fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
+        Box::pin(async move { Ok(tokio::net::lookup_host(address).await?.collect()) })
+    }
+
+    fn connect_tcp(
+        &self,
+        source: Option<IpAddr>,
+        remote: SocketAddr,
+    ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        Box::pin(async move {
+            let socket = ceview_proto::create_tcp_socket(remote)?;
+            socket.set_nodelay(true)?;
+            if let Some(source) = source {
+                // Defers the choice of a port to `connect`, where it is unique only per destination.
+                setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+                socket.bind(SocketAddr::new(source, 0))?;
+            }
+            Ok(Box::new(socket.connect(remote).await?) as Box<dyn ByteStream>)
+        })
+    }
+
+    fn schedule_write(&self, write: DiskWrite) -> DiskWrite {
+        write
+    }
+}
+
+impl ByteStream for TcpStream {
+    fn get_local_address(&self) -> io::Result<SocketAddr> {
+        self.local_addr()
+    }
+
+    fn read_statistics(&self) -> io::Result<StreamStatistics> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` holds only integers, so any bytes are valid, and the kernel writes at
+        // most `length` bytes.
+        let (status, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (descriptor, pointer) = (self.as_raw_fd(), (&raw mut info).cast());
+            let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
+            (libc::getsockopt(descriptor, level, name, pointer, &mut length), info)
+        };
+        nix::errno::Errno::result(status)?;
+        Ok(StreamStatistics {
+            acked_byte_count: info.tcpi_bytes_acked,
+            received_byte_count: info.tcpi_bytes_received,
+            sent_segment_count: info.tcpi_segs_out.into(),
+            received_segment_count: info.tcpi_segs_in.into(),
+            receive_idle_time: Duration::from_millis(info.tcpi_last_data_recv.into()),
+        })
+    }
+}
