@@ -1,19 +1,10 @@
-//! Turns the allocator's huge pages off where they cost more memory than they save time.
+//! Chooses whether the kernel backs this process with transparent huge pages.
 //!
 //! They speed up a host of thousands of nodes. They add 7 MB to an idle single node, and about
 //! 100 MB to a controller of 40,000 nodes (`journal/controller-memory.md`).
 
-use std::os::unix::process::CommandExt;
-use std::process::Command;
-
-/// The allocator reads its setting before `main`, so changing it takes an `exec`, which keeps the PID.
-pub fn restart_without_huge_pages() {
-    const VARIABLE: &str = "MIMALLOC_ALLOW_THP";
-    if std::env::var_os(VARIABLE).is_none()
-        && let Ok(program) = std::env::current_exe()
-    {
-        let error =
-            Command::new(program).args(std::env::args_os().skip(1)).env(VARIABLE, "0").exec();
-        tracing::debug!(%error, "cannot turn huge pages off");
+pub fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot disable transparent huge pages");
     }
 }

@@ -56,7 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .into());
     }
     if node_count == 1 {
-        crate::huge_pages::restart_without_huge_pages();
+        crate::huge_pages::disable_huge_pages();
     }
     raise_file_limit(node_count)?;
     ceview_agent::run_agent(AgentOptions {
