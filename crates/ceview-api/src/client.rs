@@ -290,9 +290,11 @@ impl Client {
         body: Vec<u8>,
         idempotency_key: Option<u128>,
     ) -> Result<Bytes, ClientError> {
-        if body.len() > MAX_BODY_BYTES {
-            let message =
-                format!("the request has {} bytes, and the limit is {MAX_BODY_BYTES}", body.len());
+        if body.len() > MAX_BULK_BODY_BYTES {
+            let message = format!(
+                "the request has {} bytes, and the limit is {MAX_BULK_BODY_BYTES}",
+                body.len()
+            );
             return Err(ClientError::Refused(Problem {
                 code: ProblemCode::TooLarge,
                 message,

@@ -32,8 +32,11 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// Asks the controller to commit a refusal, so that a delayed earlier attempt cannot take effect.
 pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
 
-/// The size limit of a request body.
-pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// The size limit of a request body that carries a policy or a list of nodes.
+pub const MAX_BULK_BODY_BYTES: usize = 16 << 20;
+
+/// The size limit of any other request body.
+pub const MAX_BODY_BYTES: usize = 256 << 10;
 
 /// The largest `limit` of a page.
 pub const MAX_PAGE_SIZE: usize = 200_000;

@@ -1,17 +1,20 @@
 //! Checks bearer tokens against the replicated state.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use ceview_api::ProblemCode;
+use ceview_api::{ProblemCode, ReadQuery};
 use ceview_rollout::{Mesh, TokenHash, TokenScope};
 use smol_str::SmolStr;
 
 use super::connections::Connection;
+use super::context::{Api, get_unix_ms};
 use super::error::ApiError;
-use super::{Api, get_unix_ms};
+
+const MAX_POLL_DURATION: Duration = Duration::from_secs(60);
 
 /// An operator token that is valid in this replica's state, which may be stale.
 #[derive(Clone, Debug)]
@@ -54,6 +57,30 @@ impl Caller {
     pub async fn linearize(&self, api: &Api) -> Result<(), ApiError> {
         api.replica.ensure_linearizable().await?;
         self.revalidate(&api.read_state())
+    }
+
+    /// Returns as soon as an applied entry makes `condition` true, or else after `timeout`.
+    ///
+    /// A timeout is confirmed with a majority, so that the client leaves a partitioned replica.
+    pub async fn long_poll(
+        &self,
+        api: &Api,
+        timeout: Duration,
+        read: ReadQuery,
+        condition: impl Fn(&Mesh) -> bool,
+    ) -> Result<(), ApiError> {
+        let mut applied = api.state.subscribe();
+        let await_condition =
+            async { while !condition(&api.read_state()) && applied.changed().await.is_ok() {} };
+        let await_timeout = async {
+            tokio::time::sleep(timeout.min(MAX_POLL_DURATION)).await;
+            if read.stale { Ok(()) } else { self.linearize(api).await }
+        };
+        tokio::select! {
+            biased;
+            () = await_condition => self.revalidate(&api.read_state()),
+            result = await_timeout => result,
+        }
     }
 
     pub fn require_admin(&self) -> Result<(), ApiError> {

@@ -5,20 +5,21 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use ceview_api::{
-    Change, ChangeDetail, ChangeFilter, ChangeKind, ChangeState, DetailQuery, Outcome, Page,
-    PageQuery, ReadQuery, WaitQuery, WriteQuery,
+    Change, ChangeDetail, ChangeFilter, ChangeState, DetailQuery, Outcome, Page, PageQuery,
+    ReadQuery, WaitQuery, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, Mesh};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
+use super::context::{Api, JsonResult, Routes};
+use super::convert::{to_change, to_change_kind, to_change_state};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
 use super::progress::describe_progress;
 use super::reader::Reader;
 use super::submission::Submission;
-use super::{Api, JsonResult, Routes};
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
 
@@ -30,43 +31,6 @@ pub fn build_routes() -> Routes {
         .routes(routes!(abort_change))
         .routes(routes!(approve_retire))
         .routes(routes!(approve_cut_off))
-}
-
-pub fn to_change_kind(kind: rollout::ChangeKind) -> ChangeKind {
-    match kind {
-        rollout::ChangeKind::Policy => ChangeKind::Policy,
-        rollout::ChangeKind::Renumber => ChangeKind::Renumber,
-        rollout::ChangeKind::KeyRotation => ChangeKind::KeyRotation,
-        rollout::ChangeKind::Revocation => ChangeKind::Revocation,
-    }
-}
-
-pub fn to_change_state(state: rollout::ChangeState) -> ChangeState {
-    match state {
-        rollout::ChangeState::Queued => ChangeState::Queued,
-        rollout::ChangeState::Running => ChangeState::Running,
-        rollout::ChangeState::Enforced => ChangeState::Enforced,
-        rollout::ChangeState::Complete => ChangeState::Complete,
-        rollout::ChangeState::Aborted => ChangeState::Aborted,
-    }
-}
-
-pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
-    Change {
-        id: change.id.0,
-        kind: to_change_kind(change.kind),
-        state: to_change_state(change.state),
-        actor: change.actor.to_string(),
-        description: change.description.clone(),
-        generation: change.generation.map(|generation| generation.0),
-        audience_count: change.audience_count,
-        is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
-        saved_unix_ms: change.saved_unix_ms,
-        started_unix_ms: change.started_unix_ms,
-        enforced_unix_ms: change.enforced_unix_ms,
-        ended_unix_ms: change.ended_unix_ms,
-        deadline_unix_ms: change.ended_unix_ms.is_none().then(|| mesh.to_unix_ms(change.deadline)),
-    }
 }
 
 /// List changes, newest first
@@ -126,7 +90,7 @@ async fn wait_for_change(
     let has_reached =
         |mesh: &Mesh| mesh.get_change(id).ok().is_none_or(|it| to_change_state(it.state) >= until);
     let timeout = Duration::from_millis(query.timeout_ms.unwrap_or(DEFAULT_WAIT_MS));
-    api.long_poll(&caller, timeout, read, has_reached).await?;
+    caller.long_poll(&api, timeout, read, has_reached).await?;
     Ok(Json(find_change(&api.read_state())?))
 }
 

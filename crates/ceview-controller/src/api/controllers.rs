@@ -8,10 +8,11 @@ use ceview_rollout::{Action, Command, Request};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
+use super::bodies::RequestBody;
+use super::context::{Api, JsonResult, Routes};
 use super::error::ApiError;
 use super::extract::Path;
 use super::submission::derive_idempotency_key;
-use super::{Api, JsonResult, Routes};
 use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
 
@@ -88,11 +89,6 @@ impl From<AdminError> for ApiError {
     }
 }
 
-fn parse_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    serde_json::from_slice(body)
-        .map_err(|error| ApiError::invalid(format!("invalid body: {error}")))
-}
-
 /// Get the status of every controller. Needs no majority
 #[utoipa::path(get, path = "/v1/controllers", tag = "controllers", responses((status = OK, body = ClusterStatus)))]
 async fn get_status(_: Caller, State(api): State<Api>) -> Json<ClusterStatus> {
@@ -102,8 +98,8 @@ async fn get_status(_: Caller, State(api): State<Api>) -> Json<ClusterStatus> {
 /// Add a controller under a new ID
 #[utoipa::path(post, path = "/v1/controllers", tag = "controllers", request_body = JoinRequest,
     responses((status = OK, body = JoinResponse)))]
-async fn add_controller(admin: AdminRequest, body: bytes::Bytes) -> JsonResult<JoinResponse> {
-    let request: JoinRequest = parse_body(&body)?;
+async fn add_controller(admin: AdminRequest, body: RequestBody) -> JsonResult<JoinResponse> {
+    let request: JoinRequest = body.parse()?;
     validate_addresses(&request.addresses).map_err(|error| ApiError::invalid(error.to_string()))?;
     let role = if request.is_voting { "voting" } else { "non-voting" };
     let description = format!("add a {role} controller at {}", request.addresses.peer_address);
@@ -130,8 +126,8 @@ async fn transfer_leadership(admin: AdminRequest, Path(id): Path<u64>) -> JsonRe
 /// Replace the certificate authority and every controller's certificates
 #[utoipa::path(post, path = "/v1/authority/rotate", tag = "controllers", request_body = RotateAuthorityRequest,
     responses((status = OK)))]
-async fn rotate_authority(admin: AdminRequest, body: bytes::Bytes) -> JsonResult<()> {
-    let operation = admin.api.replica.rotate_authority(parse_body(&body)?);
+async fn rotate_authority(admin: AdminRequest, body: RequestBody) -> JsonResult<()> {
+    let operation = admin.api.replica.rotate_authority(body.parse()?);
     admin.run_audited("rotate the certificate authority", operation).await.map(Json)
 }
 

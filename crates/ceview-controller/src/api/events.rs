@@ -11,12 +11,12 @@ use futures::{Stream, StreamExt, stream};
 use utoipa_axum::routes;
 
 use super::auth::Caller;
-use super::changes::to_change_state;
+use super::context::{Api, JsonResult, Routes};
+use super::convert::to_change_state;
 use super::error::ApiError;
 use super::extract::Query;
 use super::paging::{Order, build_page, resolve_limit};
 use super::reader::Reader;
-use super::{Api, JsonResult, Routes};
 
 /// A quiet stream checks this often that its replica is still in contact with a majority.
 const STREAM_POLL_DURATION: Duration = Duration::from_secs(5);
@@ -84,7 +84,7 @@ async fn list_events(
     match (query.after, query.timeout_ms) {
         (Some(after), Some(timeout_ms)) => {
             let has_events = |mesh: &Mesh| mesh.last_event_sequence() > after;
-            api.long_poll(&caller, Duration::from_millis(timeout_ms), read, has_events).await?;
+            caller.long_poll(&api, Duration::from_millis(timeout_ms), read, has_events).await?;
         }
         _ if read.stale => {}
         _ => caller.linearize(&api).await?,
@@ -117,7 +117,8 @@ async fn stream_events(
     let start = last_seen.or(query.after).unwrap_or_else(|| api.read_state().last_event_sequence());
     let batches = stream::unfold((api, caller, start), |(api, caller, after)| async move {
         let has_events = |mesh: &Mesh| mesh.last_event_sequence() > after;
-        api.long_poll(&caller, STREAM_POLL_DURATION, ReadQuery::default(), has_events)
+        caller
+            .long_poll(&api, STREAM_POLL_DURATION, ReadQuery::default(), has_events)
             .await
             .ok()?;
         let events = list_events_after(&api.read_state(), after, STREAM_BATCH_SIZE);

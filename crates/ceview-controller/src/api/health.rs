@@ -5,11 +5,10 @@ use ceview_api::{NodeState, Overview, ProblemCode, ReadQuery};
 use ceview_rollout::Mesh;
 use utoipa_axum::routes;
 
-use super::changes::to_change;
+use super::context::{Api, JsonResult, Routes};
+use super::convert::{get_node_state, to_change};
 use super::error::ApiError;
-use super::nodes::get_node_state;
 use super::reader::Reader;
-use super::{Api, JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
     Routes::new()

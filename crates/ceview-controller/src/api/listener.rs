@@ -21,6 +21,8 @@ use super::connections::{Connection, ConnectionTable};
 
 /// Node connections leave this many file descriptors to the API.
 pub const MAX_CONNECTION_COUNT: usize = 512;
+/// Shared by the bodies of all requests and responses.
+const MEMORY_BUDGET_BYTES: usize = 160 << 20;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Applies while a connection waits for a request, and while a client reads no response data.
@@ -34,7 +36,7 @@ pub async fn accept_connections(
 ) {
     let acceptor = TlsAcceptor::from(tls);
     let max_count = MAX_CONNECTION_COUNT.min(ceview_proto::get_open_file_limit() / 4);
-    let connections = ConnectionTable::new(max_count);
+    let connections = ConnectionTable::new(max_count, MEMORY_BUDGET_BYTES);
     // An evicted connection keeps its descriptor until its task has run.
     let descriptors = Arc::new(Semaphore::new(max_count + 1));
     while let Ok(descriptor) = descriptors.clone().acquire_owned().await {

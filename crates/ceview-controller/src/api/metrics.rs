@@ -1,75 +1,32 @@
-//! Prometheus metrics and the request log. No label has a value for each node.
+//! Prometheus metrics. No label has a value for each node.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
 
-use axum::extract::{MatchedPath, Request, State};
-use axum::http::{Method, header};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use ceview_api::controllers::ReplicaStatus;
 use ceview_api::{Change, ChangeKind, ChangeState};
 use ceview_rollout::Mesh;
-use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use utoipa_axum::routes;
 
 use super::auth::Caller;
-use super::changes::to_change_kind;
+use super::context::{Api, Routes, get_unix_ms};
+use super::convert::to_change_kind;
 use super::error::ApiError;
 use super::health::summarize_mesh;
 use super::reader::Reader;
-use super::{Api, Routes, get_unix_ms};
+use super::request_metrics::Labels;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const CHANGE_KINDS: [ChangeKind; 4] =
     [ChangeKind::Policy, ChangeKind::Renumber, ChangeKind::KeyRotation, ChangeKind::Revocation];
 
-type Labels = Vec<(&'static str, String)>;
-
-#[derive(Clone)]
-pub struct RequestMetrics {
-    counts: Family<Labels, Counter>,
-    durations: Family<Labels, Histogram>,
-}
-
-impl Default for RequestMetrics {
-    fn default() -> Self {
-        let durations = Family::new_with_constructor(
-            (|| Histogram::new(exponential_buckets(0.001, 4.0, 8))) as fn() -> Histogram,
-        );
-        Self { counts: Family::default(), durations }
-    }
-}
-
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_metrics))
-}
-
-/// Counts, times and logs one request. Labels come from the route table, never from the client.
-pub async fn observe_request(
-    State(metrics): State<RequestMetrics>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let route = request.extensions().get().map_or("unknown", MatchedPath::as_str).to_owned();
-    let (is_write, started_at) = (request.method() == Method::POST, Instant::now());
-    let response = next.run(request).await;
-    let (status, elapsed) = (response.status().as_u16(), started_at.elapsed());
-    let (access, duration_ms) =
-        (if is_write { "write" } else { "read" }, elapsed.as_millis() as u64);
-    match is_write || matches!(status, 401 | 403) {
-        true => tracing::info!(route, access, status, duration_ms, "API request"),
-        false => tracing::debug!(route, access, status, duration_ms, "API request"),
-    }
-    let mut labels = vec![("route", route), ("access", access.into())];
-    metrics.durations.get_or_create(&labels).observe(elapsed.as_secs_f64());
-    labels.push(("status", status.to_string()));
-    metrics.counts.get_or_create(&labels).inc();
-    response
 }
 
 /// Get this controller's metrics, also while it has no majority

@@ -1,22 +1,21 @@
 //! Lists, shows, imports and revokes nodes.
 
-use std::net::Ipv4Addr;
-
 use ceview_api::{
     DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
     PageQuery, ReadQuery, WriteQuery,
 };
 use ceview_model::Identity;
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
-use smol_str::{SmolStr, format_smolstr};
+use ceview_rollout::{self as rollout, Action, Mesh, Reservation};
+use smol_str::SmolStr;
 use utoipa_axum::routes;
 
+use super::context::{JsonResult, Routes};
+use super::convert::{get_node_state, qualify_tag, resolve_node, to_identity};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
 use super::progress::get_known_node;
 use super::reader::Reader;
-use super::submission::Submission;
-use super::{JsonResult, Routes};
+use super::submission::{BulkSubmission, Submission};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -26,36 +25,6 @@ pub fn build_routes() -> Routes {
         .routes(routes!(revoke_node))
         .routes(routes!(remove_node))
         .routes(routes!(import_inventory))
-}
-
-/// Adds the `tag:` prefix, which operators may leave out.
-pub fn qualify_tag(tag: &str) -> SmolStr {
-    if tag.contains(':') { tag.into() } else { format_smolstr!("tag:{tag}") }
-}
-
-pub fn to_identity(row: &InventoryRow) -> Identity {
-    let mut tags: Vec<_> = row.tags.iter().map(|tag| qualify_tag(tag)).collect();
-    tags.sort();
-    tags.dedup();
-    let user = row.user.as_deref().filter(|user| !user.is_empty()).map(SmolStr::from);
-    Identity { name: row.name.to_ascii_lowercase().into(), tags, user }
-}
-
-pub fn get_node_state(mesh: &Mesh, node: &rollout::Node) -> NodeState {
-    match node.get_state(mesh.now()) {
-        rollout::NodeState::Reserved => NodeState::Reserved,
-        rollout::NodeState::Live => NodeState::Live,
-        rollout::NodeState::Offline => NodeState::Offline,
-        rollout::NodeState::CutOff(_) => NodeState::CutOff,
-        rollout::NodeState::Revoked => NodeState::Revoked,
-    }
-}
-
-/// Looks a node up by its name or by one of its addresses.
-pub fn resolve_node<'a>(mesh: &'a Mesh, text: &str) -> Result<&'a rollout::Node, Refusal> {
-    let Ok(address) = text.parse::<Ipv4Addr>() else { return mesh.find_node(text) };
-    let node = mesh.iter_nodes().find(|node| node.record.addresses.contains(address));
-    node.ok_or_else(|| Refusal::not_found(format!("no node has the address {address}")))
 }
 
 fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
@@ -178,7 +147,7 @@ async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
 /// Reserve names, addresses and tags for nodes that enroll later
 #[utoipa::path(post, path = "/v1/inventory", tag = "nodes", params(WriteQuery), request_body = Inventory,
     responses((status = OK, body = Outcome)))]
-async fn import_inventory(submission: Submission) -> JsonResult<Outcome> {
+async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
     let Inventory { nodes } = submission.parse_body()?;
     let to_reservation =
         |row: &InventoryRow| Reservation { identity: to_identity(row), address: row.address };

@@ -6,9 +6,9 @@ use ceview_api::{ChangeKind, ChangeState, IDEMPOTENCY_KEY_HEADER, NodeState, Pro
 use utoipa::OpenApi;
 use utoipa::openapi::path::{Operation, ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Object, Ref, ResponseBuilder, Type};
+use utoipa::openapi::{Content, Object, Ref, RefOr, ResponseBuilder, Type};
 
-use super::{Api, Routes};
+use super::context::{Api, Routes};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -25,7 +25,7 @@ pub fn add_document(routes: Routes) -> Router<Api> {
     document.components.get_or_insert_default().add_security_scheme("operator_token", scheme);
     for item in document.paths.paths.values_mut() {
         item.post.iter_mut().for_each(add_idempotency_key);
-        item.get.iter_mut().chain(&mut item.post).for_each(add_problem_response);
+        item.get.iter_mut().chain(&mut item.post).for_each(complete_responses);
     }
     router.route("/v1/openapi.json", get(Json(document)))
 }
@@ -39,7 +39,15 @@ fn add_idempotency_key(operation: &mut Operation) {
     operation.parameters.get_or_insert_default().push(parameter.build().into());
 }
 
-fn add_problem_response(operation: &mut Operation) {
+/// Adds the error response, and the description that OpenAPI requires of every response.
+fn complete_responses(operation: &mut Operation) {
+    for response in operation.responses.responses.values_mut() {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            response.description = "The request succeeded.".into();
+        }
+    }
     let response = ResponseBuilder::new()
         .description("The request failed.")
         .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))));

@@ -9,11 +9,11 @@ use ceview_policy::Policy;
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal};
 use utoipa_axum::routes;
 
+use super::context::{JsonResult, Routes};
+use super::convert::{qualify_tag, to_identity};
 use super::extract::Path;
-use super::nodes::{qualify_tag, to_identity};
 use super::policy_queries::find_policy_text;
-use super::submission::{Proposal, Submission};
-use super::{JsonResult, Routes};
+use super::submission::{BulkSubmission, Proposal, Submission};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -25,7 +25,7 @@ pub fn build_routes() -> Routes {
 /// Submit a policy, and optionally new tags for the same generation
 #[utoipa::path(post, path = "/v1/policy", tag = "policy", params(WriteQuery), request_body = PolicyRequest,
     responses((status = OK, body = Outcome)))]
-async fn apply_policy(submission: Submission) -> JsonResult<Outcome> {
+async fn apply_policy(submission: BulkSubmission) -> JsonResult<Outcome> {
     let PolicyRequest { text, inventory, options } = submission.parse_body()?;
     let prepare = move |mesh: &Mesh| {
         let mut request = build_request(mesh, options, !inventory.is_empty())?;

@@ -12,12 +12,11 @@ use ceview_rollout::{ChangeKind, ChangeState, Mesh, Refusal};
 use similar::TextDiff;
 use utoipa_axum::routes;
 
-use super::changes::to_change;
+use super::context::{JsonResult, Routes};
+use super::convert::{get_node_state, resolve_node, to_change};
 use super::extract::{Path, Query};
-use super::nodes::{get_node_state, resolve_node};
 use super::paging::{Order, build_page};
 use super::reader::Reader;
-use super::{JsonResult, Routes};
 
 const MAX_FLOW_CHANGE_COUNT: usize = 1000;
 

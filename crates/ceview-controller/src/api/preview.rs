@@ -10,13 +10,11 @@ use ceview_rollout::{
     Refusal, Reply, Request, ResponseKind, Stamp,
 };
 
-use super::changes::{to_change, to_change_kind};
-use super::get_unix_ms;
-use super::nodes::get_node_state;
+use super::context::get_unix_ms;
+use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
 use super::paging::resolve_limit;
 use super::policy_queries::{diff_flows, diff_texts};
 use super::progress::{describe_progress, get_known_node};
-use super::transitions::describe_address_plan;
 
 pub fn preview_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
     let Action::ApplyPolicy(request) = &action else { return simulate_action(before, action) };

@@ -6,7 +6,7 @@ use ceview_api::{
 use ceview_model::{ChangeId, NodeId};
 use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress};
 
-use super::nodes::get_node_state;
+use super::convert::get_node_state;
 
 /// `limit` bounds the lists of stragglers and flows, but not their counts.
 pub fn describe_progress(

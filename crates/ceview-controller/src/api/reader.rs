@@ -9,9 +9,9 @@ use serde::Serialize;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::auth::{Caller, read_token_hash};
+use super::context::{Api, JsonResult};
 use super::error::ApiError;
 use super::extract::Query;
-use super::{Api, JsonResult};
 
 /// As an extractor it takes any operator token, and is linearizable unless the query has
 /// `stale=true`.

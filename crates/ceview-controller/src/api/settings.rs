@@ -6,10 +6,10 @@ use ceview_rollout::{self as rollout, Action, Mesh, Refusal};
 use serde_json::{Map, Value};
 use utoipa_axum::routes;
 
-use super::nodes::qualify_tag;
+use super::context::{JsonResult, Routes};
+use super::convert::qualify_tag;
 use super::reader::Reader;
 use super::submission::Submission;
-use super::{JsonResult, Routes};
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(get_settings, update_settings))

@@ -2,29 +2,26 @@
 //! (`journal/api-submission.md`).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
 use ceview_api::{
-    FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, Outcome, ProblemCode, WriteQuery,
+    FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES, Outcome,
+    ProblemCode, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{Action, Command, Mesh, Refusal, RefusalKind, Reply, Request, Settings};
 use serde::de::DeserializeOwned;
 
 use super::auth::Caller;
-use super::changes::to_change;
+use super::bodies::RequestBody;
+use super::context::{Api, JsonResult};
+use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
 use super::preview::preview_action;
 use super::reader::Reader;
-use super::{Api, JsonResult};
-
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
 const MAX_ATTEMPT_COUNT: usize = 64;
@@ -64,17 +61,20 @@ struct Prepared {
     result: Result<Proposal, Refusal>,
 }
 
-/// An authorized write request with its body.
-pub struct Submission {
+/// A [`Submission`] to a route whose body grows with the policy or the fleet.
+pub type BulkSubmission = Submission<MAX_BULK_BODY_BYTES>;
+
+/// An authorized write request with its body of at most `MAX_BYTES`.
+pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     api: Api,
     caller: Caller,
     idempotency_key: u128,
     is_final_attempt: bool,
     is_dry_run: bool,
-    body: Bytes,
+    body: RequestBody,
 }
 
-impl FromRequest<Api> for Submission {
+impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
     type Rejection = ApiError;
 
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, ApiError> {
@@ -83,11 +83,12 @@ impl FromRequest<Api> for Submission {
         let Query(WriteQuery { dry_run }) = Query::from_request_parts(&mut parts, api).await?;
         let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
         // The body is read first, because a client that is still sending misses the refusal.
-        let body = read_body(axum::extract::Request::from_parts(parts.clone(), body)).await?;
+        let request = axum::extract::Request::from_parts(parts.clone(), body);
+        let body = RequestBody::read(request, MAX_BYTES).await?;
         if !dry_run {
             caller.require_admin()?;
         }
-        let idempotency_key = derive_idempotency_key(&caller, &parts, &body);
+        let idempotency_key = derive_idempotency_key(&caller, &parts, body.as_bytes());
         Ok(Self {
             api: api.clone(),
             caller,
@@ -96,18 +97,6 @@ impl FromRequest<Api> for Submission {
             is_dry_run: dry_run,
             body,
         })
-    }
-}
-
-async fn read_body(request: axum::extract::Request) -> Result<Bytes, ApiError> {
-    match tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, &())).await {
-        Ok(Ok(body)) => Ok(body),
-        Ok(Err(rejection)) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-            let message = format!("the request body exceeds the limit of {MAX_BODY_BYTES} bytes");
-            Err(ApiError::new(ProblemCode::TooLarge, message))
-        }
-        Ok(Err(rejection)) => Err(ApiError::invalid(rejection.body_text())),
-        Err(_) => Err(ApiError::invalid(format!("the request body took over {BODY_TIMEOUT:?}"))),
     }
 }
 
@@ -123,23 +112,18 @@ pub fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u1
     u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-impl Submission {
+impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     pub fn is_dry_run(&self) -> bool {
         self.is_dry_run
     }
 
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
-        let mut deserializer = serde_json::Deserializer::from_slice(&self.body);
-        let to_error = |cause: String| ApiError::invalid(format!("invalid request body: {cause}"));
-        let body = serde_path_to_error::deserialize(&mut deserializer)
-            .map_err(|error| to_error(error.to_string()))?;
-        deserializer.end().map_err(|error| to_error(error.to_string()))?;
-        Ok(body)
+        self.body.parse()
     }
 
     /// Submits the action of a route without a body. An option in a body must not go unnoticed.
     pub async fn submit_bodiless(self, action: Action) -> JsonResult<Outcome> {
-        if !matches!(self.body.trim_ascii(), b"" | b"{}" | b"null") {
+        if !matches!(self.body.as_bytes().trim_ascii(), b"" | b"{}" | b"null") {
             return Err(ApiError::invalid("this route takes no body")
                 .with_help("dry_run is a query parameter"));
         }
@@ -216,10 +200,11 @@ impl Submission {
         Err(refusal.into())
     }
 
-    /// Unlike [`Reader::scan`], this does not queue behind reads.
     async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {
         let (state, prepare) = (self.api.state.clone(), prepare.clone());
+        let permit = self.api.prepare_permits.clone().acquire_owned().await;
         let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
             let mesh = state.clone_mesh();
             let (event_sequence, basis) = (mesh.last_event_sequence(), Basis::from_mesh(&mesh));
             Prepared { event_sequence, basis, result: prepare(&mesh) }

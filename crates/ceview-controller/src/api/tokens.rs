@@ -13,13 +13,13 @@ use ceview_rollout::{self as rollout, Action, TokenHash};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
 
+use super::context::{Api, JsonResult, Routes, get_unix_ms};
+use super::convert::qualify_tag;
 use super::error::ApiError;
 use super::extract::{Path, Query};
-use super::nodes::qualify_tag;
 use super::paging::{Order, build_page};
 use super::reader::Reader;
 use super::submission::Submission;
-use super::{Api, JsonResult, Routes, get_unix_ms};
 
 const MAX_OPERATOR_NAME_BYTES: usize = 128;
 

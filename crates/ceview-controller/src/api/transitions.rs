@@ -1,23 +1,21 @@
 //! Starts renumbers and key rotations, and reports on a renumber's addresses.
 
-use std::collections::HashMap;
-
 use ceview_api::{
-    AddressMap, AddressMove, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery,
-    RenumberRequest, RotationRequest, WriteQuery,
+    AddressMap, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery, RenumberRequest,
+    RotationRequest, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
+use super::context::{JsonResult, Routes};
+use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
-use super::nodes::qualify_tag;
 use super::paging::{Order, build_page};
 use super::policy_queries::format_probe;
 use super::progress::get_known_node;
 use super::reader::Reader;
-use super::submission::Submission;
-use super::{JsonResult, Routes};
+use super::submission::{BulkSubmission, Submission};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -30,7 +28,7 @@ pub fn build_routes() -> Routes {
 /// Move the mesh to a new range, or some nodes to new addresses
 #[utoipa::path(post, path = "/v1/renumber", tag = "changes", params(WriteQuery), request_body = RenumberRequest,
     responses((status = OK, body = Outcome)))]
-async fn start_renumber(submission: Submission) -> JsonResult<Outcome> {
+async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
     let request: RenumberRequest = submission.parse_body()?;
     let prepare = move |mesh: &Mesh| {
         let range = request.range.or(mesh.get_range());
@@ -101,17 +99,4 @@ fn find_address_plan(mesh: &Mesh, id: ChangeId) -> Result<&AddressPlan, Refusal>
         Refusal::not_found(format!("change {id} is not an open or recent renumber"))
             .with_help("`ceview change list --kind renumber` prints the IDs")
     })
-}
-
-pub fn describe_address_plan(mesh: &Mesh, plan: &AddressPlan) -> AddressMap {
-    let mut names = HashMap::new();
-    for node in mesh.iter_nodes() {
-        names.extend(node.record.addresses.iter().map(|address| (address, node.name())));
-    }
-    let moves = plan.iter_moves().map(|(old, new)| AddressMove {
-        name: names.get(&new).map(|name| name.to_string()),
-        old,
-        new,
-    });
-    AddressMap { old_range: plan.old_range, new_range: plan.new_range, moves: moves.collect() }
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_api::{Config, MAX_BODY_BYTES};
+use ceview_api::{Config, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES};
 use ceview_proto::tls;
 use serde_json::{Value, json};
 
@@ -69,7 +69,10 @@ fn every_documented_route_but_the_probes_needs_a_token_and_every_write_an_admin(
             && paths["/v1/policy"].get("post").is_some()
     );
     for (template, operations) in paths {
-        for method in operations.as_object().unwrap().keys() {
+        for (method, operation) in operations.as_object().unwrap() {
+            for response in operation["responses"].as_object().unwrap().values() {
+                assert!(response["description"].is_string(), "{template}: {response}");
+            }
             let target = format!(
                 "{} {}",
                 method.to_uppercase(),
@@ -123,13 +126,15 @@ fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
 fn malformed_requests_get_a_problem_and_change_nothing() {
     let cluster = Cluster::start_with_inventory();
     let (client, audit) = (HttpClient::new(&cluster), cluster.get_json("audit"));
-    let (oversized, nested) = (" ".repeat(MAX_BODY_BYTES + 1), "[".repeat(100_000));
+    let (oversized, nested) = (" ".repeat(MAX_BULK_BODY_BYTES + 1), "[".repeat(100_000));
     for (target, body, expected_status, expected_message) in [
         ("POST /v1/policy", "{", 400, "EOF"),
         ("POST /v1/policy", r#"{"text": "{}"} trailing"#, 400, "trailing"),
         ("POST /v1/policy", r#"{"text": "{}", "options": {"ifmatch": 5}}"#, 400, "ifmatch"),
         ("POST /v1/policy?dryrun=true", r#"{"text": "{}"}"#, 400, "dryrun"),
         ("POST /v1/policy", &oversized, 413, "limit"),
+        ("POST /v1/settings", &oversized, 413, &format!("limit of {MAX_BODY_BYTES} bytes")),
+        ("POST /v1/controllers", &oversized[..=MAX_BODY_BYTES], 413, "limit"),
         ("POST /v1/settings", &format!("{{\"a\": {nested}"), 400, "recursion limit"),
         ("POST /v1/nodes/server/revoke", r#"{"dry_run": true}"#, 400, "takes no body"),
         ("POST /v1/tokens?dry_run=true", r#"{"scope": {"type": "enroll"}}"#, 400, "dry_run"),

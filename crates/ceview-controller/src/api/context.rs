@@ -1,0 +1,49 @@
+//! What every handler shares.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::Json;
+use ceview_rollout::Mesh;
+use parking_lot::RwLockReadGuard;
+use tokio::sync::Semaphore;
+use utoipa_axum::router::OpenApiRouter;
+
+use super::error::ApiError;
+use super::request_metrics::RequestMetrics;
+use crate::raft::Replica;
+use crate::state::SharedState;
+
+/// Each scan holds a copy of the state that grows while entries are applied.
+const MAX_CONCURRENT_SCAN_COUNT: usize = 4;
+
+pub type Routes = OpenApiRouter<Api>;
+pub type JsonResult<T> = Result<Json<T>, ApiError>;
+
+#[derive(Clone)]
+pub struct Api {
+    pub state: Arc<SharedState>,
+    pub replica: Replica,
+    pub scan_permits: Arc<Semaphore>,
+    /// Writes validate under permits of their own, so that they never queue behind reads.
+    pub prepare_permits: Arc<Semaphore>,
+    pub metrics: RequestMetrics,
+}
+
+impl Api {
+    pub fn new(state: Arc<SharedState>, replica: Replica) -> Self {
+        let [scan_permits, prepare_permits] =
+            [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONCURRENT_SCAN_COUNT)));
+        Self { state, replica, scan_permits, prepare_permits, metrics: RequestMetrics::default() }
+    }
+
+    /// An entry can hold the lock for hundreds of milliseconds. Other requests then move to another
+    /// thread, so that none waits for one entry more than it has to.
+    pub fn read_state(&self) -> RwLockReadGuard<'_, Mesh> {
+        self.state.try_read().unwrap_or_else(|| tokio::task::block_in_place(|| self.state.read()))
+    }
+}
+
+pub fn get_unix_ms() -> u64 {
+    crate::raft::to_unix_ms(SystemTime::now())
+}

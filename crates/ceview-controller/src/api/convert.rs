@@ -1,0 +1,91 @@
+//! Conversions between the API's types and the state machine's that several routes share.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+
+use ceview_api::{
+    AddressMap, AddressMove, Change, ChangeKind, ChangeState, InventoryRow, NodeState,
+};
+use ceview_model::Identity;
+use ceview_rollout::{self as rollout, AddressPlan, Mesh, Refusal};
+use smol_str::{SmolStr, format_smolstr};
+
+/// Adds the `tag:` prefix, which operators may leave out.
+pub fn qualify_tag(tag: &str) -> SmolStr {
+    if tag.contains(':') { tag.into() } else { format_smolstr!("tag:{tag}") }
+}
+
+pub fn to_identity(row: &InventoryRow) -> Identity {
+    let mut tags: Vec<_> = row.tags.iter().map(|tag| qualify_tag(tag)).collect();
+    tags.sort();
+    tags.dedup();
+    let user = row.user.as_deref().filter(|user| !user.is_empty()).map(SmolStr::from);
+    Identity { name: row.name.to_ascii_lowercase().into(), tags, user }
+}
+
+pub fn get_node_state(mesh: &Mesh, node: &rollout::Node) -> NodeState {
+    match node.get_state(mesh.now()) {
+        rollout::NodeState::Reserved => NodeState::Reserved,
+        rollout::NodeState::Live => NodeState::Live,
+        rollout::NodeState::Offline => NodeState::Offline,
+        rollout::NodeState::CutOff(_) => NodeState::CutOff,
+        rollout::NodeState::Revoked => NodeState::Revoked,
+    }
+}
+
+/// Looks a node up by its name or by one of its addresses.
+pub fn resolve_node<'a>(mesh: &'a Mesh, text: &str) -> Result<&'a rollout::Node, Refusal> {
+    let Ok(address) = text.parse::<Ipv4Addr>() else { return mesh.find_node(text) };
+    let node = mesh.iter_nodes().find(|node| node.record.addresses.contains(address));
+    node.ok_or_else(|| Refusal::not_found(format!("no node has the address {address}")))
+}
+
+pub fn to_change_kind(kind: rollout::ChangeKind) -> ChangeKind {
+    match kind {
+        rollout::ChangeKind::Policy => ChangeKind::Policy,
+        rollout::ChangeKind::Renumber => ChangeKind::Renumber,
+        rollout::ChangeKind::KeyRotation => ChangeKind::KeyRotation,
+        rollout::ChangeKind::Revocation => ChangeKind::Revocation,
+    }
+}
+
+pub fn to_change_state(state: rollout::ChangeState) -> ChangeState {
+    match state {
+        rollout::ChangeState::Queued => ChangeState::Queued,
+        rollout::ChangeState::Running => ChangeState::Running,
+        rollout::ChangeState::Enforced => ChangeState::Enforced,
+        rollout::ChangeState::Complete => ChangeState::Complete,
+        rollout::ChangeState::Aborted => ChangeState::Aborted,
+    }
+}
+
+pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
+    Change {
+        id: change.id.0,
+        kind: to_change_kind(change.kind),
+        state: to_change_state(change.state),
+        actor: change.actor.to_string(),
+        description: change.description.clone(),
+        generation: change.generation.map(|generation| generation.0),
+        audience_count: change.audience_count,
+        is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
+        saved_unix_ms: change.saved_unix_ms,
+        started_unix_ms: change.started_unix_ms,
+        enforced_unix_ms: change.enforced_unix_ms,
+        ended_unix_ms: change.ended_unix_ms,
+        deadline_unix_ms: change.ended_unix_ms.is_none().then(|| mesh.to_unix_ms(change.deadline)),
+    }
+}
+
+pub fn describe_address_plan(mesh: &Mesh, plan: &AddressPlan) -> AddressMap {
+    let mut names = HashMap::new();
+    for node in mesh.iter_nodes() {
+        names.extend(node.record.addresses.iter().map(|address| (address, node.name())));
+    }
+    let moves = plan.iter_moves().map(|(old, new)| AddressMove {
+        name: names.get(&new).map(|name| name.to_string()),
+        old,
+        new,
+    });
+    AddressMap { old_range: plan.old_range, new_range: plan.new_range, moves: moves.collect() }
+}
