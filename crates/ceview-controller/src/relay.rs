@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Keys, NodeId};
-use ceview_rollout::Notice;
+use ceview_model::{Endpoints, Keys, NodeId};
+use ceview_rollout::{NodeState, Notice};
 use ceview_tunnel::relay::{RelayDirectory, RelayServer};
 use ceview_tunnel::{Output, PrivateKey};
 use socket2::SockRef;
@@ -72,13 +72,15 @@ struct CachedDirectory<'a> {
     state: &'a SharedState,
     keys: HashMap<NodeId, Keys>,
     peerings: HashSet<(NodeId, NodeId)>,
+    endpoints: HashMap<NodeId, Arc<Endpoints>>,
     expires_at: Instant,
 }
 
 impl<'a> CachedDirectory<'a> {
     fn new(state: &'a SharedState) -> Self {
         let expires_at = Instant::now() + CACHE_LIFETIME;
-        Self { state, keys: HashMap::new(), peerings: HashSet::new(), expires_at }
+        let (keys, peerings, endpoints) = Default::default();
+        Self { state, keys, peerings, endpoints, expires_at }
     }
 }
 
@@ -103,6 +105,18 @@ impl RelayDirectory for CachedDirectory<'_> {
             }
         }
         self.peerings.contains(&pair)
+    }
+
+    fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>> {
+        if let Some(mesh) = self.state.try_read() {
+            self.endpoints.insert(node_id, mesh.get_node(node_id)?.endpoints.clone());
+        }
+        self.endpoints.get(&node_id).cloned()
+    }
+
+    fn is_live(&mut self, node_id: NodeId) -> Option<bool> {
+        let mesh = self.state.try_read()?;
+        Some(mesh.get_node(node_id)?.get_state(mesh.now()) == NodeState::Live)
     }
 
     fn request_keepalive(&mut self, node_id: NodeId) {

@@ -9,6 +9,7 @@ mod directory;
 mod engine;
 mod event;
 mod filter;
+mod fragment;
 mod handshake_queue;
 mod idle;
 mod key;
@@ -24,9 +25,9 @@ mod tunnel;
 pub use data_plane::{Config, Context, DataPlane};
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use key::PrivateKey;
-pub use output::{Output, Transmit};
+pub use output::{Output, StreamCommand, Transmit};
 
-/// An overlay MTU whose datagrams fit cellular links, also through a relay and over IPv6.
+/// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.
 pub const DEFAULT_MTU: usize = 1280;
 
 /// The largest IP packet that a tunnel carries.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::Event;
+use crate::relay::Hop;
 
 /// Linux accepts at most this many segments, and about this many bytes, in one `UDP_SEGMENT` send.
 const MAX_SEGMENT_COUNT: usize = 64;
@@ -24,6 +25,14 @@ impl<'a> Transmit<'a> {
     }
 }
 
+/// What to do with the TLS connection to or from a relay, which its remote address names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamCommand<'a> {
+    /// Sends one frame, which may be dropped like a datagram. A node connects first if it has to.
+    Send(SocketAddr, &'a [u8]),
+    Close(SocketAddr),
+}
+
 /// Collects the output of any number of calls. The driver owns it, so that the nodes of one thread
 /// can share its allocations.
 #[derive(Debug, Default)]
@@ -31,6 +40,10 @@ pub struct Output {
     pub events: Vec<Event>,
     datagram_bytes: Arena,
     transmits: Vec<(SocketAddr, Range<usize>, usize)>,
+    is_transmit_ended: bool,
+    stream_bytes: Arena,
+    /// An empty range closes the connection.
+    stream_commands: Vec<(SocketAddr, Range<usize>)>,
     packet_bytes: Arena,
     packets: Vec<Range<usize>>,
 }
@@ -45,20 +58,34 @@ impl Output {
         })
     }
 
+    pub fn iter_stream_commands(&self) -> impl Iterator<Item = StreamCommand<'_>> {
+        self.stream_commands.iter().map(|(remote, range)| {
+            match &self.stream_bytes.bytes[range.clone()] {
+                [] => StreamCommand::Close(*remote),
+                frame => StreamCommand::Send(*remote, frame),
+            }
+        })
+    }
+
     /// Iterates over the IP packets for local applications.
     pub fn iter_packets(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.packets.iter().map(|range| &self.packet_bytes.bytes[range.clone()])
     }
 
     pub fn is_empty(&self) -> bool {
-        self.transmits.is_empty() && self.packets.is_empty() && self.events.is_empty()
+        self.transmits.is_empty()
+            && self.stream_commands.is_empty()
+            && self.packets.is_empty()
+            && self.events.is_empty()
     }
 
     /// Empties the buffers and keeps their capacity.
     pub fn clear(&mut self) {
         self.events.clear();
         self.transmits.clear();
+        self.stream_commands.clear();
         self.packets.clear();
+        self.stream_bytes.length = 0;
         self.datagram_bytes.length = 0;
         self.packet_bytes.length = 0;
     }
@@ -67,7 +94,8 @@ impl Output {
     pub(crate) fn append_datagram(&mut self, destination: SocketAddr, size: usize) -> &mut [u8] {
         let range = self.datagram_bytes.reserve(size);
         self.datagram_bytes.length = range.end;
-        match self.transmits.last_mut() {
+        let is_ended = std::mem::take(&mut self.is_transmit_ended);
+        match self.transmits.last_mut().filter(|_| !is_ended) {
             Some((last_destination, last, segment_size))
                 if *last_destination == destination
                     && size <= *segment_size
@@ -80,6 +108,29 @@ impl Output {
             _ => self.transmits.push((destination, range.clone(), size)),
         }
         &mut self.datagram_bytes.bytes[range]
+    }
+
+    /// Starts a new transmit with the next datagram. The kernel refuses a transmit as a whole if
+    /// its first datagram exceeds the interface's MTU.
+    pub(crate) fn end_transmit(&mut self) {
+        self.is_transmit_ended = true;
+    }
+
+    /// Appends a relay frame of `size > 0` bytes, all of which the caller must overwrite.
+    pub(crate) fn append_frame(&mut self, hop: Hop, size: usize) -> &mut [u8] {
+        let Hop::Tls(remote) = hop else { return self.append_datagram(hop.get_address(), size) };
+        let range = self.stream_bytes.reserve(size);
+        self.stream_bytes.length = range.end;
+        self.stream_commands.push((remote, range.clone()));
+        &mut self.stream_bytes.bytes[range]
+    }
+
+    pub(crate) fn send_frame(&mut self, hop: Hop, frame: &[u8]) {
+        self.append_frame(hop, frame.len()).copy_from_slice(frame);
+    }
+
+    pub(crate) fn close_stream(&mut self, remote: SocketAddr) {
+        self.stream_commands.push((remote, 0..0));
     }
 
     /// Returns the first `size` bytes after the last packet. Repeated calls return the same bytes,

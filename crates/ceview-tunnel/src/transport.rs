@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::engine::{CipherId, InitiationDigest, Keyring};
+use crate::fragment::Reassembler;
 use crate::handshake_queue::HandshakeQueue;
 use crate::relay::RelayClient;
 use crate::time::TimestampClock;
@@ -45,6 +46,7 @@ pub(crate) struct Transport {
     pub clock: TimestampClock,
     pub handshakes: HandshakeQueue,
     pub relays: RelayClient,
+    pub reassembler: Reassembler,
     pub counters: Counters,
     /// The peer of each session, by its local ID and by the index that the peer chose for it.
     pub peers_by_cipher: HashMap<CipherId, NodeId>,
@@ -62,6 +64,7 @@ impl Transport {
             clock: TimestampClock::new(now, config.unix_time),
             handshakes: HandshakeQueue::new(&hasher),
             relays: RelayClient::new(rng.random()),
+            reassembler: Reassembler::default(),
             counters: Counters::default(),
             peers_by_cipher: HashMap::default(),
             peers_by_remote_index: HashMap::with_hasher(hasher.clone()),
@@ -69,6 +72,11 @@ impl Transport {
             rng,
             hasher,
         }
+    }
+
+    /// See [`RelayClient::select_relay`].
+    pub fn get_relay_path(&self, peer: &Peer) -> Option<Path> {
+        self.relays.select_relay(peer).map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
     }
 
     /// Returns a buffer of `size` bytes that is sent on `path`. The caller overwrites all of it.
@@ -106,8 +114,4 @@ impl Transport {
 /// Returns the index in a datagram from [`Transport::send_unknown_session`].
 pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<u32> {
     datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(u32::from_le_bytes)
-}
-
-pub(crate) fn get_relay_path(peer: &Peer) -> Option<Path> {
-    peer.endpoints.relay.map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
 }

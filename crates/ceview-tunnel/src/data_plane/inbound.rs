@@ -12,25 +12,43 @@ use crate::engine::{
     read_index,
 };
 use crate::filter::{Denial, Direction, FilterContext};
+use crate::fragment::Fragment;
 use crate::handshake_queue::{Job, QueuedResponse, Received};
 use crate::packet::{Packet, Payload};
 use crate::packet_queue::QUEUE_TIMEOUT;
-use crate::relay::Frame;
-use crate::transport::{Path, get_relay_path, parse_unknown_session};
+use crate::relay::{Frame, Hop};
+use crate::transport::{Path, parse_unknown_session};
 use crate::tunnel::{Plaintext, TunnelContext};
 
 impl DataPlane {
     /// Handles one UDP datagram. The driver splits a GRO buffer into its segments.
     pub fn handle_datagram(&mut self, context: &mut Context<'_>, source: SocketAddr, bytes: &[u8]) {
-        let result = match Frame::decode(bytes) {
-            None => self.handle_message(context, Path::Direct(source), bytes),
-            Some(Frame::Delivery { source: peer_id, payload })
-                if self.transport.relays.has_link(source) =>
-            {
-                self.handle_message(context, Path::Relayed { relay: source, peer_id }, payload)
+        self.receive_datagram(context, Hop::Udp(source), bytes);
+    }
+
+    /// Handles one frame from the TLS connection to the relay at `remote`.
+    pub fn handle_stream_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        remote: SocketAddr,
+        bytes: &[u8],
+    ) {
+        self.receive_datagram(context, Hop::Tls(remote), bytes);
+    }
+
+    fn receive_datagram(&mut self, context: &mut Context<'_>, source: Hop, bytes: &[u8]) {
+        let relays = &mut self.transport.relays;
+        let result = match (Frame::decode(bytes), source) {
+            (None, Hop::Udp(address)) => {
+                self.reassemble_message(context, Path::Direct(address), bytes)
             }
-            Some(frame) if self.transport.relays.handle_frame(context, &frame) => Ok(()),
-            Some(_) => Err(DropReason::InvalidDatagram),
+            (Some(Frame::Delivery { source: peer_id, payload }), _)
+                if let Some(relay) = relays.accept_delivery(source, context.now) =>
+            {
+                self.reassemble_message(context, Path::Relayed { relay, peer_id }, payload)
+            }
+            (Some(frame), _) if relays.handle_frame(context, &frame) => Ok(()),
+            _ => Err(DropReason::InvalidDatagram),
         };
         if let Err(reason) = result {
             self.transport.counters.count_drop(reason);
@@ -59,6 +77,20 @@ impl DataPlane {
             self.transport.counters.count_drop(reason);
         }
         self.poll_relays(context);
+    }
+
+    /// Handles a whole message at once, and a fragmented one with its last fragment.
+    fn reassemble_message(
+        &mut self,
+        context: &mut Context<'_>,
+        path: Path,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let Some(fragment) = Fragment::decode(bytes) else {
+            return self.handle_message(context, path, bytes);
+        };
+        let message = self.transport.reassembler.insert_fragment(fragment, context.now);
+        message.map_or(Ok(()), |message| self.handle_message(context, path, &message))
     }
 
     fn handle_message(
@@ -191,7 +223,9 @@ impl DataPlane {
         let list_known_sources = || {
             let announced = context.view.peers.values().flat_map(|peer| &peer.endpoints.direct);
             let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
-            let relayed = context.view.peers.values().filter_map(get_relay_path);
+            let relayed = context.view.peers.iter().filter_map(|(&peer_id, peer)| {
+                Some(Path::Relayed { relay: self.transport.relays.select_relay(peer)?, peer_id })
+            });
             announced.copied().map(Path::Direct).chain(relayed).chain(observed)
         };
         // Any peer can announce itself as a relay and then claim any sender. Only a controller

@@ -21,6 +21,7 @@ use crate::filter::{Filter, RuleVersion};
 use crate::idle::IdleTracker;
 use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
+use crate::relay::{Hop, NetworkFault, Underlay};
 use crate::transport::Transport;
 use crate::tunnel::{Tunnel, TunnelContext, get_replaced_key};
 use crate::{Counters, HashMap, Output, PeerStatus, PrivateKey};
@@ -75,6 +76,7 @@ pub struct DataPlane {
     /// Holds an outbound packet during its translation.
     translation_buffer: Vec<u8>,
     is_forwarding: bool,
+    underlay: Option<Underlay>,
 }
 
 struct PeerState {
@@ -125,6 +127,7 @@ impl DataPlane {
             queue_budget: QueueBudget::default(),
             translation_buffer: Vec::new(),
             is_forwarding: false,
+            underlay: None,
         };
         for peer in view.peers.values() {
             data_plane.directory.insert_new(None, &peer.record);
@@ -164,36 +167,67 @@ impl DataPlane {
         self.idle.set_timeout(timeout);
     }
 
-    /// Sets the addresses of the UDP socket and the relay, which is the address of the controller
-    /// that the node is connected to. The data plane then finds out whether it is behind NAT and
-    /// emits [`Event::EndpointsChanged`](crate::Event::EndpointsChanged). Call it after each
-    /// `Welcome` and whenever a local address changes.
+    /// Makes the data plane find out how it reaches its relay and whether it is behind NAT, and emit
+    /// [`Event::EndpointsChanged`](crate::Event::EndpointsChanged). Call it after each `Welcome` and
+    /// whenever `underlay` changes.
+    pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
+        self.transport.relays.set_underlay(context, underlay);
+        self.poll_relays(context);
+    }
+
+    /// Calls [`Self::set_underlay`] with other local addresses and another controller.
     pub fn set_network(
         &mut self,
         context: &mut Context<'_>,
         local_addresses: &[SocketAddr],
-        relay: Option<SocketAddr>,
+        controller: Option<SocketAddr>,
     ) {
-        self.transport.relays.set_network(context, local_addresses, relay);
-        self.poll_relays(context);
+        let Some(controller) = controller else { return };
+        let (relays, is_metered) =
+            self.underlay.take().map_or((Vec::new(), true), |old| (old.relays, old.is_metered));
+        let underlay =
+            Underlay { local_addresses: local_addresses.into(), controller, relays, is_metered };
+        self.underlay = Some(underlay.clone());
+        self.set_underlay(context, underlay);
     }
 
-    /// Sets the relays of all controllers, in the cluster's order. A node behind NAT stays reachable
-    /// at a second one, and `is_metered` spaces its keepalives out.
+    /// Calls [`Self::set_underlay`] with other relays.
     pub fn set_relays(
         &mut self,
         context: &mut Context<'_>,
         relays: Vec<SocketAddr>,
         is_metered: bool,
     ) {
-        self.transport.relays.set_relays(relays, is_metered);
+        let Some(previous) = self.underlay.take() else { return };
+        let relays = relays.into_iter().map(|relay| vec![relay]).collect();
+        let underlay = Underlay { relays, is_metered, ..previous.clone() };
+        self.underlay = Some(underlay.clone());
+        if underlay != previous {
+            self.set_underlay(context, underlay);
+        }
+    }
+
+    /// Makes the node notice soon if it has a new public address, or has lost the use of UDP.
+    pub fn check_public_address(&mut self, context: &mut Context<'_>) {
+        self.transport.relays.expedite_keepalive();
+        self.transport.relays.check_route(context.now);
         self.poll_relays(context);
     }
 
-    /// Makes a node behind NAT send a keepalive now, which reveals a new public address.
-    pub fn check_public_address(&mut self, context: &mut Context<'_>) {
-        self.transport.relays.expedite_keepalive();
+    /// Must follow each message from a controller, whose relay then has no reason to be silent.
+    pub fn record_controller_message(&mut self, context: &mut Context<'_>) {
+        self.transport.relays.record_controller_message(context.now);
         self.poll_relays(context);
+    }
+
+    /// Returns how the node reaches its home relay, or `None` while that has not answered.
+    pub fn get_relay_hop(&self) -> Option<Hop> {
+        self.transport.relays.get_home_hop()
+    }
+
+    /// Returns why the node's network carries no traffic.
+    pub fn get_network_fault(&self) -> Option<NetworkFault> {
+        self.transport.relays.health.fault
     }
 
     /// Must follow each `NodeView::set_endpoints` that returned true.

@@ -94,6 +94,9 @@ impl DataPlane {
             self.update_all_tunnels(context, |tunnel, _| tunnel.handle_path_change(now));
         }
         self.transport.relays.poll(context, &mut self.transport.clock);
+        let working_tunnels =
+            self.peers.values().filter(|state| state.tunnel.can_send(context.now));
+        self.transport.relays.health.update_fault(working_tunnels);
     }
 
     /// Does whatever is due for an active peer, and then rearms its timer or drops its state.

@@ -1,7 +1,8 @@
 //! The wire format between nodes and relays.
 //!
 //! A frame starts like a WireGuard message, with a type of 4 bytes, so that both can share a
-//! socket. An incompatible version takes new type numbers. No answer is longer than its request.
+//! socket. TLS carries the same frames. An incompatible version takes new type numbers, and an
+//! unknown type is ignored. No answer is longer than its request.
 
 use std::net::{Ipv6Addr, SocketAddr};
 
@@ -16,6 +17,9 @@ const BINDING: u32 = 0x82;
 const FORWARD: u32 = 0x83;
 const REFUSAL: u32 = 0x84;
 const DELIVERY: u32 = 0x85;
+const PRESENCE_QUERY: u32 = 0x87;
+const LIVE: u32 = 0x88;
+const NOT_LIVE: u32 = 0x89;
 
 const BINDING_SIZE: usize = 62;
 const TAG_OFFSET: usize = 20;
@@ -44,6 +48,13 @@ pub(crate) enum Frame<'a> {
     Delivery {
         source: NodeId,
         payload: &'a [u8],
+    },
+    /// Asks whether the controllers count the destination as live.
+    PresenceQuery(Header),
+    /// Returns the header of the query.
+    Presence {
+        header: Header,
+        is_live: bool,
     },
 }
 
@@ -104,6 +115,14 @@ impl Header {
         self.encode(REFUSAL)
     }
 
+    pub fn encode_presence_query(&self) -> [u8; HEADER_SIZE] {
+        self.encode(PRESENCE_QUERY)
+    }
+
+    pub fn encode_presence(&self, is_live: bool) -> [u8; HEADER_SIZE] {
+        self.encode(if is_live { LIVE } else { NOT_LIVE })
+    }
+
     pub fn encode_delivery(&self) -> [u8; DELIVERY_HEADER_SIZE] {
         concatenate(&[&DELIVERY.to_le_bytes(), &self.source.0.to_le_bytes()])
     }
@@ -118,8 +137,15 @@ impl Header {
     }
 }
 
-pub(super) fn encode_query(nonce: u64) -> [u8; BINDING_SIZE] {
+/// Asks a relay for the sender's public address. Padding may follow, to test a path's MTU.
+pub fn encode_query(nonce: u64) -> [u8; BINDING_SIZE] {
     concatenate(&[&QUERY.to_le_bytes(), &nonce.to_le_bytes()])
+}
+
+/// Returns the nonce and the public address in the answer to a query.
+pub fn decode_public_address(frame: &[u8]) -> Option<(u64, SocketAddr)> {
+    let Frame::Binding { nonce, binding } = Frame::decode(frame)? else { return None };
+    Some((nonce, binding.public_address))
 }
 
 pub(super) fn encode_binding(nonce: u64, binding: Binding) -> [u8; BINDING_SIZE] {
@@ -131,7 +157,8 @@ impl<'a> Frame<'a> {
     pub fn decode(datagram: &'a [u8]) -> Option<Self> {
         let mut rest = datagram;
         let bytes = &mut rest;
-        Some(match u32::from_le_bytes(take_array(bytes)?) {
+        let frame_type = u32::from_le_bytes(take_array(bytes)?);
+        Some(match frame_type {
             QUERY if datagram.len() >= BINDING_SIZE => {
                 Self::Query { nonce: u64::from_le_bytes(take_array(bytes)?) }
             }
@@ -147,6 +174,10 @@ impl<'a> Frame<'a> {
             DELIVERY => {
                 let source = NodeId(u32::from_le_bytes(take_array(bytes)?));
                 Self::Delivery { source, payload: bytes }
+            }
+            PRESENCE_QUERY => Self::PresenceQuery(Header::decode(bytes)?),
+            LIVE | NOT_LIVE => {
+                Self::Presence { header: Header::decode(bytes)?, is_live: frame_type == LIVE }
             }
             _ => return None,
         })

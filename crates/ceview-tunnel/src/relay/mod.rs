@@ -1,4 +1,4 @@
-//! The relay through which nodes behind NAT learn their public address and can be reached.
+//! The relay, through which a node learns its public address and reaches peers without a direct path.
 //!
 //! A relay forwards WireGuard datagrams between peered nodes, and cannot decrypt them. A node
 //! authenticates each frame with a key that it derives from its WireGuard key and the relay's
@@ -8,6 +8,25 @@ mod client;
 mod frame;
 mod server;
 
+use std::net::SocketAddr;
+
 pub(crate) use client::RelayClient;
+pub use client::{NetworkFault, Underlay};
 pub(crate) use frame::Frame;
+pub use frame::{decode_public_address, encode_query};
 pub use server::{RelayDirectory, RelayServer};
+
+/// The other end of a frame, and the protocol that carries the frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    Udp(SocketAddr),
+    Tls(SocketAddr),
+}
+
+impl Hop {
+    pub fn get_address(self) -> SocketAddr {
+        match self {
+            Self::Udp(address) | Self::Tls(address) => address,
+        }
+    }
+}

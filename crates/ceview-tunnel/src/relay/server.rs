@@ -1,11 +1,13 @@
 //! The relay's side of the protocol.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Keys, NodeId, WireguardKey};
+use ceview_model::{Endpoints, Keys, NodeId, WireguardKey};
 use smallvec::SmallVec;
 
+use super::Hop;
 use super::frame::{Binding, DELIVERY_HEADER_SIZE, Frame, FrameKey, Header, encode_binding};
 use crate::{HashMap, Output, PrivateKey};
 
@@ -23,6 +25,9 @@ pub trait RelayDirectory {
     /// Returns `None` for a node that does not exist or is revoked.
     fn get_keys(&mut self, node_id: NodeId) -> Option<Keys>;
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool;
+    fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>>;
+    /// Returns `None` if the node's state cannot be read now.
+    fn is_live(&mut self, node_id: NodeId) -> Option<bool>;
     /// Asks the node for a keepalive over its control connection, if this controller has that.
     fn request_keepalive(&mut self, node_id: NodeId);
 }
@@ -43,7 +48,7 @@ struct Client {
 
 #[derive(Clone, Copy)]
 struct Location {
-    address: SocketAddr,
+    hop: Hop,
     timestamp: u64,
     heard_at: Instant,
 }
@@ -54,7 +59,7 @@ impl RelayServer {
         Self { private_key, clients: HashMap::default() }
     }
 
-    /// Writes at most one datagram to `output`, which is no longer than `datagram`.
+    /// Calls [`Self::handle_frame`] for a UDP datagram.
     pub fn handle_datagram(
         &mut self,
         directory: &mut impl RelayDirectory,
@@ -63,35 +68,66 @@ impl RelayServer {
         now: Instant,
         output: &mut Output,
     ) {
-        match Frame::decode(datagram) {
-            Some(Frame::Query { nonce }) => {
+        self.handle_frame(directory, Hop::Udp(sender), datagram, now, output);
+    }
+
+    /// Writes at most one frame to `output`, which is no longer than `frame`. Returns the node that
+    /// `frame` authenticates.
+    pub fn handle_frame(
+        &mut self,
+        directory: &mut impl RelayDirectory,
+        sender: Hop,
+        frame: &[u8],
+        now: Instant,
+        output: &mut Output,
+    ) -> Option<NodeId> {
+        let (header, payload) = match Frame::decode(frame)? {
+            Frame::Query { nonce } => {
                 let relay_key = self.private_key.public_key();
-                let answer = encode_binding(nonce, Binding { relay_key, public_address: sender });
-                output.append_datagram(sender, answer.len()).copy_from_slice(&answer);
+                let binding = Binding { relay_key, public_address: sender.get_address() };
+                output.send_frame(sender, &encode_binding(nonce, binding));
+                return None;
             }
-            Some(Frame::Forward { header, payload }) => {
-                if !self.authenticate(directory, sender, &header) {
-                    let answer = header.encode_refusal();
-                    output.append_datagram(sender, answer.len()).copy_from_slice(&answer);
-                } else if self.update_location(sender, &header, now)
-                    && header.destination != header.source
-                    && directory.are_peered(header.source, header.destination)
-                {
-                    match payload {
-                        [] => self.request_keepalive(directory, header.destination, now),
-                        _ => self.deliver_payload(&header, payload, now, output),
+            Frame::Forward { header, payload } => (header, Some(payload)),
+            Frame::PresenceQuery(header) => (header, None),
+            Frame::Binding { .. }
+            | Frame::Refusal(_)
+            | Frame::Delivery { .. }
+            | Frame::Presence { .. } => return None,
+        };
+        if !self.authenticate(directory, sender.get_address(), &header) {
+            output.send_frame(sender, &header.encode_refusal());
+            return None;
+        }
+        if self.update_location(sender, &header, now)
+            && header.destination != header.source
+            && directory.are_peered(header.source, header.destination)
+        {
+            match payload {
+                Some([]) => self.request_keepalive(directory, header.destination, now),
+                Some(payload) => {
+                    let location = self.find_location(header.destination, now);
+                    let target = location.map(|location| location.hop).or_else(|| {
+                        let endpoints = directory.get_endpoints(header.destination)?;
+                        select_published_address(&endpoints, sender).map(Hop::Udp)
+                    });
+                    target.inspect(|&target| deliver_payload(target, &header, payload, output));
+                }
+                None => {
+                    if let Some(is_live) = directory.is_live(header.destination) {
+                        output.send_frame(sender, &header.encode_presence(is_live));
                     }
                 }
             }
-            _ => {}
         }
+        Some(header.source)
     }
 
-    fn deliver_payload(&self, header: &Header, payload: &[u8], now: Instant, output: &mut Output) {
-        let Some(target) = self.find_location(header.destination, now) else { return };
-        let buffer = output.append_datagram(target.address, DELIVERY_HEADER_SIZE + payload.len());
-        buffer[..DELIVERY_HEADER_SIZE].copy_from_slice(&header.encode_delivery());
-        buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
+    /// Forgets the TLS connection from `address`, on which `node_id` has authenticated.
+    pub fn handle_stream_close(&mut self, node_id: NodeId, address: SocketAddr) {
+        if let Some(client) = self.clients.get_mut(&node_id) {
+            client.location.take_if(|location| location.hop == Hop::Tls(address));
+        }
     }
 
     fn request_keepalive(
@@ -132,14 +168,14 @@ impl RelayServer {
     }
 
     /// Moves the node to `sender` if `header` is its newest. Returns false for a replay.
-    fn update_location(&mut self, sender: SocketAddr, header: &Header, now: Instant) -> bool {
+    fn update_location(&mut self, sender: Hop, header: &Header, now: Instant) -> bool {
         let timestamp = header.timestamp;
         if let Some(location) = self.find_location(header.source, now)
             && location.timestamp >= timestamp
         {
             return location.timestamp - timestamp < REORDER_WINDOW_NANOS;
         }
-        let location = Location { address: sender, timestamp, heard_at: now };
+        let location = Location { hop: sender, timestamp, heard_at: now };
         self.clients.entry(header.source).or_default().location = Some(location);
         true
     }
@@ -148,4 +184,26 @@ impl RelayServer {
         let location = self.clients.get(&node_id)?.location;
         location.filter(|location| now < location.heard_at + ADDRESS_LIFETIME)
     }
+}
+
+fn deliver_payload(target: Hop, header: &Header, payload: &[u8], output: &mut Output) {
+    let buffer = output.append_frame(target, DELIVERY_HEADER_SIZE + payload.len());
+    buffer[..DELIVERY_HEADER_SIZE].copy_from_slice(&header.encode_delivery());
+    buffer[DELIVERY_HEADER_SIZE..].copy_from_slice(payload);
+}
+
+/// Returns the address of a directly reachable node, which sends no keepalives. Nodes publish any
+/// address they like, so those that only the controller's own machine can reach are skipped.
+fn select_published_address(endpoints: &Endpoints, sender: Hop) -> Option<SocketAddr> {
+    let is_permitted = |address: &SocketAddr| {
+        let ip = address.ip().to_canonical();
+        let is_link_local = match ip {
+            IpAddr::V4(ip) => ip.is_link_local(),
+            IpAddr::V6(ip) => ip.is_unicast_link_local(),
+        };
+        let is_foreign_loopback = ip.is_loopback() && !sender.get_address().ip().is_loopback();
+        !(is_link_local || is_foreign_loopback || ip.is_multicast() || ip.is_unspecified())
+    };
+    let addresses = endpoints.direct.iter().copied().filter(is_permitted);
+    addresses.min_by_key(SocketAddr::is_ipv6).filter(|_| endpoints.relay.is_none())
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::reachability::{Arrival, PathScope, request_keepalive};
+use super::reachability::{Arrival, PathScope};
 use super::session::{INITIATION_REUSE_TIME, Session, State};
 use super::{Tunnel, TunnelContext};
 use crate::DropReason;
@@ -57,7 +57,7 @@ impl Tunnel {
         } else if has_session || *send_count == 1 {
             PathScope::Published
         } else {
-            request_keepalive(context);
+            self.reachability.handle_silence(context);
             PathScope::AllRelays
         };
         for path in self.reachability.list_paths(context, scope) {

@@ -11,14 +11,9 @@ pub(super) const MAX_MESSAGE_SIZE: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum TunnelMessage {
-    /// Asks for a `Pong` on the same session and path. The end with the higher `peer_count`
-    /// initiates later handshakes (R13).
-    Ping {
-        peer_count: u32,
-    },
-    Pong {
-        peer_count: u32,
-    },
+    /// Asks for a `Pong` on the same session and path.
+    Ping(Announcement),
+    Pong(Announcement),
     /// The sender waits for a session on newer keys, which it can accept now.
     RequestUpgrade,
     /// The receiver is cut off in the sender's view at this generation (R18).
@@ -28,6 +23,23 @@ pub(crate) enum TunnelMessage {
     },
     /// Answers `RequestUpgrade` while the sender's own initiation waits in its queue.
     DeferUpgrade,
+    /// Padded to a datagram of `size` bytes, and answered with an unpadded `MtuProbeAck`.
+    MtuProbe {
+        size: u16,
+        path_number: u8,
+    },
+    MtuProbeAck {
+        size: u16,
+        path_number: u8,
+    },
+}
+
+/// What one end says about itself. Padding makes a field that the sender lacks read as zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    /// The end with the higher count initiates later handshakes (R13).
+    pub peer_count: u32,
+    pub accepts_fragments: bool,
 }
 
 impl TunnelMessage {

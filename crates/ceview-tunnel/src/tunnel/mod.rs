@@ -7,6 +7,7 @@
 mod handshake;
 mod key_choice;
 mod message;
+mod path_mtu;
 mod reachability;
 mod receive;
 mod schedule;
@@ -17,7 +18,8 @@ use std::time::{Duration, Instant};
 use ceview_model::{Generation, Peer};
 
 pub(crate) use key_choice::get_replaced_key;
-use message::TunnelMessage;
+use message::{Announcement, TunnelMessage};
+use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
 use reachability::Reachability;
 pub(crate) use receive::Plaintext;
 use schedule::Schedule;
@@ -50,6 +52,9 @@ pub(crate) struct Tunnel {
     event_count: u32,
     schedule: Schedule,
     reachability: Reachability,
+    path_mtu: Option<Box<PathMtu>>,
+    /// `None` until the peer's first announcement.
+    accepts_fragments: Option<bool>,
     round_trip_time: Option<Duration>,
     /// The peer counts that each end last announced. Both ends compare the same two numbers.
     local_peer_count: u32,
@@ -114,15 +119,29 @@ impl Tunnel {
         };
         let min_probe_interval = self.get_min_probe_interval(context);
         self.needs_poll |= self.reachability.record_send(context.peer, now, min_probe_interval);
-        let session = &mut self.sessions[index];
-        let Some(paths) = self.reachability.list_packet_paths(context) else {
-            return session.send_plaintext(context, path, packet);
+        let paths = self.reachability.list_packet_paths(context);
+        let size = get_datagram_size(packet.len());
+        let max_size = match self.accepts_fragments {
+            _ if size <= SAFE_DATAGRAM_SIZE => size,
+            Some(false) => size,
+            Some(true) if paths.is_none() => self.select_datagram_size(context, index, path),
+            Some(true) | None => SAFE_DATAGRAM_SIZE,
         };
+        let session = &mut self.sessions[index];
+        if paths.is_none() && size <= max_size {
+            return session.send_plaintext(context, path, packet);
+        }
         // The receiver's replay window discards all but the first copy.
-        let mut datagram = vec![0; get_datagram_size(packet.len())];
+        let mut datagram = vec![0; size];
         let is_encrypted = session.cipher.encrypt(packet, now, |_| &mut datagram);
-        for path in paths.into_iter().filter(|_| is_encrypted) {
-            context.transport.send_datagram(context.node, path, &datagram);
+        for &path in paths.as_deref().unwrap_or(&[path]).iter().filter(|_| is_encrypted) {
+            if size > max_size {
+                context.transport.send_fragments(context.node, path, &datagram, max_size);
+            }
+            if size <= max_size || self.accepts_fragments.is_none() {
+                context.transport.send_datagram(context.node, path, &datagram);
+                context.node.output.end_transmit();
+            }
         }
         is_encrypted
     }
@@ -189,14 +208,19 @@ impl Tunnel {
 
     /// Sends a message that needs no answer, on the current session and path.
     fn send_pong(&mut self, context: &mut TunnelContext<'_, '_>) {
-        let peer_count = self.announce_peer_count(context);
-        self.send_message(context, TunnelMessage::Pong { peer_count });
+        let pong = TunnelMessage::Pong(self.create_announcement(context));
+        self.send_message(context, pong);
     }
 
-    /// Returns the `peer_count` for a message that is about to be sent.
-    fn announce_peer_count(&mut self, context: &TunnelContext<'_, '_>) -> u32 {
+    /// Returns the announcement for a message that is about to be sent.
+    fn create_announcement(&mut self, context: &TunnelContext<'_, '_>) -> Announcement {
         self.local_peer_count = context.node.view.peers.len() as u32;
-        self.local_peer_count
+        Announcement { peer_count: self.local_peer_count, accepts_fragments: true }
+    }
+
+    fn record_announcement(&mut self, announcement: Announcement) {
+        self.remote_peer_count = Some(announcement.peer_count);
+        self.accepts_fragments = Some(announcement.accepts_fragments);
     }
 
     fn count_event(&mut self) -> u32 {

@@ -11,7 +11,7 @@ use super::message::TunnelMessage;
 use super::session::State;
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::time::{Backoff, Deadline};
-use crate::transport::{Path, get_relay_path};
+use crate::transport::Path;
 
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
@@ -28,6 +28,12 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// overloaded peer must not be sent handshakes, and a restarted one says so by itself.
 const SUSPECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// After this much silence from a peer, the node tests its own use of UDP; tries its own relay,
+/// even for a directly reachable peer; and counts the peer as failing.
+const ROUTE_CHECK_DELAY: Duration = Duration::from_millis(400);
+const OWN_RELAY_DELAY: Duration = Duration::from_secs(2);
+const FAILURE_DELAY: Duration = Duration::from_secs(5);
 
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
@@ -143,14 +149,18 @@ impl Reachability {
 
     /// Lists the paths for an IP packet, or returns `None` if the current one is enough.
     pub fn list_packet_paths(&mut self, context: &TunnelContext<'_, '_>) -> Option<Paths> {
-        let relay_path = get_relay_path(context.peer)?;
-        if self.probe.as_mut().is_some_and(|probe| std::mem::take(&mut probe.is_copy_due)) {
-            return Some(self.list_paths(context, PathScope::AllRelays));
-        }
+        let is_copy_due = self.probe.as_mut().is_some_and(|it| std::mem::take(&mut it.is_copy_due));
         // The current path may have lost its NAT mapping.
         let is_stale =
             self.path_heard_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME);
-        let path = self.path.filter(|&path| is_stale && path != relay_path)?;
+        if !is_copy_due && !is_stale {
+            return None;
+        }
+        let relay_path = context.transport.get_relay_path(context.peer)?;
+        if is_copy_due {
+            return Some(self.list_paths(context, PathScope::AllRelays));
+        }
+        let path = self.path.filter(|&path| path != relay_path)?;
         Some([path, relay_path].into_iter().collect())
     }
 
@@ -159,21 +169,38 @@ impl Reachability {
         if scope == PathScope::Current && !paths.is_empty() {
             return paths;
         }
-        let (endpoints, peer_id) = (&context.peer.endpoints, context.peer.record.id);
-        let standbys = context.transport.relays.get_relays().iter().copied().filter(|&relay| {
-            scope == PathScope::AllRelays && endpoints.relay.is_some_and(|home| home != relay)
-        });
-        let relayed = standbys.chain(endpoints.relay).map(|relay| Path::Relayed { relay, peer_id });
-        let direct = endpoints.direct.iter().copied().map(Path::Direct);
+        let (relays, peer_id) = (&context.transport.relays, context.peer.record.id);
+        let (home, is_exhaustive) =
+            (relays.select_relay(context.peer), scope == PathScope::AllRelays);
+        let standbys = (relays.iter_relays())
+            .filter(|&relay| is_exhaustive && home.is_some_and(|home| home != relay));
+        let own_relay = (relays.get_home())
+            .filter(|_| is_exhaustive && self.is_silent_for(OWN_RELAY_DELAY, context.node.now));
+        let relayed =
+            standbys.chain(home.or(own_relay)).map(|relay| Path::Relayed { relay, peer_id });
+        let direct = context.peer.endpoints.direct.iter().copied().map(Path::Direct);
         paths.extend(direct.chain(relayed).filter(|&path| Some(path) != self.path));
         paths
     }
-}
 
-/// Has the peer's controller ask it for a keepalive, in case its NAT has dropped its UDP mappings.
-pub(super) fn request_keepalive(context: &mut TunnelContext<'_, '_>) {
-    if let Some(path) = get_relay_path(context.peer) {
-        context.transport.send_datagram(context.node, path, &[]);
+    /// Looks for the cause when a probe or a handshake has to be repeated.
+    pub fn handle_silence(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let (now, peer, transport) = (context.node.now, context.peer, &mut *context.transport);
+        self.unanswered_since.get_or_insert(now);
+        // The peer's controller asks it for a keepalive, in case its NAT has dropped its mappings.
+        if let Some(path) = peer.endpoints.relay.and_then(|_| transport.get_relay_path(peer)) {
+            transport.send_datagram(context.node, path, &[]);
+        }
+        if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
+            transport.relays.check_route(now);
+        }
+        if self.is_silent_for(FAILURE_DELAY, now) {
+            transport.relays.record_failure(peer.record.id, now);
+        }
+    }
+
+    fn is_silent_for(&self, duration: Duration, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|at| now >= at + duration)
     }
 }
 
@@ -193,6 +220,9 @@ impl Tunnel {
         context: &mut TunnelContext<'_, '_>,
         deadline: &mut Deadline,
     ) {
+        if let Some(heard_at) = self.reachability.path_heard_at {
+            context.transport.relays.health.record_answer(context.peer.record.id, heard_at);
+        }
         self.poll_confirmations(context, deadline);
         self.poll_probe(context, deadline);
         self.poll_hole_punch(context, deadline);
@@ -253,7 +283,7 @@ impl Tunnel {
         let scope = if round == 0 { PathScope::Published } else { PathScope::AllRelays };
         if scope == PathScope::AllRelays {
             probe.is_copy_due = true;
-            request_keepalive(context);
+            self.reachability.handle_silence(context);
         }
         context.transport.relays.expedite_keepalive();
         let paths = self.reachability.list_paths(context, scope);
@@ -281,7 +311,7 @@ impl Tunnel {
         index: usize,
         paths: impl IntoIterator<Item = Path>,
     ) {
-        let ping = TunnelMessage::Ping { peer_count: self.announce_peer_count(context) };
+        let ping = TunnelMessage::Ping(self.create_announcement(context));
         for path in paths {
             self.sessions[index].send_message(context, path, ping);
         }

@@ -42,7 +42,7 @@ impl Tunnel {
 
         let counter = read_counter(datagram);
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
-        let is_ping = matches!(message, Some(TunnelMessage::Ping { .. }));
+        let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
         let arrival = Arrival { path, is_newest: counter >= session.next_counter, is_ping };
         session.next_counter = session.next_counter.max(counter.saturating_add(1));
         let has_switched_path = self.reachability.record_receive(arrival, now);
@@ -115,11 +115,11 @@ impl Tunnel {
     /// replaces the other, and both keep receiving until the next renewal.
     fn confirm(&mut self, context: &mut TunnelContext<'_, '_>, index: usize, path: Path) {
         let (now, confirmed_order) = (context.node.now, self.count_event());
-        let peer_count = self.announce_peer_count(context);
+        let announcement = self.create_announcement(context);
         let session = &mut self.sessions[index];
         if let State::Keyed { .. } = session.state {
             // Tells the responder that it can drain its replaced sessions.
-            session.send_message(context, path, TunnelMessage::Pong { peer_count });
+            session.send_message(context, path, TunnelMessage::Pong(announcement));
         } else {
             self.round_trip_time = Some(now - session.created_at);
         }
@@ -145,12 +145,19 @@ impl Tunnel {
     ) {
         self.needs_poll = true;
         match message {
-            TunnelMessage::Ping { peer_count } => {
-                self.remote_peer_count = Some(peer_count);
-                let pong = TunnelMessage::Pong { peer_count: self.announce_peer_count(context) };
+            TunnelMessage::Ping(announcement) => {
+                self.record_announcement(announcement);
+                let pong = TunnelMessage::Pong(self.create_announcement(context));
                 self.sessions[index].send_message(context, path, pong);
             }
-            TunnelMessage::Pong { peer_count } => self.remote_peer_count = Some(peer_count),
+            TunnelMessage::Pong(announcement) => self.record_announcement(announcement),
+            TunnelMessage::MtuProbe { size, path_number } => {
+                let ack = TunnelMessage::MtuProbeAck { size, path_number };
+                self.sessions[index].send_message(context, path, ack);
+            }
+            TunnelMessage::MtuProbeAck { size, path_number } => {
+                self.handle_mtu_probe_ack(size, path_number, context.node.now);
+            }
             TunnelMessage::RequestUpgrade if self.schedule.is_queued() => {
                 self.send_message(context, TunnelMessage::DeferUpgrade);
             }

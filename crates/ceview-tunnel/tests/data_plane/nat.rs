@@ -24,10 +24,10 @@ fn only_a_node_behind_nat_pays_for_keepalives() {
     let mut network = create_network([None, Some(PortRestricted)]);
     assert_eq!((network[0].endpoints.direct.len(), network[0].endpoints.relay), (1, None));
     assert_eq!((network[1].endpoints.direct.len(), network[1].endpoints.relay), (2, Some(RELAY)));
-    assert_eq!(network[0].get_wakeup(), None);
-    network[1].wire_byte_count = 0;
+    network.nodes.iter_mut().for_each(|node| node.wire_byte_count = 0);
     network.run_for(seconds(24 * 3600));
-    assert_eq!(network[1].wire_byte_count, 414_720);
+    // The other node tests UDP every ten minutes, with a query and an answer of 90 bytes each.
+    assert_eq!([0, 1].map(|index| network[index].wire_byte_count), [144 * 180, 414_720]);
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn a_metered_day_stays_within_its_budget_even_if_no_standby_answers() {
         let byte_count = network[1].wire_byte_count;
         println!("running_count={running_count} byte_count={byte_count}");
         assert!(byte_count < max_byte_count, "byte_count={byte_count}");
-        assert_eq!(network[0].wire_byte_count, 0);
+        assert_eq!(network[0].wire_byte_count, 144 * 180);
     }
 }
 

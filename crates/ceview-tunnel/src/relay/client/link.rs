@@ -6,18 +6,21 @@ use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 
+use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
+use super::table::RelayAddresses;
 use crate::engine::get_datagram_size;
-use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header, encode_query};
-use crate::time::{Backoff, Deadline, TimestampClock};
+use crate::fragment::Fragment;
+use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header};
+use crate::time::{Deadline, TimestampClock};
 use crate::{Context, PrivateKey};
 
-const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(200);
-/// The longest interval between queries while payloads wait for the answer, and otherwise.
-const MAX_URGENT_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+/// Failing traffic causes a check of the route at most this often.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// After this time without a frame, the NAT may have assigned another public address.
-const BINDING_LIFETIME: Duration = Duration::from_secs(28);
+const UDP_BINDING_LIFETIME: Duration = Duration::from_secs(28);
+/// After this time without a frame, the relay may have closed the connection.
+const TLS_BINDING_LIFETIME: Duration = Duration::from_secs(85);
 const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(120);
 
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
@@ -34,18 +37,12 @@ enum KeyState {
     Ready(FrameKey),
 }
 
-#[derive(Default)]
-struct Query {
-    retries: Backoff,
-    last_sent_at: Option<Instant>,
-    nonce: Option<u64>,
-}
-
 pub(super) struct Link {
-    pub relay: SocketAddr,
+    pub selector: RouteSelector,
     binding: Option<Binding>,
+    /// Frames wait until a query has confirmed or replaced the binding.
+    is_binding_stale: bool,
     key: KeyState,
-    query: Option<Query>,
     /// Spaces the queries after refusals that a new binding did not cure.
     last_refusal_at: Option<Instant>,
     /// Payloads that wait for the binding and the key, with their destinations and deadlines.
@@ -59,12 +56,12 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(relay: SocketAddr, now: Instant) -> Self {
+    pub fn new(addresses: RelayAddresses, route: Route, now: Instant) -> Self {
         Self {
-            relay,
+            selector: RouteSelector::new(addresses, route, now),
             binding: None,
+            is_binding_stale: true,
             key: KeyState::Absent,
-            query: Some(Query::default()),
             last_refusal_at: None,
             waiting: VecDeque::new(),
             last_sent_at: None,
@@ -73,12 +70,17 @@ impl Link {
         }
     }
 
-    pub fn is_querying(&self) -> bool {
-        self.query.is_some()
+    pub fn get_relay(&self) -> SocketAddr {
+        self.selector.addresses.primary
+    }
+
+    /// Returns the address in the newest binding, which can be stale.
+    pub fn get_last_public_address(&self) -> Option<SocketAddr> {
+        self.binding.map(|binding| binding.public_address)
     }
 
     pub fn get_public_address(&self) -> Option<SocketAddr> {
-        self.binding.map(|binding| binding.public_address)
+        self.get_last_public_address().filter(|_| !self.is_binding_stale)
     }
 
     pub fn has_expired(&self, deadline: &mut Deadline) -> bool {
@@ -106,8 +108,37 @@ impl Link {
         self.allocate_payload(context, clock, context.view.local.id, 0);
     }
 
-    pub fn start_query(&mut self) {
-        self.query.get_or_insert_default().retries = Backoff::default();
+    /// Sends nothing if the link has no key yet. The caller repeats its queries.
+    pub fn send_presence_query(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        peer_id: NodeId,
+    ) {
+        if let Some(header) = self.create_header(context, clock, peer_id) {
+            context.output.send_frame(self.selector.get_hop(), &header.encode_presence_query());
+        }
+    }
+
+    /// Holds frames back until the relay has answered a query.
+    pub fn renew_binding(&mut self) {
+        self.is_binding_stale = true;
+        self.selector.start_query();
+    }
+
+    /// Tests the route with a query, and keeps using it meanwhile.
+    pub fn check_route(&mut self, now: Instant) {
+        if self.selector.is_querying() {
+            self.selector.expedite_query();
+        } else if now >= self.selector.answered_at + MIN_CHECK_INTERVAL {
+            self.selector.start_query();
+        }
+    }
+
+    pub fn request_key(&mut self) {
+        if !self.is_binding_stale && matches!(self.key, KeyState::Absent) {
+            self.key = KeyState::Needed;
+        }
     }
 
     pub fn forget_key(&mut self) {
@@ -127,8 +158,12 @@ impl Link {
     /// Announces a payload. Returns false if it will wait, and the link then needs a poll.
     pub fn prepare(&mut self, now: Instant) -> bool {
         self.last_used_at = now;
-        if self.last_sent_at.take_if(|sent_at| now >= *sent_at + BINDING_LIFETIME).is_some() {
-            self.start_query();
+        let lifetime = match self.selector.route {
+            Route::Udp | Route::FallbackUdp => UDP_BINDING_LIFETIME,
+            Route::Tls => TLS_BINDING_LIFETIME,
+        };
+        if self.last_sent_at.take_if(|sent_at| now >= *sent_at + lifetime).is_some() {
+            self.renew_binding();
         }
         self.get_credentials().is_some()
     }
@@ -140,29 +175,24 @@ impl Link {
         destination: NodeId,
         size: usize,
     ) -> &'a mut [u8] {
-        let Some((key, public_address)) = self.get_credentials() else {
+        let Some(header) = self.create_header(context, clock, destination) else {
             if self.waiting.len() >= MAX_WAITING_COUNT {
                 self.waiting.pop_front();
             }
             let entry = (destination, vec![0; size].into(), context.now + WAITING_TIMEOUT);
             return &mut self.waiting.push_back_mut(entry).1;
         };
-        clock.issue_timestamp(context.now);
-        let timestamp = clock.get_high_water().as_nanos() as u64;
-        let source = context.view.local.id;
-        let mut header = Header { source, destination, timestamp, tag: Default::default() };
-        header.tag = key.compute_tag(&header, public_address);
-        (self.last_sent_at, self.is_keepalive_expedited) = (Some(context.now), false);
-        let frame = context.output.append_datagram(self.relay, HEADER_SIZE + size);
+        let frame = context.output.append_frame(self.selector.get_hop(), HEADER_SIZE + size);
         frame[..HEADER_SIZE].copy_from_slice(&header.encode_forward());
         &mut frame[HEADER_SIZE..]
     }
 
     /// Returns whether `frame` answers a query or a frame of this link.
-    pub fn handle_frame(&mut self, frame: &Frame<'_>, now: Instant) -> bool {
+    pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) -> bool {
+        let now = context.now;
         match *frame {
             Frame::Binding { nonce, binding } => {
-                if self.query.take_if(|query| query.nonce == Some(nonce)).is_none() {
+                if !self.selector.handle_answer(nonce, now, context.output) {
                     return false;
                 }
                 let previous = self.binding.replace(binding);
@@ -172,20 +202,19 @@ impl Link {
                 if previous.is_some_and(|previous| previous.relay_key != binding.relay_key) {
                     self.forget_key();
                 }
-                (self.last_sent_at, self.last_used_at) = (None, now);
+                if std::mem::take(&mut self.is_binding_stale) || previous != Some(binding) {
+                    (self.last_sent_at, self.last_used_at) = (None, now);
+                }
                 true
             }
-            Frame::Refusal(header) => {
-                let credentials = self.get_credentials();
-                if !credentials.is_some_and(|(key, address)| key.verify_tag(&header, address)) {
-                    return false;
-                }
+            Frame::Refusal(header) if self.has_sent(&header) => {
                 if self.last_refusal_at.is_none_or(|at| now >= at + FIRST_QUERY_INTERVAL * 2) {
                     self.last_refusal_at = Some(now);
-                    self.start_query();
+                    self.renew_binding();
                 }
                 true
             }
+            Frame::Presence { header, .. } => self.has_sent(&header),
             _ => false,
         }
     }
@@ -198,12 +227,16 @@ impl Link {
         deadline: &mut Deadline,
         nonce_key: &[u8; 32],
         keepalive_interval: Option<Duration>,
+        options: RouteOptions,
     ) {
         self.waiting.retain(|&(_, _, expires_at)| !deadline.has_passed(expires_at));
-        self.poll_query(context, clock, deadline, nonce_key);
-        let has_frames = keepalive_interval.is_some() || !self.waiting.is_empty();
-        if has_frames && self.query.is_none() && matches!(self.key, KeyState::Absent) {
-            self.key = KeyState::Needed;
+        if !self.waiting.is_empty() {
+            self.selector.expedite_query();
+        }
+        let generate_nonce = || generate_nonce(nonce_key, clock, context.now);
+        self.selector.poll(context.output, deadline, options, generate_nonce);
+        if keepalive_interval.is_some() || !self.waiting.is_empty() {
+            self.request_key();
         }
         if self.get_credentials().is_none() {
             return;
@@ -220,45 +253,46 @@ impl Link {
         }
     }
 
-    fn poll_query(
+    /// Returns the header of a frame that is sent at once, or `None` if the link cannot send.
+    fn create_header(
         &mut self,
-        context: &mut Context<'_>,
+        context: &Context<'_>,
         clock: &mut TimestampClock,
-        deadline: &mut Deadline,
-        nonce_key: &[u8; 32],
-    ) {
-        let Some(query) = &mut self.query else { return };
-        if let Some(sent_at) = query.last_sent_at.filter(|_| !self.waiting.is_empty()) {
-            query.retries.due_at =
-                query.retries.due_at.min(Some(sent_at + MAX_URGENT_QUERY_INTERVAL));
-        }
-        if query.retries.take_round(deadline, FIRST_QUERY_INTERVAL, MAX_QUERY_INTERVAL).is_some() {
-            let nonce =
-                *query.nonce.get_or_insert_with(|| generate_nonce(nonce_key, clock, deadline));
-            query.last_sent_at = Some(context.now);
-            let frame = encode_query(nonce);
-            context.output.append_datagram(self.relay, frame.len()).copy_from_slice(&frame);
-        }
+        destination: NodeId,
+    ) -> Option<Header> {
+        let (key, public_address) = self.get_credentials()?;
+        clock.issue_timestamp(context.now);
+        let timestamp = clock.get_high_water().as_nanos() as u64;
+        let source = context.view.local.id;
+        let mut header = Header { source, destination, timestamp, tag: Default::default() };
+        header.tag = key.compute_tag(&header, public_address);
+        (self.last_sent_at, self.is_keepalive_expedited) = (Some(context.now), false);
+        Some(header)
+    }
+
+    fn has_sent(&self, header: &Header) -> bool {
+        self.get_credentials().is_some_and(|(key, address)| key.verify_tag(header, address))
     }
 
     fn get_credentials(&self) -> Option<(&FrameKey, SocketAddr)> {
         match &self.key {
-            KeyState::Ready(key) if self.query.is_none() => Some((key, self.get_public_address()?)),
+            KeyState::Ready(key) => Some((key, self.get_public_address()?)),
             _ => None,
         }
     }
 }
 
-/// Returns whether `datagram` is a WireGuard transport message that is long enough for an IP packet.
+/// Returns whether `datagram` is a fragment, or a transport message long enough for an IP packet.
 fn is_packet_datagram(datagram: &[u8]) -> bool {
     const TRANSPORT_TYPE: u8 = 4;
     const IPV4_HEADER_SIZE: usize = 20;
-    datagram.len() >= get_datagram_size(IPV4_HEADER_SIZE) && datagram[0] == TRANSPORT_TYPE
+    (datagram.len() >= get_datagram_size(IPV4_HEADER_SIZE) && datagram[0] == TRANSPORT_TYPE)
+        || Fragment::decode(datagram).is_some()
 }
 
 /// Timestamps never repeat, so their keyed hashes are unique and unpredictable.
-fn generate_nonce(key: &[u8; 32], clock: &mut TimestampClock, deadline: &Deadline) -> u64 {
-    clock.issue_timestamp(deadline.now);
+fn generate_nonce(key: &[u8; 32], clock: &mut TimestampClock, now: Instant) -> u64 {
+    clock.issue_timestamp(now);
     let hash = blake3::keyed_hash(key, &clock.get_high_water().as_nanos().to_le_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
 }

@@ -1,30 +1,63 @@
 //! A node's side of the relay protocol, and the discovery of its public address.
 
+mod health;
 mod link;
+mod route;
 mod standby;
+mod table;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, NodeId};
+use ceview_model::{Endpoints, NodeId, Peer};
 
-use super::Frame;
+use super::{Frame, Hop};
 use crate::engine::Keyring;
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, Event};
+use health::Health;
+pub use health::NetworkFault;
 use link::Link;
+use route::{Route, RouteOptions};
 use standby::{CHECK_INTERVAL, Standby};
+pub use table::Underlay;
+use table::{RelayAddresses, RelayTable};
 
-/// The time between keepalives to one relay. The home and the standby relay take turns, so a new
-/// public address is noticed within half of it.
-///
-/// The metered interval is below the 30 s after which the strictest common NATs drop a UDP mapping.
-/// A keepalive has 60 bytes with its IPv4 and UDP headers and no answer: 415 KB a day for both.
-const METERED_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+struct Intervals {
+    /// Between keepalives to one relay. The home and the standby relay take turns, so a new public
+    /// address is noticed within half of it.
+    udp_keepalive: Duration,
+    tls_keepalive: Duration,
+    /// Between the queries that show a directly reachable node that UDP still works.
+    check: Duration,
+    /// Between attempts to return to UDP while no traffic is relayed.
+    idle_upgrade: Duration,
+}
 
-/// Every node takes its standby from this many relays, and looks for its peers at all of them.
-const MAX_RELAY_COUNT: usize = 8;
+impl Intervals {
+    fn get_keepalive(&self, route: Route) -> Duration {
+        if route == Route::Tls { self.tls_keepalive } else { self.udp_keepalive }
+    }
+}
+
+const DEFAULT_INTERVALS: Intervals = Intervals {
+    udp_keepalive: Duration::from_secs(2),
+    tls_keepalive: Duration::from_secs(2),
+    check: Duration::from_secs(30),
+    idle_upgrade: UPGRADE_INTERVAL,
+};
+
+/// The strictest common NATs drop a UDP mapping after 30 s, and a TCP mapping after minutes. A
+/// keepalive has 60 bytes over UDP, and 162 over TLS with its acknowledgement.
+const METERED_INTERVALS: Intervals = Intervals {
+    udp_keepalive: Duration::from_secs(25),
+    tls_keepalive: Duration::from_secs(80),
+    check: CHECK_INTERVAL,
+    idle_upgrade: Duration::from_secs(120),
+};
+
+/// The longest interval between attempts to return to UDP while traffic is relayed.
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A node that moves to another controller stays reachable at the previous relay for this long,
 /// because its peers learn of the move later.
@@ -40,12 +73,14 @@ pub(crate) struct RelayClient {
     previous_home: Option<(SocketAddr, Instant)>,
     /// Peers reach a node behind NAT here when its home relay fails.
     standby: Standby,
-    /// The relays of the first `MAX_RELAY_COUNT` controllers.
-    relays: Vec<SocketAddr>,
-    keepalive_interval: Duration,
+    table: RelayTable,
+    intervals: &'static Intervals,
+    /// The route on which the home relay last answered. New links start with it.
+    route: Route,
+    pub health: Health,
     /// One for each relay in use: the node's own and those of peers.
     links: Vec<Link>,
-    /// What was last announced, or `None` before the first `set_network`.
+    /// What was last announced, or `None` before the first `set_underlay`.
     endpoints: Option<Endpoints>,
     has_moved: bool,
     nonce_key: [u8; 32],
@@ -60,8 +95,10 @@ impl RelayClient {
             home: None,
             previous_home: None,
             standby: Standby::default(),
-            relays: Vec::new(),
-            keepalive_interval: METERED_KEEPALIVE_INTERVAL,
+            table: RelayTable::default(),
+            intervals: &METERED_INTERVALS,
+            route: Route::default(),
+            health: Health::default(),
             links: Vec::new(),
             endpoints: None,
             has_moved: false,
@@ -71,29 +108,53 @@ impl RelayClient {
         }
     }
 
+    /// Returns whether peers may need a relay to reach this node. That is also so without UDP, and
+    /// on IPv6, where a stateful firewall takes the place of NAT.
     pub fn is_behind_nat(&self) -> bool {
         self.endpoints.as_ref().is_some_and(|endpoints| endpoints.relay.is_some())
     }
 
     pub fn is_controller(&self, relay: SocketAddr) -> bool {
-        self.home == Some(relay) || self.relays.contains(&relay)
+        self.home == Some(relay) || self.table.iter().any(|other| other == relay)
     }
 
-    /// Returns the relays among which each peer behind NAT has its standby.
-    pub fn get_relays(&self) -> &[SocketAddr] {
-        &self.relays
+    pub fn get_home(&self) -> Option<SocketAddr> {
+        self.home
     }
 
-    pub fn set_relays(&mut self, mut relays: Vec<SocketAddr>, is_metered: bool) {
-        relays.truncate(MAX_RELAY_COUNT);
-        self.relays = relays;
-        self.keepalive_interval =
-            if is_metered { METERED_KEEPALIVE_INTERVAL } else { KEEPALIVE_INTERVAL };
-        self.needs_poll |= self.is_behind_nat();
+    /// Returns how the node reaches its home relay, or `None` while that has not answered.
+    pub fn get_home_hop(&self) -> Option<Hop> {
+        let link = self.find_home_link()?;
+        link.get_public_address().map(|_| link.selector.get_hop())
     }
 
-    pub fn has_link(&self, relay: SocketAddr) -> bool {
-        self.links.iter().any(|link| link.relay == relay)
+    /// Iterates over the relays among which each peer behind NAT has its standby.
+    pub fn iter_relays(&self) -> impl Iterator<Item = SocketAddr> {
+        self.table.iter()
+    }
+
+    /// Returns the relay through which to reach `peer`, unless its own addresses should suffice.
+    pub fn select_relay(&self, peer: &Peer) -> Option<SocketAddr> {
+        if let Some(relay) = peer.endpoints.relay {
+            return Some(self.table.resolve_address(relay).primary);
+        }
+        let direct = &peer.endpoints.direct;
+        let lacks_family = |remote: &SocketAddr| {
+            self.local_addresses.iter().all(|local| local.is_ipv4() != remote.is_ipv4())
+        };
+        let has_no_direct_path = self.route == Route::Tls || direct.iter().all(lacks_family);
+        self.home.filter(|_| has_no_direct_path && !direct.is_empty())
+    }
+
+    /// Returns the relay that sent a delivery from `source`, or `None` if the node uses no such relay.
+    pub fn accept_delivery(&mut self, source: Hop, now: Instant) -> Option<SocketAddr> {
+        let relay = self.table.resolve_address(source.get_address()).primary;
+        match (self.links.iter_mut().find(|link| link.get_relay() == relay), source) {
+            (Some(link), Hop::Tls(_)) => link.selector.record_stream_frame(now),
+            (Some(_), Hop::Udp(_)) => {}
+            (None, _) => return self.is_controller(relay).then_some(relay),
+        }
+        Some(relay)
     }
 
     /// Returns whether an address of this node has changed since the previous call.
@@ -101,30 +162,57 @@ impl RelayClient {
         std::mem::take(&mut self.has_moved)
     }
 
-    pub fn set_network(
-        &mut self,
-        context: &mut Context<'_>,
-        local_addresses: &[SocketAddr],
-        home: Option<SocketAddr>,
-    ) {
-        if self.home != home && self.is_behind_nat() {
+    pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
+        self.table = RelayTable::new(&underlay);
+        self.intervals = if underlay.is_metered { &METERED_INTERVALS } else { &DEFAULT_INTERVALS };
+        let home = self.table.resolve_address(underlay.controller).primary;
+        if self.home != Some(home) && self.is_behind_nat() {
             self.previous_home = self.home.map(|relay| (relay, context.now + PREVIOUS_HOME_TIME));
         }
-        self.home = home;
-        self.has_moved |= self.endpoints.is_some() && self.local_addresses != local_addresses;
-        self.local_addresses = local_addresses.to_vec();
-        if let Some(relay) = home {
-            self.get_link(relay, context.now).start_query();
+        let has_moved = self.home.is_some() && self.local_addresses != underlay.local_addresses;
+        for link in &mut self.links {
+            let fallback = self.table.resolve_address(link.get_relay()).fallback;
+            if has_moved || fallback != link.selector.addresses.fallback {
+                link.selector.close_stream(context.output);
+                link.selector.addresses.fallback = fallback;
+                link.renew_binding();
+            }
         }
+        (self.home, self.local_addresses) = (Some(home), underlay.local_addresses);
+        self.has_moved |= has_moved;
+        // What failed while the node had no controller says nothing about its network now.
+        self.health = Health::default();
+        self.get_link(context, home).renew_binding();
         self.needs_poll = true;
         self.announce_endpoints(context);
     }
 
     /// Sends the next keepalive to the home relay soon, so that a rebound NAT mapping is noticed.
     pub fn expedite_keepalive(&mut self) {
-        if let Some(home) = self.home.filter(|_| self.is_behind_nat()) {
-            self.links.iter_mut().filter(|it| it.relay == home).for_each(Link::expedite_keepalive);
-            self.needs_poll = true;
+        if self.is_behind_nat() {
+            self.update_home_link(Link::expedite_keepalive);
+        }
+    }
+
+    /// Tests the route to the home relay, because traffic fails and UDP may have stopped working.
+    pub fn check_route(&mut self, now: Instant) {
+        self.update_home_link(|link| link.check_route(now));
+    }
+
+    /// Records that traffic has waited for `peer_id` for several seconds.
+    pub fn record_failure(&mut self, peer_id: NodeId, now: Instant) {
+        if self.home.is_some() {
+            self.health.record_failure(peer_id, now);
+            self.update_home_link(Link::request_key);
+        }
+    }
+
+    /// Records that the control connection works, so that the home relay should answer too.
+    pub fn record_controller_message(&mut self, now: Instant) {
+        let silent_link = self.find_home_link().filter(|link| link.selector.is_querying());
+        self.health.record_relay_state(silent_link.map(Link::get_relay), now);
+        if self.health.is_relay_silent() {
+            self.check_route(now);
         }
     }
 
@@ -142,29 +230,34 @@ impl RelayClient {
         peer_id: NodeId,
         size: usize,
     ) -> &'a mut [u8] {
-        let is_ready = self.get_link(relay, context.now).prepare(context.now);
+        let is_ready = self.get_link(context, relay).prepare(context.now);
         self.needs_poll |= !is_ready;
-        self.get_link(relay, context.now).allocate_payload(context, clock, peer_id, size)
+        self.get_link(context, relay).allocate_payload(context, clock, peer_id, size)
     }
 
-    /// Handles a `Binding` or a `Refusal`. Returns false if it answers nothing that was sent.
+    /// Handles any frame but a `Delivery`. Returns false if it answers nothing that was sent.
     pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) -> bool {
         let mut has_new_address = false;
         let is_valid = self.links.iter_mut().any(|link| {
-            let address = link.get_public_address();
-            let is_valid = link.handle_frame(frame, context.now);
-            has_new_address = address.is_some() && address != link.get_public_address();
+            let address = link.get_last_public_address();
+            let is_valid = link.handle_frame(context, frame);
+            has_new_address = address.is_some() && address != link.get_last_public_address();
             is_valid
         });
+        if !is_valid {
+            return false;
+        }
         // A NAT that has dropped one mapping has probably dropped the others.
         if has_new_address {
             self.links.iter_mut().for_each(Link::expedite_keepalive);
         }
-        if is_valid {
-            self.needs_poll = true;
-            self.announce_endpoints(context);
+        if let Frame::Presence { header, is_live } = *frame {
+            self.health.record_presence(header.destination, is_live, context.now);
         }
-        is_valid
+        self.needs_poll = true;
+        self.follow_home_route(context.now);
+        self.announce_endpoints(context);
+        true
     }
 
     /// Must be called when the node's keys or its keyring have changed.
@@ -200,39 +293,75 @@ impl RelayClient {
         let mut deadline = Deadline::new(now);
         self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
         self.poll_standby(context, &mut deadline);
+        self.poll_home(context, clock, &mut deadline);
         let own_relays =
             [self.home, self.standby.relay, self.previous_home.map(|(relay, _)| relay)];
-        let keepalive_interval = self.is_behind_nat().then_some(self.keepalive_interval);
+        let (is_behind_nat, intervals) = (self.is_behind_nat(), self.intervals);
+        let is_in_use =
+            |link: &Link| !link.is_unused_for(UPGRADE_INTERVAL, &mut Deadline::new(now));
+        let max_upgrade_interval = match self.links.iter().any(is_in_use) {
+            true => UPGRADE_INTERVAL,
+            false => intervals.idle_upgrade,
+        };
         self.links.retain_mut(|link| {
-            let is_own = own_relays.contains(&Some(link.relay));
+            let relay = link.get_relay();
+            let is_own = own_relays.contains(&Some(relay));
             if !is_own && link.has_expired(&mut deadline) {
+                link.selector.close_stream(context.output);
                 return false;
             }
-            let keepalive_interval = keepalive_interval.filter(|_| is_own);
-            link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval);
+            let keepalive_interval =
+                (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
+            // Another relay that is silent while the home relay answers over UDP is down.
+            let may_use_tls = Some(relay) == self.home
+                || (self.route == Route::Tls && self.table.iter().any(|other| other == relay));
+            let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
+            let options = RouteOptions { worst_route, max_upgrade_interval };
+            link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval, options);
             true
         });
-        if self.is_behind_nat() {
+        if is_behind_nat {
             self.stagger_keepalives(context, clock, &mut deadline);
         }
         self.deadline = deadline.next;
     }
 
-    fn poll_standby(&mut self, context: &Context<'_>, deadline: &mut Deadline) {
-        let mut link = self.links.iter_mut().find(|link| Some(link.relay) == self.standby.relay);
+    fn poll_home(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        deadline: &mut Deadline,
+    ) {
+        // No peer asks a directly reachable node for a keepalive, so it has to test UDP by itself.
+        let needs_checks = !self.is_behind_nat();
+        let link = self.links.iter_mut().find(|link| Some(link.get_relay()) == self.home);
+        let Some(link) = link else { return };
+        if needs_checks
+            && !link.selector.is_querying()
+            && deadline.has_passed(link.selector.answered_at + self.intervals.check)
+        {
+            link.check_route(context.now);
+        }
+        for peer_id in self.health.poll(context.view, deadline) {
+            link.send_presence_query(context, clock, peer_id);
+        }
+    }
+
+    fn poll_standby(&mut self, context: &mut Context<'_>, deadline: &mut Deadline) {
+        let mut link =
+            self.links.iter_mut().find(|link| Some(link.get_relay()) == self.standby.relay);
         if let Some(link) = &mut link
-            && !link.is_querying()
+            && !link.selector.is_querying()
             && link.is_unused_for(CHECK_INTERVAL, deadline)
         {
-            link.start_query();
+            link.renew_binding();
         }
-        let has_answered = link.is_some_and(|link| !link.is_querying());
+        let has_answered = link.is_some_and(|link| !link.selector.is_querying());
         let (home, is_behind_nat) = (self.home, self.is_behind_nat());
-        let candidates =
-            self.relays.iter().copied().filter(|&relay| is_behind_nat && Some(relay) != home);
+        let candidates = self.table.iter().filter(|&relay| is_behind_nat && Some(relay) != home);
         let offset = context.view.local.id.0 as usize;
         if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
-            self.get_link(relay, context.now).start_query();
+            self.get_link(context, relay).renew_binding();
         }
     }
 
@@ -244,9 +373,11 @@ impl RelayClient {
         clock: &mut TimestampClock,
         deadline: &mut Deadline,
     ) {
-        let (relays, interval) = ([self.home, self.standby.relay], self.keepalive_interval / 2);
-        let get_send_time =
-            |link: &Link| link.get_last_send_time().filter(|_| relays.contains(&Some(link.relay)));
+        let relays = [self.home, self.standby.relay];
+        let interval = self.intervals.get_keepalive(self.route) / 2;
+        let get_send_time = |link: &Link| {
+            link.get_last_send_time().filter(|_| relays.contains(&Some(link.get_relay())))
+        };
         let Some(newest) = self.links.iter().filter_map(get_send_time).max() else { return };
         let links = self.links.iter_mut().filter_map(|link| Some((get_send_time(link)?, link)));
         if deadline.has_passed(newest + interval)
@@ -257,34 +388,65 @@ impl RelayClient {
         }
     }
 
-    fn get_link(&mut self, relay: SocketAddr, now: Instant) -> &mut Link {
-        let index = self.links.iter().position(|link| link.relay == relay).unwrap_or_else(|| {
+    fn find_home_link(&self) -> Option<&Link> {
+        self.links.iter().find(|link| Some(link.get_relay()) == self.home)
+    }
+
+    fn update_home_link(&mut self, action: impl FnOnce(&mut Link)) {
+        if let Some(link) = self.links.iter_mut().find(|link| Some(link.get_relay()) == self.home) {
+            action(link);
+            self.needs_poll = true;
+        }
+    }
+
+    fn get_link(&mut self, context: &mut Context<'_>, relay: SocketAddr) -> &mut Link {
+        let index = self.links.iter().position(|link| link.get_relay() == relay);
+        let index = index.unwrap_or_else(|| {
             if self.links.len() >= MAX_LINK_COUNT {
-                let oldest = self.links.iter().position(|link| !self.is_controller(link.relay));
-                self.links.remove(oldest.unwrap_or(0));
+                let oldest = self.links.iter().position(|it| !self.is_controller(it.get_relay()));
+                self.links.remove(oldest.unwrap_or(0)).selector.close_stream(context.output);
             }
+            let addresses = RelayAddresses { primary: relay, ..self.table.resolve_address(relay) };
+            let route = if self.is_controller(relay) { self.route } else { Route::Udp };
             self.links.reserve_exact(1);
-            self.links.push(Link::new(relay, now));
+            self.links.push(Link::new(addresses, route, context.now));
             self.links.len() - 1
         });
         &mut self.links[index]
     }
 
-    fn announce_endpoints(&mut self, context: &mut Context<'_>) {
-        let home_link = self.links.iter().find(|link| Some(link.relay) == self.home);
-        // Until the home relay answers, the previous finding about NAT stands.
-        if home_link.is_some_and(Link::is_querying) && self.is_behind_nat() {
+    /// Applies what the home relay's last answer shows about the network to the other relays.
+    fn follow_home_route(&mut self, now: Instant) {
+        let home_link = self.find_home_link().filter(|link| !link.selector.is_querying());
+        let Some(route) = home_link.map(|link| link.selector.route) else { return };
+        self.health.record_relay_state(None, now);
+        if std::mem::replace(&mut self.route, route) == route {
             return;
         }
-        let public_address = home_link
-            .filter(|link| !link.is_querying())
-            .and_then(Link::get_public_address)
-            .filter(|address| !self.local_addresses.contains(address));
+        self.has_moved = true;
+        for link in self.links.iter_mut().filter(|link| link.selector.route < route) {
+            if self.table.iter().any(|relay| relay == link.get_relay()) {
+                link.selector.route = route;
+                link.renew_binding();
+            }
+        }
+    }
+
+    fn announce_endpoints(&mut self, context: &mut Context<'_>) {
+        let observed_address = self.find_home_link().and_then(Link::get_public_address);
+        // Until the home relay answers, the previous finding about NAT stands.
+        if observed_address.is_none() && self.is_behind_nat() {
+            return;
+        }
+        let public_address = observed_address
+            .filter(|address| self.route != Route::Tls && !self.local_addresses.contains(address));
+        let is_filtered = |hop| !matches!(hop, Hop::Udp(SocketAddr::V4(_)));
+        let needs_relay = public_address.is_some() || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);
         let endpoints = Endpoints {
             version: 0,
             direct: local_addresses.copied().chain(public_address).collect(),
-            relay: public_address.and(self.home),
+            relay: self.home.filter(|_| needs_relay),
         };
         if self.endpoints.as_ref() != Some(&endpoints) {
             self.has_moved |= self.is_behind_nat();

@@ -108,6 +108,14 @@ impl RelayDirectory for Network {
         self[first.0 as usize].view.peers.contains_key(&second)
     }
 
+    fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>> {
+        Some(self[node_id.0 as usize].endpoints.clone())
+    }
+
+    fn is_live(&mut self, node_id: NodeId) -> Option<bool> {
+        Some(self[node_id.0 as usize].has_controller)
+    }
+
     fn request_keepalive(&mut self, node_id: NodeId) {
         if self[node_id.0 as usize].has_controller {
             self.keepalive_requests.insert((self.now + self.delay, node_id.0 as usize));

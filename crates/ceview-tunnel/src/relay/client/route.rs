@@ -1,0 +1,188 @@
+//! Finds the best protocol and address family on which one relay answers queries.
+
+use std::time::{Duration, Instant};
+
+use super::table::RelayAddresses;
+use crate::Output;
+use crate::relay::Hop;
+use crate::relay::frame::encode_query;
+use crate::time::{Backoff, Deadline};
+
+pub(super) const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(200);
+/// The longest interval between queries while traffic depends on the answer, and otherwise.
+const MAX_URGENT_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+
+/// From this round on, a query also takes the routes that are worse than the current one. One lost
+/// datagram therefore costs no TLS handshake.
+const FALLBACK_ROUND: u32 = 2;
+/// In this round, a TLS connection that has been silent since the first round is replaced.
+const RECONNECT_ROUND: u32 = 3;
+
+/// From best to worst.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Route {
+    #[default]
+    Udp,
+    FallbackUdp,
+    Tls,
+}
+
+const ROUTES: [Route; 3] = [Route::Udp, Route::FallbackUdp, Route::Tls];
+
+#[derive(Clone, Copy)]
+pub(super) struct RouteOptions {
+    /// The worst route to try, unless the current one is worse.
+    pub worst_route: Route,
+    /// The longest interval between attempts to return to a better route.
+    pub max_upgrade_interval: Duration,
+}
+
+#[derive(Default)]
+struct Query {
+    retries: Backoff,
+    first_sent_at: Option<Instant>,
+    last_sent_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stream {
+    Closed,
+    Connecting,
+    Open { heard_at: Instant },
+}
+
+pub(super) struct RouteSelector {
+    pub addresses: RelayAddresses,
+    pub route: Route,
+    pub answered_at: Instant,
+    query: Option<Query>,
+    /// A query on each route carries this number plus that of the route.
+    nonce: Option<u64>,
+    first_interval: Duration,
+    upgrades: Backoff,
+    stream: Stream,
+}
+
+impl RouteSelector {
+    /// Starts with a query on `route` and the better ones.
+    pub fn new(addresses: RelayAddresses, route: Route, now: Instant) -> Self {
+        Self {
+            addresses,
+            route,
+            answered_at: now,
+            query: Some(Query::default()),
+            nonce: None,
+            first_interval: FIRST_QUERY_INTERVAL,
+            upgrades: Backoff::default(),
+            stream: Stream::Closed,
+        }
+    }
+
+    pub fn get_hop(&self) -> Hop {
+        self.to_hop(self.route)
+    }
+
+    pub fn is_querying(&self) -> bool {
+        self.query.is_some()
+    }
+
+    pub fn start_query(&mut self) {
+        self.query.get_or_insert_default().retries = Backoff::default();
+    }
+
+    /// Shortens the backoff of the open query, because traffic depends on the answer.
+    pub fn expedite_query(&mut self) {
+        if let Some(Query { retries, last_sent_at: Some(sent_at), .. }) = &mut self.query {
+            retries.due_at = retries.due_at.min(Some(*sent_at + MAX_URGENT_QUERY_INTERVAL));
+        }
+    }
+
+    pub fn record_stream_frame(&mut self, now: Instant) {
+        if self.stream != Stream::Closed {
+            self.stream = Stream::Open { heard_at: now };
+        }
+    }
+
+    pub fn close_stream(&mut self, output: &mut Output) {
+        if std::mem::replace(&mut self.stream, Stream::Closed) != Stream::Closed {
+            output.close_stream(self.addresses.fallback);
+        }
+    }
+
+    /// Returns whether `nonce` answers the open query or proves a better route. If so, the route on
+    /// which it was sent becomes the current one.
+    pub fn handle_answer(&mut self, nonce: u64, now: Instant, output: &mut Output) -> bool {
+        let index = self.nonce.and_then(|base| usize::try_from(nonce.wrapping_sub(base)).ok());
+        let route = index.and_then(|index| ROUTES.get(index).copied());
+        let Some(route) = route.filter(|&route| self.is_querying() || route < self.route) else {
+            return false;
+        };
+        if let Some(sent_at) = self.query.take().and_then(|query| query.first_sent_at) {
+            self.first_interval = ((now - sent_at) * 5 / 4)
+                .clamp(FIRST_QUERY_INTERVAL, MAX_URGENT_QUERY_INTERVAL / 2);
+        }
+        if route != self.route {
+            self.upgrades = Backoff::default();
+        }
+        match route {
+            Route::Tls => self.stream = Stream::Open { heard_at: now },
+            Route::Udp | Route::FallbackUdp => self.close_stream(output),
+        }
+        (self.route, self.answered_at) = (route, now);
+        true
+    }
+
+    pub fn poll(
+        &mut self,
+        output: &mut Output,
+        deadline: &mut Deadline,
+        options: RouteOptions,
+        generate_nonce: impl FnOnce() -> u64,
+    ) {
+        let (now, current) = (deadline.now, self.route);
+        let Some(query) = &mut self.query else {
+            let max_interval = options.max_upgrade_interval;
+            self.upgrades.due_at = self.upgrades.due_at.min(Some(now + max_interval));
+            if current != Route::Udp
+                && self.upgrades.take_round(deadline, self.first_interval, max_interval).is_some()
+            {
+                self.send_queries(output, |route| route < current);
+            }
+            return;
+        };
+        let round = query.retries.take_round(deadline, self.first_interval, MAX_QUERY_INTERVAL);
+        let Some(round) = round else { return };
+        let first_sent_at = *query.first_sent_at.get_or_insert(now);
+        if query.last_sent_at.replace(now).is_none() {
+            self.nonce = Some(generate_nonce());
+        }
+        if round == RECONNECT_ROUND
+            && matches!(self.stream, Stream::Open { heard_at } if heard_at <= first_sent_at)
+        {
+            self.close_stream(output);
+        }
+        let worst_route = if round < FALLBACK_ROUND { current } else { options.worst_route };
+        self.send_queries(output, |route| route <= worst_route.max(current));
+    }
+
+    fn send_queries(&mut self, output: &mut Output, is_selected: impl Fn(Route) -> bool) {
+        let Some(nonce) = self.nonce else { return };
+        for route in ROUTES.into_iter().filter(|&route| is_selected(route)) {
+            match route {
+                Route::FallbackUdp if self.addresses.fallback == self.addresses.primary => continue,
+                Route::Tls if self.stream == Stream::Closed => self.stream = Stream::Connecting,
+                Route::Udp | Route::FallbackUdp | Route::Tls => {}
+            }
+            output.send_frame(self.to_hop(route), &encode_query(nonce.wrapping_add(route as u64)));
+        }
+    }
+
+    fn to_hop(&self, route: Route) -> Hop {
+        match route {
+            Route::Udp => Hop::Udp(self.addresses.primary),
+            Route::FallbackUdp => Hop::Udp(self.addresses.fallback),
+            Route::Tls => Hop::Tls(self.addresses.fallback),
+        }
+    }
+}
