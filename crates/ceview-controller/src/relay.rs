@@ -98,7 +98,7 @@ impl RelayDirectory for CachedDirectory<'_> {
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
         let pair = (first, second);
         if let Some(mesh) = self.state.try_read() {
-            if mesh.get_node(first).is_some_and(|node| node.is_peered_with(second)) {
+            if mesh.are_peered(first, second) {
                 self.peerings.insert(pair);
             } else {
                 self.peerings.remove(&pair);

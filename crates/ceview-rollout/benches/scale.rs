@@ -144,7 +144,7 @@ fn main() {
     bench.ack("ack");
     println!(
         "peerings: {}",
-        bench.mesh.iter_nodes().map(|it| it.iter_peers().count()).sum::<usize>() / 2
+        bench.mesh.iter_nodes().map(|it| bench.mesh.iter_peers(it.id()).count()).sum::<usize>() / 2
     );
     for port in 2..5 {
         bench.apply_policy("rule change for all", port);
@@ -171,7 +171,7 @@ fn main() {
     println!("bytes mid-rotation: {}", time("encode", || bench.mesh.encode()).len());
     bench.report("rotate: confirm and retire", |mesh, index| Report::ConfirmKeys {
         generation: mesh.head().generation,
-        owners: mesh.get_node(NodeId(index)).unwrap().iter_peers().chain([NodeId(index)]).collect(),
+        owners: mesh.iter_peers(NodeId(index)).chain([NodeId(index)]).collect(),
     });
     bench.ack("ack");
     assert_eq!(bench.mesh.iter_open_changes().count(), 0);

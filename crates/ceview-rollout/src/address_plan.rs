@@ -6,8 +6,9 @@ use std::net::Ipv4Addr;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::address_pool::{get_host_bounds, overlaps, validate_host, validate_range};
-use crate::{Mesh, Refusal, RenumberRequest};
+use crate::address_pool::{AddressPool, get_host_bounds, overlaps, validate_host, validate_range};
+use crate::membership::Members;
+use crate::{Refusal, RenumberRequest};
 
 /// A one-to-one map from old addresses to new ones. The two sets are disjoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,77 @@ pub struct AddressPlan {
 }
 
 impl AddressPlan {
+    /// Chooses the new addresses for `request`.
+    pub(crate) fn new(
+        request: &RenumberRequest,
+        pool: &AddressPool,
+        members: &Members,
+    ) -> Result<Self, Refusal> {
+        let (old_range, new_range) = (pool.get_range()?, request.range);
+        validate_range(new_range)?;
+        let (new_by_old, old_by_new) = Default::default();
+        let mut plan = Self { old_range, new_range, new_by_old, old_by_new };
+        if overlaps(old_range, new_range)
+            && (!plan.is_within_range() || request.explicit_addresses.is_empty())
+        {
+            let message = format!(
+                "cannot renumber to {new_range}: it overlaps the current range {old_range}"
+            );
+            return Err(Refusal::invalid(message)
+                .with_help("use a disjoint range, or a map of the nodes to move"));
+        }
+        for (name, &new) in &request.explicit_addresses {
+            let node = members.find(name)?;
+            validate_host(new_range, new, name)?;
+            let owner = pool.get_owner(new);
+            if owner == Some(node.id()) {
+                continue;
+            }
+            let moved_there = plan.old_by_new.get(&new).and_then(|&old| pool.get_owner(old));
+            if let Some(other) = owner.or(moved_there) {
+                let other = members[other].name();
+                return Err(Refusal::conflict(format!(
+                    "address {new} would belong to both {name} and {other}"
+                )));
+            }
+            plan.insert(node.record.addresses.target(), new);
+        }
+        if !plan.is_within_range() {
+            plan.add_remaining_moves(members)?;
+        } else if plan.new_by_old.is_empty() {
+            return Err(Refusal::invalid("every node in the map already has its address"));
+        }
+        Ok(plan)
+    }
+
+    /// Keeps each node's host offset where that is free, and packs the others from the start.
+    fn add_remaining_moves(&mut self, members: &Members) -> Result<(), Refusal> {
+        let (first, last) = get_host_bounds(self.new_range);
+        let (usable_count, node_count) = (last - first + 1, members.by_name().len());
+        if node_count > usable_count as usize {
+            let prefix_length = 32 - (node_count + 2).next_power_of_two().ilog2();
+            return Err(Refusal::invalid(format!(
+                "cannot renumber to {}: it has {usable_count} usable addresses and the mesh has {node_count} nodes",
+                self.new_range,
+            ))
+            .with_help(format!("use a /{prefix_length} or larger range")));
+        }
+        let addresses = members.iter().map(|node| node.record.addresses.target());
+        let mut unplaced: BTreeSet<_> =
+            addresses.filter(|&old| self.get_new(old).is_none()).collect();
+        unplaced.retain(|&old| {
+            let shifted = shift_host(old, self.old_range, self.new_range);
+            let free = shifted.filter(|new| !self.old_by_new.contains_key(new));
+            free.map(|new| self.insert(old, new)).is_none()
+        });
+        let mut candidates = (first..=last).map(Ipv4Addr::from_bits);
+        for old in unplaced {
+            let new = candidates.find(|new| !self.old_by_new.contains_key(new));
+            self.insert(old, new.expect("the range holds every node"));
+        }
+        Ok(())
+    }
+
     pub fn is_within_range(&self) -> bool {
         self.old_range == self.new_range
     }
@@ -85,7 +157,7 @@ impl AddressPlan {
             return Ok(if network.contains(&self.new_range) { network } else { self.new_range });
         }
         let range = self.new_range;
-        let shifted = shift(network, self.old_range, range)
+        let shifted = shift_network(network, self.old_range, range)
             .ok_or_else(|| format!("{network} has no counterpart in {range}"))?;
         self.verify_selection(network, shifted)?;
         Ok(shifted)
@@ -107,7 +179,7 @@ impl AddressPlan {
 }
 
 /// Returns the network at the same offset in `to` as `network` has in `from`, if it fits.
-fn shift(network: Ipv4Net, from: Ipv4Net, to: Ipv4Net) -> Option<Ipv4Net> {
+fn shift_network(network: Ipv4Net, from: Ipv4Net, to: Ipv4Net) -> Option<Ipv4Net> {
     let offset = network.network().to_bits() - from.network().to_bits();
     let address = to.network().to_bits().checked_add(offset)?;
     let shifted = Ipv4Net::new_assert(address.into(), network.prefix_len());
@@ -115,84 +187,6 @@ fn shift(network: Ipv4Net, from: Ipv4Net, to: Ipv4Net) -> Option<Ipv4Net> {
 }
 
 fn shift_host(address: Ipv4Addr, from: Ipv4Net, to: Ipv4Net) -> Option<Ipv4Addr> {
-    Some(shift(address.into(), from, to)?.addr()).filter(|&shifted| shifted != to.broadcast())
-}
-
-impl Mesh {
-    /// Returns the range of the mesh, which is the new one during a renumber.
-    pub fn get_range(&self) -> Option<Ipv4Net> {
-        self.addresses.range
-    }
-
-    /// Chooses the new addresses for `request`, or says why it cannot start.
-    pub fn plan_renumber(&self, request: &RenumberRequest) -> Result<AddressPlan, Refusal> {
-        if let Some(open) = &self.renumber {
-            return Err(Refusal::conflict(format!("change {} is still renumbering", open.id))
-                .with_help(format!("`ceview change show {}` says what it waits for", open.id)));
-        }
-        let (old_range, new_range) = (self.addresses.get_range()?, request.range);
-        validate_range(new_range)?;
-        let (new_by_old, old_by_new) = Default::default();
-        let mut plan = AddressPlan { old_range, new_range, new_by_old, old_by_new };
-        if overlaps(old_range, new_range)
-            && (!plan.is_within_range() || request.explicit_addresses.is_empty())
-        {
-            let message = format!(
-                "cannot renumber to {new_range}: it overlaps the current range {old_range}"
-            );
-            return Err(Refusal::invalid(message)
-                .with_help("use a disjoint range, or a map of the nodes to move"));
-        }
-        for (name, &new) in &request.explicit_addresses {
-            let node = self.find_node(name)?;
-            validate_host(new_range, new, name)?;
-            let owner = self.addresses.get_owner(new);
-            if owner == Some(node.id()) {
-                continue;
-            }
-            let moved_there =
-                plan.old_by_new.get(&new).and_then(|&old| self.addresses.get_owner(old));
-            if let Some(other) = owner.or(moved_there) {
-                let other = self.nodes[other].name();
-                return Err(Refusal::conflict(format!(
-                    "address {new} would belong to both {name} and {other}"
-                )));
-            }
-            plan.insert(node.record.addresses.target(), new);
-        }
-        if !plan.is_within_range() {
-            self.plan_remaining_moves(&mut plan)?;
-        } else if plan.new_by_old.is_empty() {
-            return Err(Refusal::invalid("every node in the map already has its address"));
-        }
-        Ok(plan)
-    }
-
-    /// Keeps each node's host offset where that is free, and packs the others from the start.
-    fn plan_remaining_moves(&self, plan: &mut AddressPlan) -> Result<(), Refusal> {
-        let (first, last) = get_host_bounds(plan.new_range);
-        let (usable_count, node_count) = (last - first + 1, self.nodes.by_name.len());
-        if node_count > usable_count as usize {
-            let prefix_length = 32 - (node_count + 2).next_power_of_two().ilog2();
-            return Err(Refusal::invalid(format!(
-                "cannot renumber to {}: it has {usable_count} usable addresses and the mesh has {node_count} nodes",
-                plan.new_range,
-            ))
-            .with_help(format!("use a /{prefix_length} or larger range")));
-        }
-        let addresses = self.nodes.iter().map(|node| node.record.addresses.target());
-        let mut unplaced: BTreeSet<_> =
-            addresses.filter(|&old| plan.get_new(old).is_none()).collect();
-        unplaced.retain(|&old| {
-            let shifted = shift_host(old, plan.old_range, plan.new_range);
-            let free = shifted.filter(|new| !plan.old_by_new.contains_key(new));
-            free.map(|new| plan.insert(old, new)).is_none()
-        });
-        let mut candidates = (first..=last).map(Ipv4Addr::from_bits);
-        for old in unplaced {
-            let new = candidates.find(|new| !plan.old_by_new.contains_key(new));
-            plan.insert(old, new.expect("the range holds every node"));
-        }
-        Ok(())
-    }
+    Some(shift_network(address.into(), from, to)?.addr())
+        .filter(|&shifted| shifted != to.broadcast())
 }

@@ -8,7 +8,9 @@ use ceview_model::{ChangeId, NodeId};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{AddressPlan, ClusterTime, Refusal};
+use crate::invariant::ensure;
+use crate::membership::Members;
+use crate::{AddressPlan, ClusterTime, InvariantError, Refusal};
 
 const MAX_RETIRED_PLAN_COUNT: usize = 16;
 /// Above this count, the older half of the freed addresses counts as never used.
@@ -17,14 +19,14 @@ const MAX_QUARANTINE_COUNT: usize = 1 << 17;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AddressPool {
     /// The range of the addresses that rules match: the new one during a renumber.
-    pub range: Option<Ipv4Net>,
+    range: Option<Ipv4Net>,
     owners: Arc<BTreeMap<Ipv4Addr, NodeId>>,
     /// Freed addresses, which are reused only when the range has no other, the oldest first.
     quarantine: Arc<BTreeMap<Ipv4Addr, ClusterTime>>,
     /// Where the search for a free address continues in each range.
     cursors: BTreeMap<Ipv4Net, Ipv4Addr>,
     /// Finished renumbers, oldest first.
-    pub retired_plans: VecDeque<(ChangeId, Arc<AddressPlan>)>,
+    retired_plans: VecDeque<(ChangeId, Arc<AddressPlan>)>,
 }
 
 /// Returns the first and last address that a node may have in `range`.
@@ -67,6 +69,14 @@ impl AddressPool {
 
     pub fn get_range(&self) -> Result<Ipv4Net, Refusal> {
         self.range.ok_or_else(|| Refusal::conflict("the mesh has no address range yet"))
+    }
+
+    pub fn set_range(&mut self, range: Ipv4Net) {
+        self.range = Some(range);
+    }
+
+    pub fn iter_retired_plans(&self) -> impl DoubleEndedIterator<Item = (ChangeId, &AddressPlan)> {
+        self.retired_plans.iter().map(|(id, plan)| (*id, &**plan))
     }
 
     pub fn get_owner(&self, address: Ipv4Addr) -> Option<NodeId> {
@@ -121,7 +131,7 @@ impl AddressPool {
     }
 
     /// Records that the old addresses of `plan` are retired, once they have been released.
-    pub fn retire(&mut self, id: ChangeId, plan: Arc<AddressPlan>) {
+    pub fn retire_plan(&mut self, id: ChangeId, plan: Arc<AddressPlan>) {
         self.cursors.retain(|range, _| *range == plan.new_range);
         Arc::make_mut(&mut self.quarantine).retain(|address, _| plan.new_range.contains(address));
         self.retired_plans.push_back((id, plan));
@@ -154,6 +164,20 @@ impl AddressPool {
             }
         }
         Ok(network)
+    }
+
+    pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {
+        let mut address_count = 0;
+        for node in members.iter() {
+            for address in node.record.addresses.iter() {
+                let (id, owner) = (node.id(), self.get_owner(address));
+                ensure!(owner == Some(id), "address={address} of node_id={id} has owner={owner:?}");
+                ensure!(!self.quarantine.contains_key(&address), "address={address} is also free");
+                address_count += 1;
+            }
+        }
+        ensure!(self.owners.len() == address_count, "an owned address is in no record");
+        Ok(())
     }
 }
 

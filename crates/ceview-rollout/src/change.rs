@@ -1,15 +1,19 @@
 //! What every change has, whatever its kind: an ID, a state and a deadline.
 
+mod enforcement;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ceview_model::{ChangeId, Generation};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{ClusterTime, EventKind, Mesh, Refusal};
+pub(crate) use self::enforcement::Enforcements;
+use crate::common::Common;
+use crate::invariant::ensure;
+use crate::{ClusterTime, InvariantError, Refusal};
 
 const MAX_CHANGE_COUNT: usize = 20_000;
 
@@ -69,59 +73,48 @@ pub struct Change {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ChangeLog {
     all: imbl::OrdMap<ChangeId, Arc<Change>>,
-    pub open: BTreeSet<ChangeId>,
+    /// The changes that are neither complete nor aborted.
+    open: BTreeSet<ChangeId>,
 }
 
 impl ChangeLog {
-    pub fn get(&self, id: ChangeId) -> &Change {
-        &self.all[&id]
-    }
-
-    pub fn get_mut(&mut self, id: ChangeId) -> &mut Change {
-        Arc::make_mut(self.all.get_mut(&id).expect("open changes are retained"))
-    }
-}
-
-impl Mesh {
-    pub fn get_change(&self, id: ChangeId) -> Result<&Change, Refusal> {
-        self.changes.all.get(&id).map(Arc::as_ref).ok_or_else(|| {
+    pub fn find(&self, id: ChangeId) -> Result<&Change, Refusal> {
+        self.all.get(&id).map(Arc::as_ref).ok_or_else(|| {
             Refusal::not_found(format!("there is no change {id}"))
                 .with_help("`ceview change list` prints the IDs")
         })
     }
 
-    /// Iterates over the retained changes, oldest first.
-    pub fn iter_changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
-        self.changes.all.values().map(Arc::as_ref)
-    }
-
-    pub fn iter_open_changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
-        self.changes.open.iter().map(|&id| self.changes.get(id))
-    }
-
-    pub(crate) fn get_open_change(&self, id: ChangeId) -> Result<&Change, Refusal> {
-        let change = self.get_change(id)?;
+    pub fn find_open(&self, id: ChangeId) -> Result<&Change, Refusal> {
+        let change = self.find(id)?;
         if change.state >= ChangeState::Complete {
             return Err(Refusal::conflict(format!("change {id} is already {}", change.state)));
         }
         Ok(change)
     }
 
-    /// Records a queued change and its audit entry.
-    pub(crate) fn save_change(
+    pub fn get(&self, id: ChangeId) -> &Change {
+        &self.all[&id]
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.all.values().map(Arc::as_ref)
+    }
+
+    pub fn iter_open(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.open.iter().map(|&id| self.get(id))
+    }
+
+    /// Records a queued change.
+    pub fn insert(
         &mut self,
         kind: ChangeKind,
         actor: &SmolStr,
         description: String,
-        deadline: Option<Duration>,
+        deadline: ClusterTime,
+        unix_ms: u64,
     ) -> ChangeId {
-        let id = ChangeId(self.changes.all.get_max().map_or(1, |(newest, _)| newest.0 + 1));
-        self.log_event(
-            EventKind::Audit { actor: actor.clone() },
-            Some(id),
-            None,
-            description.clone(),
-        );
+        let id = ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1));
         let change = Change {
             id,
             kind,
@@ -130,68 +123,78 @@ impl Mesh {
             description,
             generation: None,
             audience_count: 0,
-            deadline: self.now() + deadline.unwrap_or(self.settings.offline_deadline),
+            deadline,
             is_aborting: false,
             is_cut_off_held: false,
             is_cut_off_approved: false,
-            saved_unix_ms: self.clock.unix_ms(),
+            saved_unix_ms: unix_ms,
             started_unix_ms: None,
             enforced_unix_ms: None,
             ended_unix_ms: None,
         };
-        let changes = &mut self.changes;
-        changes.all.insert(id, Arc::new(change));
-        changes.open.insert(id);
-        if changes.all.len() > MAX_CHANGE_COUNT
-            && let Some(&oldest) = changes.all.keys().find(|id| !changes.open.contains(id))
-        {
-            changes.all.remove(&oldest);
-            self.enforcements.remove(&oldest);
-        }
+        self.all.insert(id, Arc::new(change));
+        self.open.insert(id);
         id
     }
 
-    pub(crate) fn mark_started(&mut self, id: ChangeId, generation: Generation) {
-        let change = self.changes.get_mut(id);
+    /// Deletes the oldest ended change if there are too many changes, and returns its ID.
+    pub fn evict_oldest(&mut self) -> Option<ChangeId> {
+        if self.all.len() <= MAX_CHANGE_COUNT {
+            return None;
+        }
+        let oldest = *self.all.keys().find(|id| !self.open.contains(id))?;
+        self.all.remove(&oldest);
+        Some(oldest)
+    }
+
+    pub fn mark_started(&mut self, id: ChangeId, generation: Generation, common: &Common) {
+        let change = self.get_mut(id);
         change.generation = Some(generation);
-        change.audience_count = self.log.get_pending(generation).len();
-        change.started_unix_ms = Some(self.clock.unix_ms());
-        self.advance_state(id, ChangeState::Running);
-        self.track_enforcement(id);
+        change.audience_count = common.generations.get_pending(generation).len();
+        change.started_unix_ms = Some(common.clock.unix_ms());
+        change.state = ChangeState::Running;
     }
 
-    /// A change that is being undone never becomes enforced.
-    pub(crate) fn mark_enforced(&mut self, id: ChangeId) {
-        let change = self.changes.get(id);
-        if change.enforced_unix_ms.is_some() || change.is_aborting {
-            return;
-        }
-        self.enforcements.remove(&id);
-        let change = self.changes.get_mut(id);
-        change.enforced_unix_ms = Some(self.clock.unix_ms());
-        if change.state < ChangeState::Enforced {
-            self.advance_state(id, ChangeState::Enforced);
-        }
+    /// Returns whether the state advanced. That of a complete change does not.
+    pub fn mark_enforced(&mut self, id: ChangeId, unix_ms: u64) -> bool {
+        let change = self.get_mut(id);
+        change.enforced_unix_ms = Some(unix_ms);
+        let has_advanced = change.state < ChangeState::Enforced;
+        change.state = change.state.max(ChangeState::Enforced);
+        has_advanced
     }
 
-    pub(crate) fn mark_ended(&mut self, id: ChangeId) {
-        // Only a rule change can complete while a reachable node has not acknowledged it.
-        if self.changes.get(id).kind != ChangeKind::Policy
-            && self.enforcements.remove(&id).is_some()
-        {
-            self.mark_enforced(id);
-        }
-        self.changes.open.remove(&id);
-        let change = self.changes.get_mut(id);
-        change.ended_unix_ms = Some(self.clock.unix_ms());
+    pub fn mark_ended(&mut self, id: ChangeId, unix_ms: u64) {
+        self.open.remove(&id);
+        let change = self.get_mut(id);
+        change.ended_unix_ms = Some(unix_ms);
         change.is_cut_off_held = false;
-        let state = if change.is_aborting { ChangeState::Aborted } else { ChangeState::Complete };
-        self.advance_state(id, state);
+        change.state =
+            if change.is_aborting { ChangeState::Aborted } else { ChangeState::Complete };
     }
 
-    fn advance_state(&mut self, id: ChangeId, state: ChangeState) {
-        self.changes.get_mut(id).state = state;
-        let message = format!("change {id} is {state}");
-        self.log_event(EventKind::ChangeState(state), Some(id), None, message);
+    pub fn mark_aborting(&mut self, id: ChangeId) {
+        self.get_mut(id).is_aborting = true;
+    }
+
+    pub fn approve_cut_off(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        self.find_open(id)?;
+        self.get_mut(id).is_cut_off_approved = true;
+        Ok(())
+    }
+
+    /// Returns the previous value.
+    pub fn set_cut_off_held(&mut self, id: ChangeId, is_held: bool) -> bool {
+        std::mem::replace(&mut self.get_mut(id).is_cut_off_held, is_held)
+    }
+
+    fn get_mut(&mut self, id: ChangeId) -> &mut Change {
+        Arc::make_mut(self.all.get_mut(&id).expect("open changes are retained"))
+    }
+
+    pub fn check_invariants(&self) -> Result<(), InvariantError> {
+        let open = self.iter().filter(|it| it.state < ChangeState::Complete).map(|it| &it.id);
+        ensure!(open.eq(&self.open), "open={:?} differs from the states", self.open);
+        Ok(())
     }
 }

@@ -183,9 +183,11 @@ pub enum Action {
     Refuse(Refusal),
     /// Only writes this message to the audit log, for a request about the controllers themselves.
     Audit(String),
-    /// Makes the state version 2. Every controller must support that version, because an earlier
-    /// release stops at this entry.
+    /// Has no effect. A log that release 0.1.0 wrote can contain it.
     UpgradeToVersion2,
+    /// Makes the state version 3. Every controller must support that version, because an earlier
+    /// release stops at this entry.
+    UpgradeToVersion3,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, NodeId};
+use ceview_model::ChangeId;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{ChangeState, Mesh};
+use crate::ChangeState;
 
 /// The two logs have separate limits, so that a mass enrollment cannot evict audit entries.
 const MAX_AUDIT_COUNT: usize = 100_000;
@@ -44,44 +44,36 @@ pub(crate) struct EventLog {
     all: imbl::Vector<Arc<Event>>,
 }
 
-impl Mesh {
-    /// Iterates over the retained audit entries, oldest first.
+impl EventLog {
     pub fn iter_audit(&self) -> impl DoubleEndedIterator<Item = &Event> {
-        self.events.audit.iter().map(Arc::as_ref)
+        self.audit.iter().map(Arc::as_ref)
     }
 
-    /// Iterates over the retained events after `sequence`, audit entries included, oldest first.
-    pub fn iter_events_after(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Event> {
-        let events = &self.events.all;
-        let newer_count = self.events.last_sequence.saturating_sub(sequence) as usize;
+    pub fn iter_after(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Event> {
+        let events = &self.all;
+        let newer_count = self.last_sequence.saturating_sub(sequence) as usize;
         (events.len().saturating_sub(newer_count)..events.len()).map(|index| &*events[index])
     }
 
-    pub fn last_event_sequence(&self) -> u64 {
-        self.events.last_sequence
+    pub fn last_sequence(&self) -> u64 {
+        self.last_sequence
     }
 
-    pub(crate) fn log_node_event(&mut self, kind: EventKind, node_id: NodeId, predicate: &str) {
-        let name = self.nodes[node_id].name().clone();
-        let message = format!("{name} {predicate}");
-        self.log_event(kind, None, Some(name), message);
-    }
-
-    pub(crate) fn log_event(
+    pub fn push(
         &mut self,
+        unix_ms: u64,
         kind: EventKind,
         change: Option<ChangeId>,
         node: Option<SmolStr>,
         message: String,
     ) {
-        let log = &mut self.events;
-        log.last_sequence += 1;
-        let (sequence, unix_ms) = (log.last_sequence, self.clock.unix_ms());
+        self.last_sequence += 1;
+        let sequence = self.last_sequence;
         let event = Arc::new(Event { sequence, unix_ms, kind, change, node, message });
         if let EventKind::Audit { .. } = event.kind {
-            push_bounded(&mut log.audit, event.clone(), MAX_AUDIT_COUNT);
+            push_bounded(&mut self.audit, event.clone(), MAX_AUDIT_COUNT);
         }
-        push_bounded(&mut log.all, event, MAX_EVENT_COUNT);
+        push_bounded(&mut self.all, event, MAX_EVENT_COUNT);
     }
 }
 

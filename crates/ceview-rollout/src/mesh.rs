@@ -1,32 +1,49 @@
 //! The state of the whole mesh, and the entry point that applies a log entry to it.
+//!
+//! [`Mesh`] composes parts that own their state. Its submodules only coordinate them: they validate
+//! a request, ask a part for a draft, and publish it.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod actions;
+mod admission;
+mod changes;
+mod cleanup;
+mod cut_off;
+mod enrollment;
+mod format;
+mod invariants;
+mod peerings;
+mod policies;
+mod progress;
+mod renumbers;
+mod reports;
+mod revocations;
+mod rotations;
+mod rule_changes;
+mod tokens;
+mod upgrade;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{ChangeId, Generation, Head, NodeId};
+use ceview_model::{Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
-use crate::actions::RequestCache;
+pub use self::admission::{Admission, AdmissionRequest};
+pub use self::format::{DecodeError, FormatVersion};
 use crate::address_pool::AddressPool;
-use crate::change::ChangeLog;
-use crate::cleanup::TokenCleanup;
-use crate::clock::Clock;
-use crate::enforcement::Enforcement;
+use crate::change::{ChangeLog, Enforcements};
+use crate::common::Common;
 use crate::events::EventLog;
-use crate::generations::GenerationLog;
-use crate::leases::ReplicaPresence;
-use crate::node_table::NodeTable;
+use crate::peering::Prepeering;
 use crate::policy_store::PolicyStore;
-use crate::prepeering::Prepeering;
 use crate::renumber::Renumber;
-use crate::rotation::Rotation;
-use crate::rule_change::RuleChange;
-use crate::{
-    ClusterTime, Command, Entry, FormatVersion, Node, Observer, Refusal, ReplicaId, Reply,
-    Settings, Token, TokenHash,
-};
+use crate::requests::RequestCache;
+use crate::revocation::Revocations;
+use crate::rotation::Rotations;
+use crate::rule_change::RuleChanges;
+use crate::tokens::{TokenCleanup, Tokens};
+use crate::{ClusterTime, Command, Entry, Node, Observer, Refusal, ReplicaId, Reply, Settings};
 
 /// How often the work that is proportional to the node count runs.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,58 +51,46 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Mesh {
-    pub(crate) clock: Clock,
-    pub(crate) settings: Arc<Settings>,
-    pub(crate) cluster: Arc<ClusterInfo>,
-    pub(crate) tokens: imbl::OrdMap<TokenHash, Token>,
-    pub(crate) replicas: BTreeMap<ReplicaId, ReplicaPresence>,
+    common: Common,
+    cluster: Arc<ClusterInfo>,
+    tokens: Tokens,
+    token_cleanup: TokenCleanup,
+    addresses: AddressPool,
+    policies: PolicyStore,
+    prepeering: Prepeering,
 
-    pub(crate) nodes: NodeTable,
-    pub(crate) addresses: AddressPool,
-    pub(crate) policies: PolicyStore,
-    pub(crate) log: GenerationLog,
-    pub(crate) endpoints_version: u64,
-    /// The generation that dropped each peering that still counts in gates, lower ID first.
-    pub(crate) dropped_peerings: Arc<BTreeMap<(NodeId, NodeId), Generation>>,
-    pub(crate) prepeering: Prepeering,
+    changes: ChangeLog,
+    enforcements: Enforcements,
+    rule_changes: RuleChanges,
+    renumber: Option<Renumber>,
+    rotations: Rotations,
+    revocations: Revocations,
 
-    pub(crate) changes: ChangeLog,
-    /// Started and not complete, oldest first.
-    pub(crate) rule_changes: Vec<RuleChange>,
-    pub(crate) renumber: Option<Renumber>,
-    pub(crate) rotations: BTreeMap<ChangeId, Rotation>,
-    pub(crate) revocations: BTreeMap<ChangeId, (NodeId, Generation)>,
-
-    pub(crate) requests: RequestCache,
-    pub(crate) events: EventLog,
+    requests: RequestCache,
+    events: EventLog,
     next_timer_check_at: ClusterTime,
     next_sweep_at: ClusterTime,
-
-    // `Mesh::encode` writes these itself, because version 1 lacks them.
-    #[serde(skip)]
-    pub(crate) version: FormatVersion,
-    #[serde(skip)]
-    pub(crate) enforcements: BTreeMap<ChangeId, Enforcement>,
-    /// The peers that a revocation awaited when they were revoked themselves, while leased.
-    #[serde(skip)]
-    pub(crate) revoked_peers: BTreeSet<(ChangeId, NodeId)>,
-    #[serde(skip)]
-    pub(crate) token_cleanup: TokenCleanup,
 }
 
 impl Mesh {
     /// Applies the next log entry, and then takes every step whose gate is open.
     pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
-        self.clock.advance(entry.stamp);
+        self.common.clock.advance(entry.stamp);
+        let now = self.now();
+        if !self.common.version.keeps_expired_lease_reachable() {
+            self.common.members.expire_reachable(now);
+        }
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
-                if self.record_batch(*replica, *sequence) {
+                if self.common.members.record_batch(*replica, *sequence, now) {
                     self.apply_reports(*replica, reports, observer);
                 }
                 Reply::Applied
             }
-            Command::Enroll(enrollments) => Reply::Enrolled(self.enroll(enrollments, observer)),
+            Command::Enroll(enrollments) => {
+                Reply::Enrolled(self.enroll_nodes(enrollments, observer))
+            }
             Command::Operate(request) => Reply::Operated(self.apply_request(request, observer)),
         };
         // Rule changes go first, because their latency is the one that operators wait for.
@@ -106,15 +111,15 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        self.expire_replicas(observer);
+        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.expire_leases(observer);
             self.enforce_deadlines(observer);
             self.rotate_expired_keys(observer);
-            let active = self.nodes.iter().filter(|node| node.is_active());
+            let active = self.common.members.iter().filter(|node| node.is_active());
             let oldest = active.map(|node| node.acked.max(node.snapshot_generation)).min();
-            self.log.forget_hashes_before(oldest.unwrap_or(self.head().generation));
+            self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));
             self.delete_obsolete_state();
         }
         self.advance_enforcements();
@@ -124,20 +129,20 @@ impl Mesh {
     }
 
     pub fn head(&self) -> Head {
-        self.log.head()
+        self.common.generations.head()
     }
 
     pub fn now(&self) -> ClusterTime {
-        self.clock.now()
+        self.common.clock.now()
     }
 
     /// Estimates the wall-clock time of `time`, for display.
     pub fn to_unix_ms(&self, time: ClusterTime) -> u64 {
-        self.clock.to_unix_ms(time)
+        self.common.clock.to_unix_ms(time)
     }
 
     pub fn settings(&self) -> &Settings {
-        &self.settings
+        &self.common.settings
     }
 
     pub fn cluster(&self) -> &Arc<ClusterInfo> {
@@ -146,25 +151,45 @@ impl Mesh {
 
     /// Returns `None` also for a removed node that has been deleted.
     pub fn get_node(&self, node_id: NodeId) -> Option<&Node> {
-        self.nodes.get(node_id)
+        self.common.members.get(node_id)
     }
 
     /// Looks a node up by name, in any letter case.
     pub fn find_node(&self, name: &str) -> Result<&Node, Refusal> {
-        let node_id = self.nodes.by_name.get(name.to_ascii_lowercase().as_str());
-        node_id.map(|&node_id| &self.nodes[node_id]).ok_or_else(|| {
-            Refusal::not_found(format!("no node is named {name:?}"))
-                .with_help("`ceview node list` prints the names")
-        })
+        self.common.members.find(name)
     }
 
     /// Iterates over the nodes in ID order, reserved and revoked ones included.
     pub fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.iter()
+        self.common.members.iter()
     }
 
     /// Iterates over the same nodes as [`Mesh::iter_nodes`], in name order.
     pub fn iter_nodes_by_name(&self) -> impl Iterator<Item = &Node> {
-        self.nodes.by_name.values().map(|&node_id| &self.nodes[node_id])
+        self.common.members.by_name().values().map(|&node_id| &self.common.members[node_id])
+    }
+
+    /// Iterates over the replicas that are reporting, with the number of nodes on each.
+    pub fn iter_replica_loads(&self) -> impl Iterator<Item = (ReplicaId, u32)> {
+        self.common.members.iter_replica_loads()
+    }
+
+    /// Returns how many generations affect `node_id` and are unacknowledged.
+    pub fn count_backlog(&self, node_id: NodeId) -> usize {
+        self.common.generations.get_backlog(node_id).len()
+    }
+
+    /// Returns the view that `node_id` has once it has applied the head (R2).
+    pub fn build_view(&self, node_id: NodeId) -> NodeView {
+        let record = &self.common.members[node_id].record;
+        let rules = self.policies.current().rules.as_slice().iter();
+        let peerings = self.common.peerings.get(node_id).iter().filter(|(_, it)| !it.is_dropped);
+        NodeView {
+            head: self.head(),
+            local: record.clone(),
+            key_request: self.rotations.keys().get_phase(node_id).get_request(),
+            rules: rules.filter(|rule| rule.involves(record.as_subject())).cloned().collect(),
+            peers: peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))).collect(),
+        }
     }
 }

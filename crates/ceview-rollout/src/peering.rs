@@ -1,178 +1,183 @@
-//! Creates and drops peerings (R2).
+//! Which pairs of nodes can exchange packets (R2).
 
+mod prepeering;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::control::{PeerTarget, PeeringRefusal};
-use ceview_model::{Generation, NodeId, Operation, Peer};
-use foldhash::HashMap;
+use ceview_model::{Generation, NodeId, Operation};
+use litemap::LiteMap;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::prepeering::Prepeering;
 use crate::generations::Draft;
-use crate::node::Peering;
-use crate::{Gate, Mesh, Observer};
+use crate::invariant::ensure;
+use crate::membership::Members;
+use crate::node_map::NodeMap;
+use crate::{ClusterTime, Gate, InvariantError, Node};
 
-/// A generation that adds and drops peerings.
-#[derive(Default)]
-pub(crate) struct PeeringDraft {
-    draft: Draft,
-    /// The records sent so far, by node and by whether they hide its old key.
-    records: HashMap<(NodeId, bool), Arc<Peer>>,
+/// One end's half of a peering.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Peering {
+    pub created: Generation,
+    /// This end has reported the peering idle.
+    pub is_idle: bool,
+    /// Neither view has the peering at the head, but an end may still be using it (R2).
+    pub is_dropped: bool,
 }
 
-impl PeeringDraft {
-    pub fn into_draft(self) -> Draft {
-        self.draft
-    }
+/// One node's peerings. A sorted vector, because each step of a transition reads all of them.
+pub(crate) type NodePeerings = Arc<LiteMap<NodeId, Peering>>;
+
+/// The generation that dropped each peering that still counts in gates, lower ID first.
+pub(crate) type DroppedPeerings = Arc<BTreeMap<(NodeId, NodeId), Generation>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Peerings {
+    by_node: NodeMap<NodePeerings>,
+    dropped: DroppedPeerings,
 }
 
-pub(crate) fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
+fn sort_pair(first: NodeId, second: NodeId) -> (NodeId, NodeId) {
     (first.min(second), first.max(second))
 }
 
-impl Mesh {
-    /// Returns the node that `target` names, if the current rules relate it to `requester`.
-    pub fn resolve_peer_target(
-        &self,
-        requester: NodeId,
-        target: &PeerTarget,
-    ) -> Result<NodeId, PeeringRefusal> {
-        let node_id = match target {
-            PeerTarget::Name(name) => self.find_node(name).ok().map(|node| node.id()),
-            PeerTarget::Address(address) => self.addresses.get_owner(*address),
-        };
-        let is_related = |&peer: &NodeId| {
-            let (node, peer) = (&self.nodes[requester], &self.nodes[peer]);
-            peer.id() != requester
-                && peer.is_member()
-                && self
-                    .policies
-                    .current
-                    .rules
-                    .relates(node.record.as_subject(), peer.record.as_subject())
-        };
-        if let Some(peer) = node_id.filter(is_related) {
-            return Ok(peer);
-        }
-        // A retired address reveals no more than its successor does.
-        if let &PeerTarget::Address(address) = target
-            && let Some(successor) = self.addresses.find_successor(address)
-            && self.addresses.get_owner(successor).filter(is_related).is_some()
-        {
-            return Err(PeeringRefusal::AddressRetired);
-        }
-        Err(PeeringRefusal::DeniedByPolicy)
+impl Peerings {
+    pub fn from_parts(by_node: NodeMap<NodePeerings>, dropped: DroppedPeerings) -> Self {
+        Self { by_node, dropped }
     }
 
-    pub(crate) fn add_peering(
+    /// Returns the peerings of `node_id`, including the dropped ones that still count in gates.
+    pub fn get(&self, node_id: NodeId) -> &NodePeerings {
+        &self.by_node[node_id]
+    }
+
+    pub fn dropped(&self) -> &DroppedPeerings {
+        &self.dropped
+    }
+
+    /// Iterates over the peers in the view of `node_id` at the head.
+    pub fn iter_peers(&self, node_id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.get(node_id).iter().filter(|(_, peering)| !peering.is_dropped).map(|(&id, _)| id)
+    }
+
+    /// Accepts IDs that name no node.
+    pub fn are_peered(&self, first: NodeId, second: NodeId) -> bool {
+        let peering = self.by_node.get(first).and_then(|peerings| peerings.get(&second));
+        peering.is_some_and(|peering| !peering.is_dropped)
+    }
+
+    /// Returns whether `node_id` may still be using its dropped peering with `peer`. Nothing that a
+    /// revoked node acknowledges would count, so only its peer is asked.
+    pub fn may_use_dropped(
+        &self,
+        node_id: NodeId,
+        peer: NodeId,
+        members: &Members,
+        now: ClusterTime,
+    ) -> bool {
+        self.dropped.get(&sort_pair(node_id, peer)).is_some_and(|&generation| {
+            members[node_id].is_member() && members.may_enforce_older(node_id, generation, now)
+        })
+    }
+
+    pub fn insert_node(&mut self, node_id: NodeId) {
+        self.by_node.insert(node_id, NodePeerings::default());
+    }
+
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.by_node.remove(node_id);
+    }
+
+    /// Peers two nodes in `generation`, and returns the generation from which the peering dates, or
+    /// `None` if they are peered already. The date is earlier if this restores a dropped peering,
+    /// whose obligations an unacknowledged drop leaves in force (R12).
+    pub fn add(
         &mut self,
-        peerings: &mut PeeringDraft,
         first: NodeId,
         second: NodeId,
-    ) {
-        // An unacknowledged drop leaves the old peering's obligations in force (R12).
-        let created = match self.nodes[first].peerings.get(&second) {
-            None => self.log.get_next_generation(),
-            Some(&Peering { is_dropped: false, .. }) => return,
+        generation: Generation,
+    ) -> Option<Generation> {
+        let created = match self.get(first).get(&second) {
+            None => generation,
+            Some(&Peering { is_dropped: false, .. }) => return None,
             Some(&Peering { created, .. }) => {
-                Arc::make_mut(&mut self.dropped_peerings).remove(&sort_pair(first, second));
-                if let Some(renumber) = &mut self.renumber {
-                    renumber.observe_restored_peering(self.log.get_next_generation());
-                }
+                Arc::make_mut(&mut self.dropped).remove(&sort_pair(first, second));
                 created
             }
         };
-        for (node_id, peer_id) in [(first, second), (second, first)] {
+        for (node_id, peer) in [(first, second), (second, first)] {
             let peering = Peering { created, is_idle: false, is_dropped: false };
-            Arc::make_mut(&mut self.nodes[node_id].peerings).insert(peer_id, peering);
-            let peer = &self.nodes[peer_id];
-            let record = peerings.records.entry((peer_id, peer.hides_old_key(created)));
-            let record = record.or_insert_with(|| Arc::new(peer.to_peer(created))).clone();
-            peerings.draft.send(node_id, Operation::AddPeer(record));
-            if let Some(renumber) = &mut self.renumber {
-                renumber.observe_peering(node_id, &peer.record);
-            }
+            Arc::make_mut(&mut self.by_node[node_id]).insert(peer, peering);
         }
+        Some(created)
     }
 
-    pub(crate) fn drop_peering(
+    /// Drops a peering in `draft`, which becomes `generation`.
+    pub fn draft_drop(
         &mut self,
-        peerings: &mut PeeringDraft,
+        draft: &mut Draft,
         first: NodeId,
         second: NodeId,
+        generation: Generation,
     ) {
-        for (node_id, peer_id) in [(first, second), (second, first)] {
-            self.get_peering_mut(node_id, peer_id).is_dropped = true;
-            peerings.draft.send(node_id, Operation::RemovePeer(peer_id));
+        for (node_id, peer) in [(first, second), (second, first)] {
+            self.get_end_mut(node_id, peer).is_dropped = true;
+            draft.send(node_id, Operation::RemovePeer(peer));
         }
-        let generation = self.log.get_next_generation();
-        Arc::make_mut(&mut self.dropped_peerings).insert(sort_pair(first, second), generation);
+        Arc::make_mut(&mut self.dropped).insert(sort_pair(first, second), generation);
     }
 
-    /// Drops the peering once both ends have reported it idle, unless it is kept ahead of use.
-    pub(crate) fn mark_idle(
-        &mut self,
-        peerings: &mut PeeringDraft,
-        node_id: NodeId,
-        peer_id: NodeId,
-    ) {
-        if !self.nodes[node_id].is_peered_with(peer_id) {
-            return;
-        }
-        let (node, peer) = (&self.nodes[node_id], &self.nodes[peer_id]);
-        if self.prepeering.covers(&node.record, &peer.record) {
-            return;
-        }
-        if peer.peerings[&node_id].is_idle {
-            self.drop_peering(peerings, node_id, peer_id);
-        } else {
-            self.get_peering_mut(node_id, peer_id).is_idle = true;
-        }
+    pub fn mark_idle(&mut self, node_id: NodeId, peer: NodeId) {
+        self.get_end_mut(node_id, peer).is_idle = true;
     }
 
-    pub(crate) fn emit_peerings(&mut self, peerings: PeeringDraft, observer: &mut dyn Observer) {
-        if !peerings.draft.is_empty() {
-            self.emit(peerings.draft, observer);
-        }
-    }
-
-    /// Emits and resets `peerings` if it carries the record of `node_id`.
-    pub(crate) fn emit_peerings_that_add(
-        &mut self,
-        node_id: NodeId,
-        peerings: &mut PeeringDraft,
-        observer: &mut dyn Observer,
-    ) {
-        if [false, true].iter().any(|&hides| peerings.records.contains_key(&(node_id, hides))) {
-            self.emit_peerings(std::mem::take(peerings), observer);
-        }
-    }
-
-    /// Returns whether `node_id` may still be using a peering that `generation` dropped. Nothing
-    /// that a revoked node acknowledges would count, so only its peer is asked.
-    pub(crate) fn may_use_dropped_peering(&self, node_id: NodeId, generation: Generation) -> bool {
-        let node = &self.nodes[node_id];
-        node.is_member() && node.acked < generation && node.is_leased(self.now())
-    }
-
-    /// Forgets the dropped peerings that neither end can be using.
-    pub(crate) fn forget_dropped_peerings(&mut self) {
-        let is_settled = |(&(first, second), &generation): (&(NodeId, NodeId), &Generation)| {
-            let is_used =
-                [first, second].iter().any(|&end| self.may_use_dropped_peering(end, generation));
-            Gate::DroppedPeering.is_open(!is_used).then_some((first, second))
+    /// Forgets the dropped peerings that neither end can be using, and returns them.
+    pub fn forget_unused(&mut self, members: &Members, now: ClusterTime) -> Vec<(NodeId, NodeId)> {
+        let is_unused = |&(first, second): &(NodeId, NodeId)| {
+            let is_used = self.may_use_dropped(first, second, members, now)
+                || self.may_use_dropped(second, first, members, now);
+            Gate::DroppedPeering.is_open(!is_used)
         };
-        for (first, second) in
-            self.dropped_peerings.iter().filter_map(is_settled).collect::<Vec<_>>()
-        {
-            Arc::make_mut(&mut self.dropped_peerings).remove(&(first, second));
-            for (node_id, peer_id) in [(first, second), (second, first)] {
-                Arc::make_mut(&mut self.nodes[node_id].peerings).remove(&peer_id);
-                self.remove_pending_confirmation(node_id, peer_id);
+        let unused: Vec<_> = self.dropped.keys().copied().filter(is_unused).collect();
+        for &(first, second) in &unused {
+            Arc::make_mut(&mut self.dropped).remove(&(first, second));
+            for (node_id, peer) in [(first, second), (second, first)] {
+                Arc::make_mut(&mut self.by_node[node_id]).remove(&peer);
             }
         }
+        unused
     }
 
-    fn get_peering_mut(&mut self, node_id: NodeId, peer_id: NodeId) -> &mut Peering {
-        let peerings = Arc::make_mut(&mut self.nodes[node_id].peerings);
-        peerings.get_mut(&peer_id).expect("peerings are symmetric")
+    fn get_end_mut(&mut self, node_id: NodeId, peer: NodeId) -> &mut Peering {
+        Arc::make_mut(&mut self.by_node[node_id]).get_mut(&peer).expect("peerings are symmetric")
+    }
+
+    pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {
+        let node_ids = members.iter_all().map(Node::id);
+        ensure!(self.by_node.keys().eq(node_ids), "peerings and members have different nodes");
+        let mut dropped_end_count = 0;
+        for (id, peerings) in self.by_node.iter() {
+            for (&peer, end) in peerings.iter() {
+                let other = self.by_node.get(peer).and_then(|peerings| peerings.get(&id));
+                ensure!(
+                    other.is_some_and(
+                        |it| (it.created, it.is_dropped) == (end.created, end.is_dropped)
+                    ),
+                    "the peering of {id} and {peer} is not symmetric"
+                );
+                ensure!(
+                    end.is_dropped == self.dropped.contains_key(&sort_pair(id, peer)),
+                    "dropped is wrong for the peering of {id} and {peer}"
+                );
+                ensure!(
+                    id != peer && (end.is_dropped || members[id].is_member()),
+                    "node_id={id} must not be peered with {peer}"
+                );
+                dropped_end_count += usize::from(end.is_dropped);
+            }
+        }
+        ensure!(dropped_end_count == 2 * self.dropped.len(), "dropped has a forgotten peering");
+        Ok(())
     }
 }

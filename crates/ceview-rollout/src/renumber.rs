@@ -1,28 +1,32 @@
 //! Moves nodes to new addresses in three steps: accept, switch and retire (R14, R15).
 
+mod old_addresses;
 mod progress;
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use ceview_model::{Addresses, ChangeId, Generation, NodeId, NodeRecord, Operation, Subject};
-use foldhash::HashMap;
+use ceview_model::{Addresses, ChangeId, Generation, NodeId, NodeRecord, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use smol_str::SmolStr;
 
+use self::old_addresses::OldAddressUses;
+use crate::address_pool::AddressPool;
+use crate::change::Enforcements;
 use crate::clock::WaveTimer;
-use crate::events::format_quantity;
+use crate::common::Common;
 use crate::generations::Draft;
-use crate::node::{Membership, iter_ids};
-use crate::old_addresses::OldAddressUses;
-use crate::policy_store::PolicyStore;
-use crate::{AddressPlan, ChangeKind, ClusterTime, Gate, Mesh, Observer, Refusal, RenumberRequest};
+use crate::invariant::ensure;
+use crate::membership::Membership;
+use crate::node_map::iter_ids;
+use crate::{AddressPlan, ClusterTime, Gate, InvariantError, Refusal, RenumberRequest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Renumber {
-    pub id: ChangeId,
+    id: ChangeId,
     /// Reversed by an abort, so that it always leads to the addresses that remain.
-    pub plan: Arc<AddressPlan>,
+    plan: Arc<AddressPlan>,
     /// The nodes that go through the steps: those that move, and their peers. A peer that keeps
     /// its address takes part so that others can tell when it accepts the new ones (R14).
     participants: RoaringBitmap,
@@ -34,13 +38,57 @@ pub(crate) struct Renumber {
     waves: Vec<Generation>,
     wave_timer: WaveTimer,
     is_reverting: bool,
-    pub awaits_approval: bool,
-    pub old_address_uses: OldAddressUses,
+    awaits_approval: bool,
+    old_address_uses: OldAddressUses,
     drain_ends_at: Option<ClusterTime>,
     retire: Option<Generation>,
 }
 
 impl Renumber {
+    /// Takes the new addresses of `plan` from `pool`. The next generation is the accept step.
+    pub fn new(
+        id: ChangeId,
+        plan: AddressPlan,
+        request: &RenumberRequest,
+        pool: &mut AddressPool,
+        common: &Common,
+    ) -> Self {
+        let mut participants = RoaringBitmap::new();
+        for (old, new) in plan.iter_moves() {
+            let node_id = pool.get_owner(old).expect("a plan moves owned addresses");
+            pool.assign(new, node_id);
+            participants.insert(node_id.0);
+            if plan.is_within_range() {
+                let peers = common.peerings.get(node_id).keys();
+                let members = peers.filter(|&&id| common.members[id].is_member());
+                participants.extend(members.map(|id| id.0));
+            }
+        }
+        Self {
+            id,
+            plan: Arc::new(plan),
+            users: participants.clone(),
+            unswitched: participants.clone(),
+            participants,
+            accept: common.generations.get_next_generation(),
+            waves: Vec::new(),
+            wave_timer: WaveTimer::new(common.now()),
+            is_reverting: false,
+            awaits_approval: request.is_retire_manual,
+            old_address_uses: OldAddressUses::new(),
+            drain_ends_at: None,
+            retire: None,
+        }
+    }
+
+    pub fn id(&self) -> ChangeId {
+        self.id
+    }
+
+    pub fn plan(&self) -> &AddressPlan {
+        &self.plan
+    }
+
     /// Returns the plan while its old addresses are still valid.
     pub fn get_unretired_plan(&self) -> Option<&AddressPlan> {
         self.retire.is_none().then_some(&self.plan)
@@ -66,8 +114,24 @@ impl Renumber {
         }
     }
 
+    /// Finds a free old address for a new node whose address is `new`, and adds that move.
+    pub fn add_move_to(
+        &mut self,
+        new: Ipv4Addr,
+        pool: &mut AddressPool,
+        excluded: &BTreeSet<Ipv4Addr>,
+    ) -> Result<Ipv4Addr, Refusal> {
+        let old = match self.plan.find_counterpart(new).filter(|&old| pool.get_owner(old).is_none())
+        {
+            Some(old) => old,
+            None => pool.find_free(self.plan.old_range, excluded)?,
+        };
+        Arc::make_mut(&mut self.plan).insert(old, new);
+        Ok(old)
+    }
+
     /// Adds a node that starts with `addresses` from its first snapshot, and returns its step.
-    pub fn join(&mut self, node_id: NodeId, addresses: Addresses) -> Addresses {
+    pub fn add_node(&mut self, node_id: NodeId, addresses: Addresses) -> Addresses {
         if self.retire.is_some() || matches!(addresses, Addresses::Single(_)) {
             return addresses;
         }
@@ -84,237 +148,157 @@ impl Renumber {
         }
         addresses
     }
-}
 
-impl Mesh {
-    /// Returns the plan of an open renumber or of a recent one. That of an aborted one is reversed.
-    pub fn get_address_plan(&self, id: ChangeId) -> Option<&AddressPlan> {
-        let open = self.renumber.iter().map(|renumber| (renumber.id, &*renumber.plan));
-        let retired = self.addresses.retired_plans.iter().map(|(id, plan)| (*id, &**plan));
-        open.chain(retired).find(|&(plan_id, _)| plan_id == id).map(|(_, plan)| plan)
-    }
-
-    pub(crate) fn start_renumber(
-        &mut self,
-        request: &RenumberRequest,
-        actor: &SmolStr,
-        observer: &mut dyn Observer,
-    ) -> Result<ChangeId, Refusal> {
-        let plan = self.plan_renumber(request)?;
-        let policies = self.translate_policies(&plan)?;
-        let description = match plan.is_within_range() {
-            true => format!(
-                "move {} within {}",
-                format_quantity(plan.iter_moves().len(), "node"),
-                plan.new_range
-            ),
-            false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
-        };
-        let id = self.save_change(ChangeKind::Renumber, actor, description, request.deadline);
-        let mut participants = RoaringBitmap::new();
-        for (old, new) in plan.iter_moves() {
-            let node_id = self.addresses.get_owner(old).expect("a plan moves owned addresses");
-            self.addresses.assign(new, node_id);
-            participants.insert(node_id.0);
-            if plan.is_within_range() {
-                let peers = self.nodes[node_id].peerings.keys();
-                participants.extend(peers.filter(|&&id| self.nodes[id].is_member()).map(|id| id.0));
-            }
-        }
-        self.addresses.range = Some(plan.new_range);
-        let accept = self.retarget(&participants, policies, observer, |addresses| {
-            let old = addresses.active();
-            Addresses::Accepting { old, new: plan.get_new(old).unwrap_or(old) }
-        });
-        self.mark_started(id, accept);
-        self.renumber = Some(Renumber {
-            id,
-            plan: Arc::new(plan),
-            users: participants.clone(),
-            unswitched: participants.clone(),
-            participants,
-            accept,
-            waves: Vec::new(),
-            wave_timer: WaveTimer::new(self.now()),
-            is_reverting: false,
-            awaits_approval: request.is_retire_manual,
-            old_address_uses: OldAddressUses::new(),
-            drain_ends_at: None,
-            retire: None,
-        });
-        Ok(id)
-    }
-
-    /// Switches every node back at once. No accept step is needed, since all accept the old
-    /// addresses already.
-    pub(crate) fn abort_renumber(&mut self, observer: &mut dyn Observer) -> Result<(), Refusal> {
-        let mut renumber = self.renumber.clone().expect("an open renumber has state");
-        if renumber.retire.is_some() {
-            return Err(Refusal::conflict(format!(
-                "change {} has retired the old addresses",
-                renumber.id
-            ))
-            .with_help("wait for it to complete, and renumber back"));
-        }
-        let plan = renumber.plan.reverse();
-        let policies = self.translate_policies(&plan)?;
-        self.addresses.range = Some(plan.new_range);
-        let revert = self.retarget(&renumber.participants, policies, observer, |addresses| {
+    /// Returns the addresses of `record` after the generation that starts or aborts the renumber.
+    pub fn get_retargeted_addresses(&self, record: &NodeRecord) -> Addresses {
+        let addresses = record.addresses;
+        if !self.participants.contains(record.id.0) {
+            addresses
+        } else if self.is_reverting {
             Addresses::Reverting { old: addresses.original(), new: addresses.target() }
-        });
-        // A node that was never switched has never sent to a new address.
-        renumber.users -= std::mem::take(&mut renumber.unswitched);
-        self.changes.get_mut(renumber.id).is_aborting = true;
-        self.renumber = Some(Renumber {
-            plan: Arc::new(plan),
-            waves: vec![revert],
-            is_reverting: true,
-            awaits_approval: false,
-            drain_ends_at: None,
-            ..renumber
-        });
-        Ok(())
-    }
-
-    pub(crate) fn approve_retire(&mut self, id: ChangeId) -> Result<(), Refusal> {
-        self.get_open_change(id)?;
-        let renumber = self.renumber.as_mut().filter(|renumber| renumber.id == id);
-        let not_renumber = || Refusal::invalid(format!("change {id} is not a renumber"));
-        renumber.ok_or_else(not_renumber)?.awaits_approval = false;
-        Ok(())
-    }
-
-    fn translate_policies(&self, plan: &AddressPlan) -> Result<PolicyStore, Refusal> {
-        let mut translations = HashMap::default();
-        self.policies.translate(|network| {
-            translations.entry(network).or_insert_with(|| plan.translate_exactly(network)).clone()
-        })
-    }
-
-    /// Changes target addresses and the rules that match them in one generation (R10).
-    fn retarget(
-        &mut self,
-        participants: &RoaringBitmap,
-        policies: PolicyStore,
-        observer: &mut dyn Observer,
-        get_next: impl Fn(Addresses) -> Addresses,
-    ) -> Generation {
-        self.search_open_flows();
-        let previous_rules = std::mem::replace(&mut self.policies, policies).current.rules;
-        let previous_records: Vec<_> = self.nodes.iter().map(|node| node.record.clone()).collect();
-        let mut draft = self.draft_addresses(participants, get_next);
-        if previous_rules != self.policies.current.rules {
-            let subjects = previous_records
-                .iter()
-                .map(|record| -> (_, Subject<'_>) { (record.id, record.as_subject()) });
-            self.draft_reclassified_rules(&mut draft, &previous_rules, subjects);
-            self.prepeering.clear(self.now());
-        }
-        self.emit(draft, observer)
-    }
-
-    fn draft_addresses(
-        &mut self,
-        node_ids: &RoaringBitmap,
-        get_next: impl Fn(Addresses) -> Addresses,
-    ) -> Draft {
-        let mut draft = Draft::default();
-        for node_id in iter_ids(node_ids) {
-            let addresses = get_next(self.nodes[node_id].record.addresses);
-            self.edit_record(&mut draft, Operation::SetAddresses(node_id, addresses));
-        }
-        draft
-    }
-
-    pub(crate) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
-        let Some(mut renumber) = self.renumber.take() else { return };
-        if renumber.retire.is_none() {
-            self.switch_ready_nodes(&mut renumber, observer);
-            renumber.waves.retain(|&wave| !self.log.get_pending(wave).is_empty());
-            self.check_switch_enforced(renumber.id, [&renumber.unswitched], &renumber.waves);
-            renumber.drain_ends_at = self
-                .are_old_addresses_unused(&renumber)
-                .then(|| renumber.drain_ends_at.unwrap_or(self.now() + self.settings.drain));
-            if !renumber.awaits_approval
-                && renumber.drain_ends_at.is_some_and(|end| self.now() >= end)
-            {
-                renumber.retire = Some(self.retire_addresses(&renumber, observer));
-            }
-        }
-        if renumber.retire.is_some_and(|retire| self.is_enforced(retire)) {
-            self.mark_ended(renumber.id);
         } else {
-            self.renumber = Some(renumber);
+            let old = addresses.active();
+            Addresses::Accepting { old, new: self.plan.get_new(old).unwrap_or(old) }
         }
     }
 
-    fn switch_ready_nodes(&mut self, renumber: &mut Renumber, observer: &mut dyn Observer) {
-        let expects_more = !Gate::AddressAccepted.is_open(self.is_enforced(renumber.accept));
-        if !renumber.wave_timer.is_due(self.now(), self.settings.step_timeout, expects_more) {
-            return;
+    /// Drafts the addresses of the generation that starts or aborts the renumber.
+    pub fn draft_target_addresses(&self, common: &Common) -> Draft {
+        draft_addresses(&self.participants, common, |record| self.get_retargeted_addresses(record))
+    }
+
+    /// Switches every node back along `reversed_plan` in the next generation. No accept step is
+    /// needed, since all accept the old addresses already.
+    pub fn start_reverting(&mut self, reversed_plan: AddressPlan, common: &Common) {
+        self.plan = Arc::new(reversed_plan);
+        // A node that was never switched has never sent to a new address.
+        self.users -= std::mem::take(&mut self.unswitched);
+        self.waves = vec![common.generations.get_next_generation()];
+        (self.is_reverting, self.awaits_approval, self.drain_ends_at) = (true, false, None);
+    }
+
+    pub fn approve_retire(&mut self) {
+        self.awaits_approval = false;
+    }
+
+    /// Also returns the nodes that the wave switches.
+    pub fn draft_switch_wave(&mut self, common: &Common) -> Option<(Draft, RoaringBitmap)> {
+        let expects_more = !Gate::AddressAccepted.is_open(common.is_enforced(self.accept));
+        if !self.wave_timer.is_due(common.now(), common.settings.step_timeout, expects_more) {
+            return None;
         }
         let has_accepted = |&index: &u32| {
-            let node = &self.nodes[NodeId(index)];
-            node.is_active() && Gate::AddressAccepted.is_open(node.acked >= renumber.accept)
+            let node = &common.members[NodeId(index)];
+            node.is_active() && Gate::AddressAccepted.is_open(node.acked >= self.accept)
         };
-        let ready: RoaringBitmap = renumber.unswitched.iter().filter(has_accepted).collect();
+        let ready: RoaringBitmap = self.unswitched.iter().filter(has_accepted).collect();
         if ready.is_empty() {
-            return;
+            return None;
         }
-        let draft = self.draft_addresses(&ready, |addresses| Addresses::Switched {
-            old: addresses.original(),
-            new: addresses.target(),
+        self.waves.push(common.generations.get_next_generation());
+        self.unswitched -= &ready;
+        self.wave_timer.record_wave(common.now());
+        let draft = draft_addresses(&ready, common, |NodeRecord { addresses, .. }| {
+            Addresses::Switched { old: addresses.original(), new: addresses.target() }
         });
-        let wave = self.emit(draft, observer);
-        self.record_switch_wave(renumber.id, wave, &ready);
-        renumber.waves.push(wave);
-        renumber.unswitched -= ready;
-        renumber.wave_timer.record_wave(self.now());
+        Some((draft, ready))
+    }
+
+    pub fn forget_acked_waves(&mut self, common: &Common) {
+        self.waves.retain(|&wave| !common.generations.get_pending(wave).is_empty());
+    }
+
+    pub fn is_enforced(&self, enforcements: &Enforcements, common: &Common) -> bool {
+        enforcements.is_switch_enforced(self.id, [&self.unswitched], &self.waves, common)
+    }
+
+    /// Starts or cancels the drain. Once it has ended, releases the old addresses to `pool` and
+    /// returns the generation that retires them.
+    pub fn draft_retirement(&mut self, pool: &mut AddressPool, common: &Common) -> Option<Draft> {
+        let now = common.now();
+        self.drain_ends_at = self
+            .are_old_addresses_unused(common)
+            .then(|| self.drain_ends_at.unwrap_or(now + common.settings.drain));
+        if self.awaits_approval || now < self.drain_ends_at? {
+            return None;
+        }
+        for node in iter_ids(&self.participants).map(|node_id| &common.members[node_id]) {
+            let addresses = node.record.addresses;
+            let retired = addresses.iter().find(|&address| address != addresses.target());
+            if let Some(address) = retired.filter(|_| node.membership != Membership::Removed) {
+                pool.release(address, now);
+            }
+        }
+        pool.retire_plan(self.id, self.plan.clone());
+        self.retire = Some(common.generations.get_next_generation());
+        let get_next = |record: &NodeRecord| Addresses::Single(record.addresses.target());
+        Some(draft_addresses(&self.participants, common, get_next))
+    }
+
+    pub fn is_finished(&self, common: &Common) -> bool {
+        self.retire.is_some_and(|retire| common.is_enforced(retire))
     }
 
     /// The gate of R15.
-    fn are_old_addresses_unused(&self, renumber: &Renumber) -> bool {
-        let is_acked = |&wave: &Generation| self.log.get_pending(wave).is_disjoint(&renumber.users);
-        Gate::AddressWavesAcked.is_open(renumber.waves.iter().all(is_acked))
-            && Gate::AddressesSwitched.is_open(self.iter_unswitched(renumber).next().is_none())
-            && self.iter_dropped_users(renumber).next().is_none()
+    fn are_old_addresses_unused(&self, common: &Common) -> bool {
+        let is_acked =
+            |&wave: &Generation| common.generations.get_pending(wave).is_disjoint(&self.users);
+        Gate::AddressWavesAcked.is_open(self.waves.iter().all(is_acked))
+            && Gate::AddressesSwitched.is_open(self.iter_unswitched(common).next().is_none())
+            && self.iter_dropped_users(common).next().is_none()
     }
 
-    fn iter_unswitched(&self, renumber: &Renumber) -> impl Iterator<Item = NodeId> {
-        iter_ids(&renumber.unswitched).filter(|&node_id| self.nodes[node_id].is_active())
+    fn iter_unswitched(&self, common: &Common) -> impl Iterator<Item = NodeId> {
+        iter_ids(&self.unswitched).filter(|&node_id| common.members[node_id].is_active())
     }
 
     /// Iterates over the nodes that have not acknowledged dropping a peering with a moving end.
     /// They receive none of the peer's waves, so the drop stands in for those (R2).
-    fn iter_dropped_users(
-        &self,
-        renumber: &Renumber,
-    ) -> impl Iterator<Item = (NodeId, Generation)> {
-        let ends = self.dropped_peerings.iter().flat_map(|(&(first, second), &generation)| {
+    fn iter_dropped_users(&self, common: &Common) -> impl Iterator<Item = (NodeId, Generation)> {
+        let ends = common.peerings.dropped().iter().flat_map(|(&(first, second), &generation)| {
             [(first, second, generation), (second, first, generation)]
         });
         ends.filter(|&(node_id, peer, generation)| {
-            renumber.users.contains(node_id.0)
-                && self.log.get_pending(generation).contains(node_id.0)
-                && self.nodes[peer].is_member()
+            self.users.contains(node_id.0)
+                && common.generations.get_pending(generation).contains(node_id.0)
+                && common.members[peer].is_member()
                 && [node_id, peer]
                     .iter()
-                    .any(|&end| self.nodes[end].record.addresses.iter().count() > 1)
+                    .any(|&end| common.members[end].record.addresses.iter().count() > 1)
         })
         .map(|(node_id, _, generation)| (node_id, generation))
     }
 
-    fn retire_addresses(&mut self, renumber: &Renumber, observer: &mut dyn Observer) -> Generation {
-        for node in iter_ids(&renumber.participants).map(|node_id| &self.nodes[node_id]) {
-            let addresses = node.record.addresses;
-            let retired = addresses.iter().find(|&address| address != addresses.target());
-            if let Some(address) = retired.filter(|_| node.membership != Membership::Removed) {
-                self.addresses.release(address, self.clock.now());
-            }
+    pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {
+        ensure!(self.unswitched.is_subset(&self.participants), "an unswitched node takes no part");
+        for node in common.members.iter() {
+            let (id, addresses) = (node.id(), node.record.addresses);
+            let is_moving = self.retire.is_none() && self.participants.contains(id.0);
+            let is_unswitched = self.unswitched.contains(id.0);
+            let is_consistent = match addresses {
+                Addresses::Single(_) => !is_moving,
+                Addresses::Accepting { .. } => is_moving && is_unswitched,
+                Addresses::Switched { .. } => is_moving && !is_unswitched && !self.is_reverting,
+                Addresses::Reverting { .. } => is_moving && self.is_reverting,
+            };
+            ensure!(
+                is_consistent,
+                "the renumber contradicts addresses={addresses:?} of node_id={id}"
+            );
         }
-        self.addresses.retire(renumber.id, renumber.plan.clone());
-        let draft =
-            self.draft_addresses(&renumber.participants, |it| Addresses::Single(it.target()));
-        self.emit(draft, observer)
+        Ok(())
     }
+}
+
+fn draft_addresses(
+    node_ids: &RoaringBitmap,
+    common: &Common,
+    get_next: impl Fn(&NodeRecord) -> Addresses,
+) -> Draft {
+    let mut draft = Draft::default();
+    for node_id in iter_ids(node_ids) {
+        let addresses = get_next(&common.members[node_id].record);
+        draft.edit_record(&common.peerings, Operation::SetAddresses(node_id, addresses));
+    }
+    draft
 }

@@ -2,25 +2,26 @@
 //!
 //! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
 
+mod keys;
 mod progress;
 mod waves;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, Operation};
+use ceview_model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use smol_str::SmolStr;
 
+pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, NodeKeys};
 use crate::clock::WaveTimer;
+use crate::common::Common;
 use crate::generations::Draft;
-use crate::node::iter_ids;
-use crate::{
-    ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Notice, Observer, PublicKeys, Refusal,
-};
+use crate::invariant::ensure;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, InvariantError, PublicKeys, Refusal};
 
-/// Every node whose keys are not retired yet is in exactly one of the sets.
+/// The sets index the rotation's nodes by their [`KeyPhase`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Rotation {
     request: Generation,
@@ -49,6 +50,40 @@ impl Rotation {
         self.accepting.iter().map(|wave| &wave.nodes).chain([&self.generating, &self.offered])
     }
 
+    fn iter_sets(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        self.iter_unswitched().chain([&self.switched, &self.confirmed])
+    }
+
+    /// A node that starts accepting joins the newest accept wave.
+    fn insert(&mut self, node_id: NodeId, phase: &KeyPhase) {
+        let set = match phase {
+            KeyPhase::Stable | KeyPhase::Missed { .. } => return,
+            KeyPhase::Generating { .. } => &mut self.generating,
+            KeyPhase::Offered { .. } => &mut self.offered,
+            KeyPhase::Accepting { .. } => {
+                &mut self.accepting.last_mut().expect("a wave is open").nodes
+            }
+            KeyPhase::Switched { switch, .. } if switch.unconfirmed.is_empty() => {
+                &mut self.confirmed
+            }
+            KeyPhase::Switched { .. } => &mut self.switched,
+        };
+        set.insert(node_id.0);
+    }
+
+    fn contains(&self, NodeId(id): NodeId, phase: &KeyPhase) -> bool {
+        match phase {
+            KeyPhase::Stable | KeyPhase::Missed { .. } => false,
+            KeyPhase::Generating { .. } => self.generating.contains(id),
+            KeyPhase::Offered { .. } => self.offered.contains(id),
+            KeyPhase::Accepting { .. } => self.accepting.iter().any(|wave| wave.nodes.contains(id)),
+            KeyPhase::Switched { switch, .. } if switch.unconfirmed.is_empty() => {
+                self.confirmed.contains(id)
+            }
+            KeyPhase::Switched { .. } => self.switched.contains(id),
+        }
+    }
+
     fn remove(&mut self, node_id: NodeId) {
         let sets =
             [&mut self.generating, &mut self.offered, &mut self.switched, &mut self.confirmed];
@@ -58,74 +93,51 @@ impl Rotation {
     }
 }
 
-impl Mesh {
-    pub(crate) fn rotate_keys(
-        &mut self,
-        selection: &NodeSelection,
-        deadline: Option<Duration>,
-        actor: &SmolStr,
-        observer: &mut dyn Observer,
-    ) -> Result<ChangeId, Refusal> {
-        let (mut node_ids, subject) = match selection {
-            NodeSelection::All => (self.nodes.list_ids(|_| true), "all nodes"),
-            NodeSelection::Tag(tag) => {
-                (self.nodes.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
-            }
-            NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
-        };
-        node_ids.retain(|&node_id| self.nodes[node_id].is_member());
-        if node_ids.is_empty() {
-            return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
-        }
-        for node in node_ids.iter().map(|&node_id| &self.nodes[node_id]) {
-            if let Some(open) = node.rotation {
-                let message =
-                    format!("change {open} is still rotating the keys of {}", node.name());
-                let help = format!("`ceview change show {open}` says what it waits for");
-                return Err(Refusal::conflict(message).with_help(help));
-            }
-        }
-        let description = format!("rotate the keys of {subject}");
-        let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
-        self.start_rotation(id, node_ids, observer);
-        Ok(id)
+/// Every node's keys, and the open rotations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Rotations {
+    keys: KeyTable,
+    open: BTreeMap<ChangeId, Rotation>,
+}
+
+impl Rotations {
+    pub fn from_parts(keys: KeyTable, open: BTreeMap<ChangeId, Rotation>) -> Self {
+        Self { keys, open }
     }
 
-    pub(crate) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
-        let (now, Some(lifetime)) = (self.now(), self.settings.key_lifetime) else { return };
-        let is_older = |node: &Node, age| {
-            node.is_active() && node.rotation.is_none() && now >= node.keys_created_at + age
-        };
-        if self.nodes.iter().any(|node| is_older(node, lifetime)) {
-            // Taking keys that are nearly due as well merges them into a few rotations.
-            let node_ids = self.nodes.list_ids(|node| is_older(node, lifetime - lifetime / 4));
-            let description =
-                format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
-            let id = self.save_change(ChangeKind::KeyRotation, &"ceview".into(), description, None);
-            self.start_rotation(id, node_ids, observer);
-        }
+    pub fn keys(&self) -> &KeyTable {
+        &self.keys
     }
 
-    fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
-        let (request, now) = (self.log.get_next_generation(), self.now());
-        let mut generating = RoaringBitmap::new();
-        for &node_id in &node_ids {
-            // A cut-off node answers the request when it resyncs.
-            let node = &mut self.nodes[node_id];
-            node.key_request = Some(request);
-            if node.is_active() {
-                node.rotation = Some(id);
-                generating.insert(node_id.0);
-            }
-        }
-        let mut draft = Draft::default();
-        draft.send_shared(node_ids, Operation::SetKeyRequest(Some(request)));
-        self.emit(draft, observer);
-        self.mark_started(id, request);
+    pub fn open(&self) -> &BTreeMap<ChangeId, Rotation> {
+        &self.open
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = ChangeId> {
+        self.open.keys().copied()
+    }
+
+    /// Returns whether a peering from generation `created` carries only the new key of `node_id`
+    /// (R12).
+    pub fn hides_old_key(&self, node_id: NodeId, created: Generation) -> bool {
+        self.keys.get_phase(node_id).get_switch().is_some_and(|switch| created > switch.generation)
+    }
+
+    pub fn insert_node(&mut self, node_id: NodeId, keys: PublicKeys, now: ClusterTime) {
+        self.set_keys(node_id, NodeKeys::new(keys, now));
+    }
+
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.keys.replace(node_id, None);
+    }
+
+    /// Opens rotation `id`, and returns the generation that asks `node_ids` for new keys.
+    pub fn draft_start(&mut self, id: ChangeId, node_ids: Vec<NodeId>, common: &Common) -> Draft {
+        let (request, now) = (common.generations.get_next_generation(), common.now());
         let rotation = Rotation {
             request,
             started_at: now,
-            generating,
+            generating: RoaringBitmap::new(),
             offered: RoaringBitmap::new(),
             accepting: Vec::new(),
             switched: RoaringBitmap::new(),
@@ -136,137 +148,187 @@ impl Mesh {
             switch_waves: Vec::new(),
             retire_waves: Vec::new(),
         };
-        self.rotations.insert(id, rotation);
+        self.open.insert(id, rotation);
+        for &node_id in &node_ids {
+            match common.members[node_id].is_active() {
+                true => self.set_phase(node_id, KeyPhase::Generating { rotation: id, request }),
+                false => self.mark_missed(node_id, request),
+            }
+        }
+        let mut draft = Draft::default();
+        draft.send_shared(node_ids, Operation::SetKeyRequest(Some(request)));
+        draft
     }
 
     /// Skips the nodes that have not reported new keys. The others finish their rotation,
     /// because peers may already be using those keys.
-    pub(crate) fn abort_rotation(
-        &mut self,
-        id: ChangeId,
-        observer: &mut dyn Observer,
-    ) -> Result<(), Refusal> {
-        let rotation = self.rotations.get_mut(&id).expect("an open rotation has state");
-        let skipped: Vec<_> = iter_ids(&std::mem::take(&mut rotation.generating)).collect();
+    pub fn draft_abort(&mut self, id: ChangeId) -> Result<Draft, Refusal> {
+        let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
         if skipped.is_empty() {
-            return Err(Refusal::conflict(format!(
-                "every node of change {id} already has its new keys"
-            ))
-            .with_help(format!("`ceview change show {id}` says what it waits for")));
+            let message = format!("every node of change {id} already has its new keys");
+            return Err(Refusal::conflict(message)
+                .with_help(format!("`ceview change show {id}` says what it waits for")));
         }
-        for &node_id in &skipped {
-            let node = &mut self.nodes[node_id];
-            (node.rotation, node.key_request) = (None, None);
-        }
+        skipped.iter().for_each(|&node_id| self.set_phase(node_id, KeyPhase::Stable));
         let mut draft = Draft::default();
         draft.send_shared(skipped, Operation::SetKeyRequest(None));
-        self.emit(draft, observer);
-        self.changes.get_mut(id).is_aborting = true;
-        Ok(())
+        Ok(draft)
     }
 
-    pub(crate) fn accept_key_offer(
+    /// Returns whether `new_keys` answer the open key request of `node_id`.
+    pub fn accept_offer(
         &mut self,
         node_id: NodeId,
-        request: Generation,
-        keys: PublicKeys,
-        observer: &mut dyn Observer,
-    ) {
-        let node = &self.nodes[node_id];
-        let is_new = self.nodes.are_keys_unused(&keys);
-        if node.key_request != Some(request) || node.new_keys.is_some() || !is_new {
-            return;
+        answered: Generation,
+        new_keys: PublicKeys,
+    ) -> bool {
+        let &KeyPhase::Generating { rotation, request } = self.keys.get_phase(node_id) else {
+            return false;
+        };
+        let is_accepted = request == answered && self.keys.are_unused(&new_keys);
+        if is_accepted {
+            self.set_phase(node_id, KeyPhase::Offered { rotation, request, new_keys });
         }
-        self.nodes.set_keys(node_id, node.keys, Some(keys));
-        let rotation = self.get_rotation_mut(node_id).expect("a key request has a rotation");
-        rotation.generating.remove(node_id.0);
-        rotation.offered.insert(node_id.0);
-        observer.notify(node_id, Notice::IdentityRequired(keys.identity));
+        is_accepted
     }
 
     /// Counts the statement of `confirmer`, made at `generation`, that it has no session on the
     /// old key of `owner`.
-    pub(crate) fn confirm_key(&mut self, owner: NodeId, confirmer: NodeId, generation: Generation) {
-        let switch = self.nodes.get(owner).and_then(|owner| owner.key_switch.as_ref());
+    pub fn confirm_key(&mut self, owner: NodeId, confirmer: NodeId, generation: Generation) {
+        let switch = self.keys.get_phase(owner).get_switch();
         if switch.is_some_and(|switch| generation >= switch.generation) {
             self.remove_pending_confirmation(owner, confirmer);
         }
     }
 
     /// Stops waiting for `confirmer` before retiring the old key of `owner`.
-    pub(crate) fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
-        if self.nodes[owner].key_switch.is_some()
-            && let Some(switch) = &mut self.nodes[owner].key_switch
-            && switch.unconfirmed.remove(confirmer.0)
-            && switch.unconfirmed.is_empty()
-            && let Some(rotation) = self.get_rotation_mut(owner)
-        {
+    pub fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
+        if let Some(id) = self.keys.remove_unconfirmed(owner, confirmer) {
+            let rotation = self.get_rotation_mut(id);
             rotation.switched.remove(owner.0);
             rotation.confirmed.insert(owner.0);
         }
     }
 
-    /// Takes a node that is no longer active out of its own rotation and those of its peers. It
-    /// keeps a key request, so that it resyncs with fresh keys.
-    pub(crate) fn remove_from_rotations(&mut self, node_id: NodeId) {
-        if let Some(rotation) = self.get_rotation_mut(node_id) {
-            rotation.remove(node_id);
-            let node = &mut self.nodes[node_id];
-            (node.rotation, node.key_switch) = (None, None);
-            node.key_request = Some(self.log.get_next_generation());
+    /// Takes a node that is no longer active out of its own rotation and those of its peers.
+    pub fn deactivate_node(&mut self, node_id: NodeId, common: &Common) {
+        if self.keys.get_phase(node_id).get_rotation().is_some() {
+            self.mark_missed(node_id, common.generations.get_next_generation());
         }
-        for &peer in self.nodes[node_id].peerings.clone().keys() {
+        for &peer in common.peerings.get(node_id).keys() {
             self.remove_pending_confirmation(peer, node_id);
         }
     }
 
+    /// Replaces the keys of a cut-off node that missed a rotation with those of `offer`. Returns
+    /// `false` if it needs new keys, and `offer` has none that answer its request.
+    pub fn draft_readmission(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        offer: Option<&(Generation, PublicKeys)>,
+        common: &Common,
+    ) -> bool {
+        let Some(request) = self.keys.get_phase(node_id).get_request() else { return true };
+        let offer =
+            offer.filter(|(answered, keys)| *answered == request && self.keys.are_unused(keys));
+        let Some(&(_, keys)) = offer else { return false };
+        self.set_keys(node_id, NodeKeys::new(keys, common.now()));
+        self.draft_record_keys(draft, node_id, common);
+        true
+    }
+
     /// Continues the rotation of a node that came back with only one of its two key pairs.
-    pub(crate) fn discard_lost_keys(
+    pub fn discard_lost_keys(
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,
         held_keys: &[IdentityKey],
+        common: &Common,
     ) {
-        let Node { keys: old_keys, new_keys: Some(new_keys), .. } = self.nodes[node_id] else {
+        let phase = self.keys.get_phase(node_id);
+        let (Some(rotation), Some(new_keys)) = (phase.get_rotation(), phase.get_new_keys()) else {
             return;
         };
-        let request = self.log.get_next_generation();
-        let [has_old, has_new] =
-            [old_keys, new_keys].map(|keys| held_keys.contains(&keys.identity));
-        let Some(rotation) = self.get_rotation_mut(node_id).filter(|_| !(has_old && has_new))
-        else {
+        if self.keys.iter_identity_keys(node_id).all(|key| held_keys.contains(&key)) {
             return;
-        };
-        rotation.remove(node_id);
-        if has_new {
-            // The node retired its old keys in a history that the controllers lost (R21).
-            rotation.retired_count += 1;
-            self.replace_keys(draft, node_id, new_keys);
-        } else {
-            rotation.generating.insert(node_id.0);
-            self.nodes.set_keys(node_id, old_keys, None);
-            let node = &mut self.nodes[node_id];
-            (node.key_request, node.key_switch) = (Some(request), None);
-            self.edit_record(
-                draft,
-                Operation::SetKeys(node_id, Arc::new(Keys::Single(old_keys.wireguard))),
-            );
         }
+        if held_keys.contains(&new_keys.identity) {
+            // The node retired its old keys in a history that the controllers lost (R21).
+            self.get_rotation_mut(rotation).retired_count += 1;
+            self.set_keys(node_id, NodeKeys::new(new_keys, common.now()));
+        } else {
+            let request = common.generations.get_next_generation();
+            self.set_phase(node_id, KeyPhase::Generating { rotation, request });
+        }
+        self.draft_record_keys(draft, node_id, common);
     }
 
-    /// Makes `keys` the only keys of `node_id`.
-    pub(crate) fn replace_keys(&mut self, draft: &mut Draft, node_id: NodeId, keys: PublicKeys) {
-        self.nodes.set_keys(node_id, keys, None);
-        let node = &mut self.nodes[node_id];
-        (node.rotation, node.key_request, node.key_switch) = (None, None, None);
-        node.keys_created_at = self.clock.now();
-        self.edit_record(
-            draft,
-            Operation::SetKeys(node_id, Arc::new(Keys::Single(keys.wireguard))),
+    /// Brings the record of `node_id` in line with its phase.
+    fn draft_record_keys(&self, draft: &mut Draft, node_id: NodeId, common: &Common) {
+        let keys = Arc::new(self.get_node_keys(node_id).to_record_keys());
+        draft.edit_record(&common.peerings, Operation::SetKeys(node_id, keys));
+    }
+
+    fn mark_missed(&mut self, node_id: NodeId, request: Generation) {
+        let new_keys = self.keys.get_phase(node_id).get_new_keys();
+        self.set_phase(node_id, KeyPhase::Missed { request, new_keys });
+    }
+
+    fn set_phase(&mut self, node_id: NodeId, phase: KeyPhase) {
+        self.set_keys(node_id, NodeKeys { phase, ..*self.get_node_keys(node_id) });
+    }
+
+    fn set_keys(&mut self, node_id: NodeId, keys: NodeKeys) {
+        if let Some(id) = self.keys.get_phase(node_id).get_rotation() {
+            self.get_rotation_mut(id).remove(node_id);
+        }
+        if let Some(id) = keys.phase.get_rotation() {
+            self.get_rotation_mut(id).insert(node_id, &keys.phase);
+        }
+        self.keys.replace(node_id, Some(keys));
+    }
+
+    fn get_node_keys(&self, node_id: NodeId) -> &NodeKeys {
+        self.keys.get(node_id).expect("an enrolled node has keys")
+    }
+
+    fn get_rotation_mut(&mut self, id: ChangeId) -> &mut Rotation {
+        self.open.get_mut(&id).expect("an open rotation has state")
+    }
+
+    pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {
+        self.keys.check_invariants()?;
+        for id in common.members.list_ids(|node| node.is_member()) {
+            ensure!(self.keys.get(id).is_some(), "member node_id={id} has no keys");
+        }
+        let mut rotating_count = 0;
+        for (id, keys @ NodeKeys { phase, .. }) in self.keys.iter() {
+            let is_consistent = common.members.get(id).is_some_and(|node| match node.is_active() {
+                true => {
+                    node.record.keys == keys.to_record_keys()
+                        && !matches!(phase, KeyPhase::Missed { .. })
+                }
+                false => phase.get_rotation().is_none(),
+            });
+            ensure!(is_consistent, "the record of node_id={id} contradicts phase={phase:?}");
+            let Some(rotation) = phase.get_rotation() else { continue };
+            let is_indexed = self.open.get(&rotation).is_some_and(|it| it.contains(id, phase));
+            ensure!(is_indexed, "rotation {rotation} lacks node_id={id} in phase={phase:?}");
+            rotating_count += 1;
+            for peer in phase.get_switch().into_iter().flat_map(|it| iter_ids(&it.unconfirmed)) {
+                let is_related = peer == id || common.peerings.get(id).contains_key(&peer);
+                ensure!(
+                    is_related && common.members[peer].is_active(),
+                    "node_id={id} awaits a confirmation from {peer}, which is not an active peer"
+                );
+            }
+        }
+        let sets = self.open.values().flat_map(Rotation::iter_sets);
+        ensure!(
+            sets.map(RoaringBitmap::len).sum::<u64>() == rotating_count,
+            "the rotations do not have rotating_count={rotating_count} nodes"
         );
-    }
-
-    fn get_rotation_mut(&mut self, node_id: NodeId) -> Option<&mut Rotation> {
-        self.rotations.get_mut(&self.nodes[node_id].rotation?)
+        Ok(())
     }
 }

@@ -1,13 +1,13 @@
 //! The mesh-wide settings: their defaults, their limits and how a change of them is applied.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
+use ceview_model::Identity;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Mesh, Refusal};
+use crate::Refusal;
 
 const MIN_LEASE: Duration = Duration::from_secs(1);
 const DAY_SECONDS: u64 = 24 * 3600;
@@ -86,26 +86,27 @@ impl Settings {
             ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
         ]
     }
-}
 
-impl Mesh {
-    /// Returns the message for the audit log.
-    pub(crate) fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
-        validate_settings(settings)?;
-        let previous = self.settings.list_values();
-        self.settings = Arc::new(settings.clone());
-        self.prepeering.request(self.now());
-        let values = settings.list_values().into_iter().filter(|value| !previous.contains(value));
+    /// Returns the audit message for replacing `previous` with these settings.
+    pub(crate) fn describe_edit(&self, previous: &Self) -> String {
+        let previous = previous.list_values();
+        let values = self.list_values().into_iter().filter(|value| !previous.contains(value));
         let values: Vec<_> = values.map(|(name, value)| format!("{name}={value}")).collect();
-        Ok(if values.is_empty() {
+        if values.is_empty() {
             "keep the settings".into()
         } else {
             format!("set {}", values.join(" "))
-        })
+        }
+    }
+
+    pub(crate) fn get_lease_duration(&self, identity: &Identity) -> Duration {
+        let overrides =
+            identity.tags.iter().filter_map(|tag| self.offline_deadline_by_tag.get(tag));
+        overrides.copied().max().unwrap_or(self.offline_deadline)
     }
 }
 
-fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
+pub(crate) fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
     let leases = settings.offline_deadline_by_tag.values().chain([&settings.offline_deadline]);
     let limits = leases
         .map(|&duration| ("offline_deadline", duration, MIN_LEASE))

@@ -1,10 +1,12 @@
 //! Enrollment and operator tokens: their scopes, their validity and their revocation.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::enrollment::validate_attributes;
-use crate::{Mesh, Refusal};
+use crate::clock::Clock;
+use crate::{ClusterTime, Refusal};
 
 /// The hash of a token's secret. The secret itself is never replicated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,14 +49,19 @@ pub enum TokenScope {
     },
 }
 
-impl Mesh {
-    pub fn iter_tokens(&self) -> impl Iterator<Item = (TokenHash, &Token)> {
-        self.tokens.iter().map(|(&hash, token)| (hash, token))
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tokens {
+    by_hash: imbl::OrdMap<TokenHash, Token>,
+}
+
+impl Tokens {
+    pub fn iter(&self) -> impl Iterator<Item = (TokenHash, &Token)> {
+        self.by_hash.iter().map(|(&hash, token)| (hash, token))
     }
 
     /// Returns the token with `hash` if it is valid at `unix_ms`, or says why it is not.
     pub fn authenticate(&self, hash: TokenHash, unix_ms: u64) -> Result<&Token, Refusal> {
-        let problem = match self.tokens.get(&hash) {
+        let problem = match self.by_hash.get(&hash) {
             None => "is unknown",
             Some(Token { is_revoked: true, .. }) => "was revoked",
             Some(Token { expires_unix_ms: Some(expiry), .. }) if unix_ms >= *expiry => {
@@ -69,31 +76,57 @@ impl Mesh {
             .with_help("create another with `ceview token create`"))
     }
 
-    pub(crate) fn create_token(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
-        match &token.scope {
-            TokenScope::Enroll { tags, user, .. } => validate_attributes(tags, user.as_ref())?,
-            TokenScope::Replace { name } => drop(self.find_node(name)?),
-            TokenScope::Operator { .. } => {}
-        }
-        if self.tokens.contains_key(&hash) {
+    pub fn insert(&mut self, hash: TokenHash, token: &Token) -> Result<(), Refusal> {
+        if self.by_hash.contains_key(&hash) {
             return Err(Refusal::conflict(format!("token {} already exists", hash.to_id())));
         }
-        self.tokens.insert(hash, token.clone());
+        self.by_hash.insert(hash, token.clone());
         Ok(())
     }
 
-    pub(crate) fn revoke_token(&mut self, id: &str) -> Result<(), Refusal> {
-        let hash = self.tokens.keys().copied().find(|hash| hash.to_id() == id);
+    /// Stores what remains of the token with `hash` after an enrollment.
+    pub fn update(&mut self, hash: TokenHash, token: Token) {
+        self.by_hash[&hash] = token;
+    }
+
+    pub fn revoke(&mut self, id: &str, unix_ms: u64) -> Result<(), Refusal> {
+        let hash = self.by_hash.keys().copied().find(|hash| hash.to_id() == id);
         let hash = hash.ok_or_else(|| Refusal::not_found(format!("there is no token {id:?}")))?;
         let is_admin = |hash| {
-            let scope = self.authenticate(hash, self.clock.unix_ms()).map(|token| &token.scope);
+            let scope = self.authenticate(hash, unix_ms).map(|token| &token.scope);
             matches!(scope, Ok(TokenScope::Operator { is_read_only: false, .. }))
         };
-        if is_admin(hash) && !self.tokens.keys().any(|&other| other != hash && is_admin(other)) {
+        if is_admin(hash) && !self.by_hash.keys().any(|&other| other != hash && is_admin(other)) {
             return Err(Refusal::conflict(format!("token {id} is the last valid admin token"))
                 .with_help("create another admin token first"));
         }
-        self.tokens[&hash].is_revoked = true;
+        self.by_hash[&hash].is_revoked = true;
         Ok(())
+    }
+}
+
+/// A token is deleted when two passes, this far apart on the replicated clock, find it invalid. A
+/// wall clock that is ahead for a shorter time therefore deletes no token.
+const TOKEN_PASS_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TokenCleanup {
+    next_pass_at: ClusterTime,
+    /// The tokens that the last pass found invalid.
+    invalid: imbl::OrdSet<TokenHash>,
+}
+
+impl TokenCleanup {
+    pub fn delete_invalid_tokens(&mut self, tokens: &mut Tokens, clock: &Clock) {
+        if clock.now() < self.next_pass_at {
+            return;
+        }
+        let is_invalid = |&hash: &TokenHash| tokens.authenticate(hash, clock.unix_ms()).is_err();
+        let invalid = tokens.by_hash.keys().copied().filter(is_invalid);
+        let (obsolete, recent): (Vec<_>, Vec<_>) =
+            invalid.partition(|hash| self.invalid.contains(hash));
+        obsolete.iter().for_each(|hash| drop(tokens.by_hash.remove(hash)));
+        self.next_pass_at = clock.now() + TOKEN_PASS_INTERVAL;
+        self.invalid = recent.into_iter().collect();
     }
 }

@@ -47,7 +47,7 @@ impl Generator {
         let node = self.mesh.get_node(node_id);
         let (incarnation, epoch) = node.map_or((0, 0), |node| (node.incarnation, node.lease.epoch));
         let request =
-            node.and_then(|_| self.mesh.project(node_id).key_request).unwrap_or(generation);
+            node.and_then(|_| self.mesh.build_view(node_id).key_request).unwrap_or(generation);
         match self.draw(14) {
             0 => Report::Online,
             1 => Report::Offline,
@@ -158,15 +158,7 @@ fn check_mesh(mesh: &Mesh, seed: u64) {
             "seed={seed}: {progress:?}"
         );
     }
-    let mut addresses: Vec<_> =
-        mesh.iter_nodes().flat_map(|node| node.record.addresses.iter()).collect();
-    addresses.sort_unstable();
-    assert!(addresses.windows(2).all(|pair| pair[0] != pair[1]), "seed={seed}: {addresses:?}");
-    for node in mesh.iter_nodes() {
-        let is_symmetric =
-            |peer| mesh.get_node(peer).is_some_and(|peer| peer.is_peered_with(node.id()));
-        assert!(node.iter_peers().all(is_symmetric), "seed={seed}: {node:?}");
-    }
+    mesh.check_invariants().unwrap_or_else(|error| panic!("seed={seed}: {error}"));
 }
 
 #[test]

@@ -52,7 +52,10 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         generation: mesh.head().generation.0,
         policy_id: policy_id.0,
         rule_count: policy.rules.as_slice().len() as u64,
-        peering_count: mesh.iter_nodes().map(|node| node.iter_peers().count() as u64).sum::<u64>()
+        peering_count: mesh
+            .iter_nodes()
+            .map(|node| mesh.iter_peers(node.id()).count() as u64)
+            .sum::<u64>()
             / 2,
         node_counts: [Live, Offline, CutOff, Reserved, Revoked].map(|state| (state, 0)).into(),
         lagging_node_count: 0,
@@ -63,7 +66,8 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
     for node in mesh.iter_nodes() {
         let state = get_node_state(mesh, node);
         *overview.node_counts.entry(state).or_default() += 1;
-        overview.lagging_node_count += u64::from(state == Live && node.count_backlog() > 0);
+        overview.lagging_node_count +=
+            u64::from(state == Live && mesh.count_backlog(node.id()) > 0);
         overview.failing_node_count += u64::from(node.is_active() && node.status.error.is_some());
     }
     overview

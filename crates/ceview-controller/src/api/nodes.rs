@@ -39,7 +39,7 @@ fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
         generation: node.acked.0,
-        lag: node.count_backlog() as u64,
+        lag: mesh.count_backlog(node.id()) as u64,
         error: node.status.error.as_deref().map(String::from),
     }
 }
@@ -70,7 +70,7 @@ async fn list_nodes(
             let nodes = mesh.iter_nodes_by_name().filter(|node| {
                 tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
                     && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
-                    && filter.min_lag.is_none_or(|lag| node.count_backlog() as u64 >= lag)
+                    && filter.min_lag.is_none_or(|lag| mesh.count_backlog(node.id()) as u64 >= lag)
                     && search.as_ref().is_none_or(|text| matches_search(node, text))
             });
             let nodes = nodes.map(|node| (node.name().clone(), node));
@@ -99,7 +99,8 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
         let responses = mesh.get_progress(change.id).pending_responses;
         responses.binary_search_by_key(&node.id(), |response| response.node_id).is_ok()
     });
-    let mut peers: Vec<_> = node.iter_peers().map(|id| get_known_node(mesh, id).name()).collect();
+    let mut peers: Vec<_> =
+        mesh.iter_peers(node.id()).map(|id| get_known_node(mesh, id).name()).collect();
     peers.sort_unstable();
     NodeDetail {
         node: to_node(mesh, node),
@@ -114,7 +115,9 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
         ),
         lease_expires_unix_ms: get_time_if(node.is_leased(mesh.now()), node.lease.expires_at),
         cut_off_unix_ms: get_time_if(node.is_active(), node.cut_off_at),
-        keys_created_unix_ms: get_time_if(node.is_member(), node.keys_created_at),
+        keys_created_unix_ms: mesh
+            .get_keys_created_at(node.id())
+            .and_then(|created_at| get_time_if(node.is_member(), created_at)),
         awaited_by: awaiting_changes.map(|change| change.id.0).collect(),
         endpoints: node.endpoints.direct.clone(),
         relay: node.endpoints.relay,

@@ -111,12 +111,12 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     progress.pending_responses.retain(|response| is_absent(response.node_id));
     // An old key is retired only once the owner's peers have confirmed the new one (R12).
     if kind == ChangeKind::KeyRotation {
-        let is_rotating = |node_id: NodeId| get_known_node(mesh, node_id).rotation == Some(id);
+        let is_rotating = |node_id: NodeId| mesh.get_rotation(node_id) == Some(id);
         let peers = mesh.iter_nodes().filter(|node| {
             node.is_active()
                 && is_absent(node.id())
                 && !is_rotating(node.id())
-                && node.iter_peers().any(is_rotating)
+                && mesh.iter_peers(node.id()).any(is_rotating)
         });
         let responses = peers.map(|node| build_response(node.id(), ResponseKind::Confirmation));
         progress.pending_responses.extend(responses);

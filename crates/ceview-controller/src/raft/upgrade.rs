@@ -18,7 +18,7 @@ impl Replica {
         while self.get_format_version() < FormatVersion::LATEST {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
-                && let Err(error) = self.propose_action(Action::UpgradeToVersion2).await
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion3).await
             {
                 tracing::info!("the upgrade of the mesh failed and will be repeated: {error:#}");
             }

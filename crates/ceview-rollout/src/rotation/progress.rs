@@ -1,29 +1,32 @@
 //! Says how far a rotation is, and which responses it waits for.
 
-use ceview_model::NodeId;
+use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 
-use super::Rotation;
-use crate::node::iter_ids;
-use crate::{ClusterTime, Mesh, Node, PendingResponse, ResponseKind, StepProgress};
+use super::Rotations;
+use crate::common::Common;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
-impl Mesh {
-    pub(crate) fn list_pending_rotation_responses(
-        &self,
-        rotation: &Rotation,
-    ) -> Vec<PendingResponse> {
+impl Rotations {
+    pub fn list_pending_responses(&self, id: ChangeId, common: &Common) -> Vec<PendingResponse> {
+        let (rotation, Common { members, generations, .. }) = (&self.open[&id], common);
         let accept_waves = rotation.accepting.iter().map(|wave| wave.generation);
         let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
         let mut responses: Vec<_> = live_waves
-            .flat_map(|wave| self.list_pending_acks(wave, Some(&self.nodes.reachable)))
+            .flat_map(|wave| generations.list_pending_acks(wave, Some(members.reachable())))
             .collect();
-        responses.extend(self.list_pending_acks(rotation.request, Some(&rotation.generating)));
+        responses
+            .extend(generations.list_pending_acks(rotation.request, Some(&rotation.generating)));
         responses.extend(
-            rotation.switch_waves.iter().flat_map(|&wave| self.list_pending_acks(wave, None)),
+            rotation
+                .switch_waves
+                .iter()
+                .flat_map(|&wave| generations.list_pending_acks(wave, None)),
         );
         // A node that is online is never late for a confirmation: its peer may be the frozen one.
         let build_response = |node_id, kind, since: ClusterTime| {
-            let node: &Node = &self.nodes[node_id];
+            let node: &Node = &members[node_id];
             let late_since = node.replica.is_none().then(|| since.max(node.offline_since));
             PendingResponse { node_id, kind, since, late_since }
         };
@@ -33,10 +36,10 @@ impl Mesh {
         );
         let mut confirmers = RoaringBitmap::new();
         for owner in iter_ids(&rotation.switched) {
-            let switch = self.nodes[owner].key_switch.as_ref().expect("the node is switched");
+            let switch = self.keys.get_phase(owner).get_switch().expect("the node is switched");
             // The owner cannot confirm before its peers have, so it is listed only after them.
             let is_awaited = |&id: &NodeId| {
-                id != owner || switch.unconfirmed.len() == 1 || self.nodes[id].replica.is_none()
+                id != owner || switch.unconfirmed.len() == 1 || members[id].replica.is_none()
             };
             let new_confirmers = iter_ids(&switch.unconfirmed)
                 .filter(is_awaited)
@@ -49,7 +52,8 @@ impl Mesh {
         responses
     }
 
-    pub(crate) fn list_rotation_steps(&self, rotation: &Rotation) -> Vec<StepProgress> {
+    pub fn list_steps(&self, id: ChangeId) -> Vec<StepProgress> {
+        let rotation = &self.open[&id];
         let retired = rotation.retired_count;
         let switched = retired + rotation.switched.len() + rotation.confirmed.len();
         let accepted =

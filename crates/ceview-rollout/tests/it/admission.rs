@@ -37,7 +37,7 @@ fn a_returning_node_replays_400_generations_in_one_update() {
     let ControllerMessage::Update(update) = &output.messages[1] else { panic!("no replay") };
     assert_eq!(update.deltas.len(), 400);
     view.apply_update(update).unwrap();
-    assert_eq!(view, fleet.mesh.project(view.local.id));
+    assert_eq!(view, fleet.mesh.build_view(view.local.id));
 }
 
 #[test]

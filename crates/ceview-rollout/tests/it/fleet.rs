@@ -68,6 +68,7 @@ impl Fleet {
         let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: self.now_ms };
         let mut notices = Vec::new();
         let reply = self.mesh.apply(&Entry { stamp, command }, &mut notices);
+        self.mesh.check_invariants().unwrap();
         for (node_id, notice) in notices {
             if let Notice::Delta { head, delta } = notice {
                 self.unapplied.entry(node_id).or_default().push((head, delta));
@@ -140,7 +141,7 @@ impl Fleet {
     /// Brings a node up from a snapshot, as after an enrollment or a resync.
     pub fn load_snapshot(&mut self, name: &str) {
         let node_id = self.get_id(name);
-        self.views.insert(node_id, self.mesh.project(node_id));
+        self.views.insert(node_id, self.mesh.build_view(node_id));
         self.unapplied.remove(&node_id);
         self.bring_online(name);
     }
@@ -225,7 +226,7 @@ impl Fleet {
                 let unapplied = self.unapplied.remove(&node_id).unwrap_or_default().into_iter();
                 let deltas = unapplied.map(|(head, delta)| (head.generation, delta)).collect();
                 view.apply_update(&Update { from: view.head, to: head, deltas }).unwrap();
-                assert_eq!(*view, self.mesh.project(node_id));
+                assert_eq!(*view, self.mesh.build_view(node_id));
 
                 let Head { epoch, generation, .. } = head;
                 let records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);

@@ -162,7 +162,7 @@ fn old_address_uses_are_recorded_only_between_peers_while_approval_is_awaited() 
     let id = fleet.submit(Action::Renumber(request));
     fleet.run_for(SETTLE);
     let source = fleet.get_id("scanner-1");
-    let peer = fleet.mesh.get_node(source).unwrap().iter_peers().next().unwrap();
+    let peer = fleet.mesh.iter_peers(source).next().unwrap();
     let peers = [peer, fleet.get_id("scanner-2"), ceview_model::NodeId(9999)];
     let uses = peers.map(|peer| OldAddressUse { peer, protocol: 6, port: 443 });
     fleet.report("scanner-1", Report::OldAddressUses(uses.into()));

@@ -54,7 +54,7 @@ fn a_deadline_cuts_off_the_straggler_which_resyncs_only_with_fresh_keys() {
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
 
     let held_keys = vec![ceview_model::IdentityKey(fleet.get_record("scanner-1").keys.active().0)];
-    let request = fleet.mesh.project(fleet.get_id("scanner-1")).key_request.unwrap();
+    let request = fleet.mesh.build_view(fleet.get_id("scanner-1")).key_request.unwrap();
     fleet.report(
         "scanner-1",
         Report::Resync { incarnation: 1, held_keys: held_keys.clone(), offer: None },

@@ -231,7 +231,7 @@ impl State {
             .collect();
         for node in nodes.iter().filter(|node| node.view.head == mesh.head()) {
             if mesh.get_node(node.view.local.id).is_some_and(|node| node.is_active()) {
-                check_projection(node.view, &mesh.project(node.view.local.id))?;
+                check_projection(node.view, &mesh.build_view(node.view.local.id))?;
             }
         }
         oracle.check_nodes(mesh, &nodes)

@@ -89,8 +89,7 @@ impl State {
             }
         }
         for (index, &(slot, peer)) in configuration.peerings.iter().enumerate() {
-            let is_peered =
-                mesh.get_node(to_id(slot)).is_some_and(|node| node.is_peered_with(to_id(peer)));
+            let is_peered = mesh.are_peered(to_id(slot), to_id(peer));
             steps.push((Step::DropPeering(index), budget.peering_drops > 0 && is_peered));
             steps.push((Step::RequestPeering(index), budget.peering_requests > 0 && !is_peered));
         }

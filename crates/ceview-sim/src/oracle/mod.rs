@@ -91,6 +91,7 @@ impl Oracle {
     ) -> Result<Reply> {
         let before = operation.map(|_| mesh.clone());
         let reply = mesh.apply(entry, observer);
+        mesh.check_invariants()?;
         if let (Command::Operate(request), Some(operation), Some(mut before)) =
             (&entry.command, operation, before)
         {

@@ -136,7 +136,7 @@ impl Cluster {
         for node in mesh.iter_nodes().filter(|_| head != previous_head) {
             if node.is_active() {
                 self.projections
-                    .insert((head.epoch, head.generation, node.id()), mesh.project(node.id()));
+                    .insert((head.epoch, head.generation, node.id()), mesh.build_view(node.id()));
             } else if let NodeState::CutOff(CutOffReason::Deadline(id)) = node.get_state(mesh.now())
             {
                 let deadline_ms = self.deadlines_ms.get(&id).copied().unwrap_or(u64::MAX);

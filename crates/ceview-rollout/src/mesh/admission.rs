@@ -40,12 +40,11 @@ impl AdmissionRequest {
         if let Some(head) = self.hello.head.filter(|head| head.epoch > mesh.head().epoch) {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
-        let Some(&node_id) =
-            self.proven_keys.iter().find_map(|key| mesh.nodes.by_identity_key.get(key))
-        else {
+        let keys = mesh.rotations.keys();
+        let Some(node_id) = self.proven_keys.iter().find_map(|key| keys.find_owner(key)) else {
             return self.admit_unknown_key(mesh);
         };
-        let node = &mesh.nodes[node_id];
+        let node = &mesh.common.members[node_id];
         if !node.is_member() {
             return Admission::Reject(Rejection::Revoked);
         }
@@ -57,12 +56,13 @@ impl AdmissionRequest {
         let replay_from =
             head.filter(|head| head.generation >= node.acked.max(node.snapshot_generation));
         let awaits_snapshot = node.acked < node.snapshot_generation;
-        let has_all_keys = node.iter_identity_keys().all(|key| self.proven_keys.contains(&key));
+        let has_all_keys =
+            keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key));
         if node.is_active() && has_all_keys && (replay_from.is_some() || awaits_snapshot) {
             return self.accept(mesh, node, replay_from, replica);
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
-            (false, ..) => (ResyncReason::CutOff, node.key_request),
+            (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),
         };
@@ -83,7 +83,7 @@ impl AdmissionRequest {
         };
         // Checking here keeps clients without a valid token from writing to the log.
         let token_hash = TokenHash::from_secret(&request.token_secret);
-        if let Err(refusal) = mesh.authenticate(token_hash, mesh.clock.unix_ms()) {
+        if let Err(refusal) = mesh.authenticate(token_hash, mesh.common.clock.unix_ms()) {
             return Admission::Reject(refusal.into());
         }
         let keys = PublicKeys { wireguard: request.wireguard_key, identity: self.proven_keys[0] };
@@ -102,20 +102,21 @@ impl AdmissionRequest {
         output.messages.push(ControllerMessage::Welcome {
             node_id: node.id(),
             incarnation: node.incarnation,
-            peering_idle_timeout: mesh.settings.peering_idle_timeout,
+            peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
         });
         let mut required_ack = mesh.head().generation;
-        let version = mesh.endpoints_version;
+        let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();
         if let Some(from) = replay_from {
-            let update = mesh.replay(node.id(), from);
+            let update = mesh.common.generations.build_update(node.id(), from);
             required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
-            let endpoints = node.iter_peers().map(|peer| (peer, &mesh.nodes[peer].endpoints));
+            let endpoints =
+                mesh.iter_peers(node.id()).map(|peer| (peer, &mesh.common.members[peer].endpoints));
             let changed = endpoints.filter(|(_, it)| it.version > self.hello.endpoints_version);
             peers.extend(changed.map(|(peer, endpoints)| (peer, endpoints.clone())));
         } else {
-            output.messages.push(ControllerMessage::Snapshot(Box::new(mesh.project(node.id()))));
+            output.messages.push(ControllerMessage::Snapshot(Box::new(mesh.build_view(node.id()))));
         }
         output.messages.push(ControllerMessage::Endpoints { version, peers });
         if self.hello.cluster_version < mesh.cluster.version {
@@ -130,7 +131,7 @@ impl AdmissionRequest {
 /// Returns whether this replica has reached `head`, and by the same history where it can tell.
 fn is_compatible(mesh: &Mesh, head: Head) -> bool {
     head.generation <= mesh.head().generation
-        && mesh.log.get_hash(head.generation).is_none_or(|hash| hash == head.hash)
+        && mesh.common.generations.get_hash(head.generation).is_none_or(|hash| hash == head.hash)
 }
 
 impl From<&KeyOffer> for PublicKeys {

@@ -9,10 +9,8 @@ use smol_str::SmolStr;
 
 use crate::address_pool::validate_host;
 use crate::generations::Draft;
-use crate::node::Membership;
-use crate::{
-    Enrollment, EventKind, FormatVersion, Mesh, Node, Observer, Refusal, Reservation, TokenScope,
-};
+use crate::membership::Membership;
+use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
 
 const MAX_TAG_COUNT: usize = 64;
 
@@ -25,7 +23,7 @@ struct NamedNodes {
 }
 
 /// Validates `identity` and returns its canonical form.
-pub(crate) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusal> {
+pub(super) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusal> {
     let mut identity =
         Identity { name: identity.name.to_ascii_lowercase().into(), ..identity.clone() };
     identity.tags.sort();
@@ -35,7 +33,7 @@ pub(crate) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusa
     Ok(identity)
 }
 
-pub(crate) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
+pub(super) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
     if tags.len() > MAX_TAG_COUNT {
         return Err(Refusal::invalid(format!(
             "{} tags exceed the limit of {MAX_TAG_COUNT}",
@@ -49,7 +47,7 @@ pub(crate) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> R
 impl Mesh {
     /// Reserves the rows that name no existing node, and returns their count. Importing the same
     /// file again changes nothing.
-    pub(crate) fn import_inventory(
+    pub(super) fn import_inventory(
         &mut self,
         reservations: &[Reservation],
     ) -> Result<usize, Refusal> {
@@ -60,7 +58,7 @@ impl Mesh {
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
             let Ok(node) = staged.find_node(&identity.name) else {
-                staged.reserve(identity, *address, &excluded)?;
+                staged.reserve_node(identity, *address, &excluded)?;
                 added_count += 1;
                 continue;
             };
@@ -83,9 +81,9 @@ impl Mesh {
     }
 
     fn list_named_nodes(&self) -> NamedNodes {
-        let queued = self.policies.queue.iter().filter_map(|queued| queued.policy.as_ref());
+        let queued = self.policies.queue().iter().filter_map(|queued| queued.policy.as_ref());
         let rules =
-            queued.chain([&self.policies.current]).flat_map(|policy| policy.rules.as_slice());
+            queued.chain([self.policies.current()]).flat_map(|policy| policy.rules.as_slice());
         let mut named = NamedNodes::default();
         for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
             match selector {
@@ -101,7 +99,7 @@ impl Mesh {
 
     /// Adds a reserved node with `requested` or a free address. During a renumber of the whole
     /// mesh, it gets an address in each range.
-    fn reserve(
+    fn reserve_node(
         &mut self,
         identity: Identity,
         requested: Option<Ipv4Addr>,
@@ -112,7 +110,7 @@ impl Mesh {
             Some(address) => {
                 validate_host(range, address, &identity.name)?;
                 if let Some(owner) = self.addresses.get_owner(address) {
-                    let (name, owner) = (&identity.name, self.nodes[owner].name());
+                    let (name, owner) = (&identity.name, self.common.members[owner].name());
                     return Err(Refusal::conflict(format!(
                         "address {address} of {name} belongs to {owner}"
                     )));
@@ -123,28 +121,20 @@ impl Mesh {
         };
         let mut addresses = Addresses::Single(address);
         if let Some(renumber) = self.renumber.as_mut().filter(|renumber| renumber.is_moving_all()) {
-            let plan = Arc::make_mut(&mut renumber.plan);
-            let old = match plan
-                .find_counterpart(address)
-                .filter(|&old| self.addresses.get_owner(old).is_none())
-            {
-                Some(old) => old,
-                None => self.addresses.find_free(plan.old_range, excluded)?,
-            };
-            plan.insert(old, address);
+            let old = renumber.add_move_to(address, &mut self.addresses, excluded)?;
             addresses = Addresses::Accepting { old, new: address };
         }
         Ok(self.insert_reserved(Arc::new(identity), addresses))
     }
 
     fn insert_reserved(&mut self, identity: Arc<Identity>, mut addresses: Addresses) -> NodeId {
-        let id = self.nodes.get_next_id();
+        let id = self.common.members.get_next_id();
         addresses.iter().for_each(|address| self.addresses.assign(address, id));
         if let Some(renumber) = &mut self.renumber {
-            addresses = renumber.join(id, addresses);
+            addresses = renumber.add_node(id, addresses);
         }
         let keys = Keys::Single(WireguardKey([0; 32]));
-        self.nodes.insert(Node::new_reserved(NodeRecord {
+        self.common.insert_node(Node::new_reserved(NodeRecord {
             id,
             identity,
             addresses,
@@ -154,7 +144,7 @@ impl Mesh {
         id
     }
 
-    pub(crate) fn enroll(
+    pub(super) fn enroll_nodes(
         &mut self,
         enrollments: &[Enrollment],
         observer: &mut dyn Observer,
@@ -162,20 +152,20 @@ impl Mesh {
         let named = self.list_named_nodes();
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
-            if let Some(&node_id) = self.nodes.by_identity_key.get(&enrollment.keys.identity) {
+            if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {
                 return Ok(node_id);
             }
-            if !self.nodes.are_keys_unused(&enrollment.keys) {
+            if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
             let node_id = self.claim_name(enrollment, &named, observer)?;
-            self.activate(node_id, enrollment, observer);
-            draft.record(&self.nodes[node_id].record);
+            self.activate_node(node_id, enrollment, observer);
+            draft.add_to_hash(&self.common.members[node_id].record);
             Ok(node_id)
         };
         let results = enrollments.iter().map(&mut enroll).collect();
         if !draft.is_empty() {
-            self.emit(draft, observer);
+            self.common.publish(draft, observer);
             self.prepeering.request(self.now());
         }
         results
@@ -189,7 +179,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<NodeId, Refusal> {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
-        let mut token = self.authenticate(hash, self.clock.unix_ms())?.clone();
+        let mut token = self.authenticate(hash, self.common.clock.unix_ms())?.clone();
         let node_id = match &mut token.scope {
             TokenScope::Enroll { tags, user, remaining_uses } => {
                 *remaining_uses = remaining_uses.map(|count| count - 1);
@@ -197,14 +187,14 @@ impl Mesh {
                     Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
                 let identity = normalize_identity(&identity)?;
                 match self.find_node(name) {
-                    Ok(node) => validate_claim(node, &identity, self.version)?,
+                    Ok(node) => validate_claim(node, &identity)?,
                     Err(_) if named.names.contains(&identity.name) => {
                         let message = format!("the policy names {name}, a node that was removed");
                         return Err(Refusal::conflict(message).with_help(
                             "reserve the name with `ceview inventory import`, or edit the policy",
                         ));
                     }
-                    Err(_) => self.reserve(identity, None, &named.addresses)?,
+                    Err(_) => self.reserve_node(identity, None, &named.addresses)?,
                 }
             }
             TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
@@ -232,31 +222,30 @@ impl Mesh {
                 return Err(Refusal::invalid("an operator token cannot enroll nodes"));
             }
         };
-        self.tokens.insert(hash, token);
+        self.tokens.update(hash, token);
         Ok(node_id)
     }
 
-    fn activate(&mut self, node_id: NodeId, enrollment: &Enrollment, observer: &mut dyn Observer) {
-        self.nodes.set_keys(node_id, enrollment.keys, None);
-        let node = &mut self.nodes[node_id];
-        node.membership = Membership::Active;
-        node.record.keys = Keys::Single(enrollment.keys.wireguard);
-        node.keys_created_at = self.clock.now();
+    fn activate_node(
+        &mut self,
+        node_id: NodeId,
+        enrollment: &Enrollment,
+        observer: &mut dyn Observer,
+    ) {
+        let mut addresses = self.common.members[node_id].record.addresses;
         if let Some(renumber) = &mut self.renumber {
-            node.record.addresses = renumber.join(node_id, node.record.addresses);
+            addresses = renumber.add_node(node_id, addresses);
         }
-        self.start_incarnation(node_id, observer);
+        self.rotations.insert_node(node_id, enrollment.keys, self.now());
+        self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses);
+        self.common.start_incarnation(node_id, observer);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
         self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);
     }
 }
 
 /// Checks that a token which grants `granted` may enroll as the existing `node`.
-fn validate_claim(
-    node: &Node,
-    granted: &Identity,
-    version: FormatVersion,
-) -> Result<NodeId, Refusal> {
+fn validate_claim(node: &Node, granted: &Identity) -> Result<NodeId, Refusal> {
     let (name, reserved) = (node.name(), &node.record.identity);
     if node.membership != Membership::Reserved {
         return Err(Refusal::conflict(format!("a node named {name} is already enrolled"))
@@ -264,15 +253,10 @@ fn validate_claim(
                 "to replace it, use a token from `ceview token create --replace {name}`"
             )));
     }
-    // Version 1 lets a token claim a reservation that has further tags.
-    let are_tags_granted = granted.tags == reserved.tags
-        || version == FormatVersion::V1
-            && !granted.tags.is_empty()
-            && granted.tags.iter().all(|tag| reserved.tags.contains(tag));
     // Rules ignore the user of a tagged node.
     let is_user_granted =
         granted.user == reserved.user || granted.user.is_none() && !granted.tags.is_empty();
-    if !are_tags_granted || !is_user_granted {
+    if granted.tags != reserved.tags || !is_user_granted {
         // The reservation's attributes stay private, because the token does not grant them.
         let user =
             granted.user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();

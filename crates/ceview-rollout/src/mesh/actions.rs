@@ -6,32 +6,23 @@ use std::sync::Arc;
 
 use ceview_model::ChangeId;
 use ceview_model::control::ClusterInfo;
-use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::Notice;
-use crate::events::{format_quantity, push_bounded};
-use crate::{Action, ChangeKind, EventKind, Mesh, Observer, Refusal, Request, TokenScope};
-
-const MAX_REQUEST_COUNT: usize = 20_000;
-
-type Outcome = Result<Option<ChangeId>, Refusal>;
-
-/// The outcomes of the most recent requests that were accepted, or ended by [`Action::Refuse`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RequestCache {
-    outcomes: imbl::OrdMap<u128, Outcome>,
-    order: imbl::Vector<u128>,
-}
+use crate::events::format_quantity;
+use crate::requests::Outcome;
+use crate::settings::validate_settings;
+use crate::{
+    Action, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings, TokenScope,
+};
 
 impl Mesh {
     /// Returns the outcome of the request with `idempotency_key`, if it is final.
     /// A retry checks this before it validates, because its first attempt changed the state.
     pub fn get_request_outcome(&self, idempotency_key: u128) -> Option<Outcome> {
-        self.requests.outcomes.get(&idempotency_key).cloned()
+        self.requests.get(idempotency_key).cloned()
     }
 
-    pub(crate) fn apply_request(
+    pub(super) fn apply_request(
         &mut self,
         request: &Request,
         observer: &mut dyn Observer,
@@ -44,10 +35,7 @@ impl Mesh {
         if outcome.is_err() && !matches!(request.action, Action::Refuse(_)) {
             return outcome;
         }
-        self.requests.outcomes.insert(key, outcome.clone());
-        if let Some(evicted) = push_bounded(&mut self.requests.order, key, MAX_REQUEST_COUNT) {
-            self.requests.outcomes.remove(&evicted);
-        }
+        self.requests.insert(key, outcome.clone());
         outcome
     }
 
@@ -92,16 +80,17 @@ impl Mesh {
             }
             Action::SetSettings(settings) => (None, self.set_settings(settings)?),
             Action::ReplaceSettings { expected, settings } => {
-                if **expected != *self.settings {
+                if **expected != *self.common.settings {
                     return Err(Refusal::conflict("the settings were changed concurrently"));
                 }
                 (None, self.set_settings(settings)?)
             }
-            Action::UpgradeToVersion2 => {
-                if !self.upgrade_to_version_2() {
+            Action::UpgradeToVersion2 => return Ok(None),
+            Action::UpgradeToVersion3 => {
+                if !self.upgrade_to_version_3() {
                     return Ok(None);
                 }
-                (None, "upgrade the mesh state to version 2".into())
+                (None, "upgrade the mesh state to version 3".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
@@ -114,8 +103,7 @@ impl Mesh {
                 (Some(*id), format!("approve retiring the old addresses of change {id}"))
             }
             Action::ApproveCutOff(id) => {
-                self.get_open_change(*id)?;
-                self.changes.get_mut(*id).is_cut_off_approved = true;
+                self.changes.approve_cut_off(*id)?;
                 (Some(*id), format!("approve the cut-offs at the deadline of change {id}"))
             }
             Action::ConfirmDown(name) => {
@@ -131,12 +119,20 @@ impl Mesh {
                 (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
             }
             Action::RevokeToken(id) => {
-                self.revoke_token(id)?;
+                self.tokens.revoke(id, self.common.clock.unix_ms())?;
                 (None, format!("revoke token {id}"))
             }
         };
-        self.log_event(EventKind::Audit { actor: actor.clone() }, change, None, message);
+        self.log_event(EventKind::Audit { actor: actor.clone() }, change, message);
         Ok(change)
+    }
+
+    /// Returns the message for the audit log.
+    fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
+        validate_settings(settings)?;
+        let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
+        self.prepeering.request(self.now());
+        Ok(settings.describe_edit(&previous))
     }
 
     /// Returns whether the description changed.
@@ -146,16 +142,16 @@ impl Mesh {
             return false;
         }
         // The wall clock keeps versions increasing across a restore from an old backup.
-        cluster.version = (cluster.version + 1).max(self.clock.unix_ms());
+        cluster.version = (cluster.version + 1).max(self.common.clock.unix_ms());
         self.cluster = Arc::new(cluster);
-        for node in self.nodes.iter().filter(|node| node.is_member()) {
+        for node in self.common.members.iter().filter(|node| node.is_member()) {
             observer.notify(node.id(), Notice::Cluster(self.cluster.clone()));
         }
         true
     }
 
     fn abort_change(&mut self, id: ChangeId, observer: &mut dyn Observer) -> Result<(), Refusal> {
-        let change = self.get_open_change(id)?;
+        let change = self.changes.find_open(id)?;
         if change.is_aborting {
             return Ok(());
         }

@@ -1,0 +1,74 @@
+//! The parts of the state that every kind of transition reads.
+
+use std::sync::Arc;
+
+use ceview_model::{Generation, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+use crate::generations::{Draft, GenerationLog};
+use crate::membership::Members;
+use crate::peering::Peerings;
+use crate::{ClusterTime, FormatVersion, InvariantError, Node, Observer, Settings};
+
+/// A transition gets a shared reference to this, and returns a [`Draft`] for [`Common::publish`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Common {
+    /// Stored in front of the state, because it selects the encoding.
+    #[serde(skip)]
+    pub version: FormatVersion,
+    pub clock: Clock,
+    pub settings: Arc<Settings>,
+    pub members: Members,
+    pub peerings: Peerings,
+    pub generations: GenerationLog,
+}
+
+impl Common {
+    pub fn now(&self) -> ClusterTime {
+        self.clock.now()
+    }
+
+    /// Applies the record edits of `draft`, and appends it as the next generation.
+    pub fn publish(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
+        draft.iter_record_edits().for_each(|operation| self.members.edit_record(operation));
+        self.generations.append(draft, &self.members, self.clock.now(), observer)
+    }
+
+    pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {
+        if !draft.is_empty() {
+            self.publish(draft, observer);
+        }
+    }
+
+    /// Returns whether every reachable node that `generation` affects has acknowledged it.
+    pub fn is_enforced(&self, generation: Generation) -> bool {
+        self.generations.get_pending(generation).is_disjoint(self.members.reachable())
+    }
+
+    pub fn insert_node(&mut self, node: Node) {
+        self.peerings.insert_node(node.id());
+        self.generations.insert_node(node.id());
+        self.members.insert(node);
+    }
+
+    /// Deletes the removed node `node_id`, which has no peering.
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.peerings.delete_node(node_id);
+        self.generations.delete_node(node_id);
+        self.members.delete(node_id);
+    }
+
+    /// Requires `node_id` to load a snapshot of the next generation or a later one. Its backlog
+    /// stays, so that gates keep waiting for it until it has acknowledged that snapshot.
+    pub fn start_incarnation(&mut self, node_id: NodeId, observer: &mut dyn Observer) {
+        let (generation, now) = (self.generations.get_next_generation(), self.now());
+        self.members.start_incarnation(node_id, generation, now, &self.settings, observer);
+    }
+
+    pub fn check_invariants(&self) -> Result<(), InvariantError> {
+        self.members.check_invariants(self.now(), self.version)?;
+        self.peerings.check_invariants(&self.members)?;
+        self.generations.check_invariants(&self.members)
+    }
+}

@@ -1,0 +1,96 @@
+//! The content of a generation while it is being built.
+
+use ceview_model::encoding::Encoding;
+use ceview_model::{Delta, NodeId, Operation};
+use serde::Serialize;
+use smallvec::{SmallVec, smallvec};
+
+use crate::peering::Peerings;
+
+type Recipients = SmallVec<[NodeId; 2]>;
+
+/// The content of the next generation.
+#[derive(Default)]
+pub(crate) struct Draft {
+    operations: Vec<Operation>,
+    /// Each recipient of an operation, with the operation's index.
+    deliveries: Vec<(NodeId, u32)>,
+    /// The indexes of the operations that edit a record.
+    record_edits: Vec<u32>,
+    shared: Vec<(Operation, Vec<NodeId>)>,
+    /// What the history hash covers: each operation once, however many nodes receive it.
+    pub(super) content: Vec<u8>,
+}
+
+impl Draft {
+    pub fn is_empty(&self) -> bool {
+        self.content.is_empty()
+    }
+
+    pub fn send(&mut self, node_id: NodeId, operation: Operation) {
+        self.add_to_hash(&(node_id, &operation));
+        let index = self.store_operation(operation);
+        self.deliveries.push((node_id, index));
+    }
+
+    /// Sends one allocation to all of `node_ids`. A node may be in only one such group.
+    pub fn send_shared(&mut self, node_ids: Vec<NodeId>, operation: Operation) {
+        self.add_to_hash(&(&node_ids, &operation));
+        self.shared.push((operation, node_ids));
+    }
+
+    /// Edits a node's record when the draft is published, and sends the edit to that node and its
+    /// peers.
+    pub fn edit_record(&mut self, peerings: &Peerings, operation: Operation) {
+        let node_id = operation.get_node_id().expect("a record edit names its node");
+        self.add_to_hash(&operation);
+        let index = self.store_operation(operation);
+        self.record_edits.push(index);
+        let recipients = peerings.iter_peers(node_id).chain([node_id]);
+        self.deliveries.extend(recipients.map(|recipient| (recipient, index)));
+    }
+
+    pub fn iter_record_edits(&self) -> impl Iterator<Item = &Operation> {
+        self.record_edits.iter().map(|&index| &self.operations[index as usize])
+    }
+
+    /// Makes the history hash depend on `value`.
+    pub fn add_to_hash(&mut self, value: &impl Serialize) {
+        // This encoding omits added fields, so every release computes the same hash.
+        Encoding::V1.encode_into(value, &mut self.content);
+    }
+
+    /// Stores `operation` once, and returns the index by which recipients refer to it.
+    fn store_operation(&mut self, operation: Operation) -> u32 {
+        self.operations.push(operation);
+        self.operations.len() as u32 - 1
+    }
+
+    /// Groups the recipients by delta, in an order that is the same on every replica. A delta is
+    /// built only when the iterator reaches it, so the first nodes need not wait for the last.
+    pub(super) fn into_groups(mut self) -> impl Iterator<Item = (Delta, Recipients)> {
+        let mut is_individual = Vec::new();
+        for &(NodeId(id), _) in self.deliveries.iter().take_while(|_| !self.shared.is_empty()) {
+            is_individual.resize(is_individual.len().max(id as usize + 1), false);
+            is_individual[id as usize] = true;
+        }
+        let mut groups = Vec::new();
+        for (operation, mut node_ids) in std::mem::take(&mut self.shared) {
+            let index = self.store_operation(operation.clone());
+            let merged =
+                node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true));
+            self.deliveries.extend(merged.map(|node_id| (node_id, index)));
+            groups.push((Delta::from([operation]), node_ids.into()));
+        }
+        // The sort is stable, so each recipient's operations stay in order.
+        radsort::sort_by_key(&mut self.deliveries, |&(node_id, _)| node_id.0);
+        let mut start = 0;
+        groups.into_iter().chain(std::iter::from_fn(move || {
+            let chunk =
+                self.deliveries[start..].chunk_by(|first, second| first.0 == second.0).next()?;
+            start += chunk.len();
+            let delta = chunk.iter().map(|&(_, index)| self.operations[index as usize].clone());
+            Some((delta.collect(), smallvec![chunk[0].0]))
+        }))
+    }
+}

@@ -1,0 +1,275 @@
+//! The nodes of the mesh: their records, their membership, their leases and their presence.
+
+mod leases;
+mod node;
+mod presence;
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::sync::Arc;
+
+use ceview_model::control::NodeStatus;
+use ceview_model::{Addresses, Endpoints, Generation, Keys, NodeId, Operation, WireguardKey};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+pub(crate) use self::node::Membership;
+pub use self::node::{CutOffReason, Lease, Node, NodeState};
+use self::presence::ReplicaPresence;
+use crate::invariant::ensure;
+use crate::node_map::NodeMap;
+use crate::{
+    ClusterTime, FormatVersion, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings,
+};
+
+/// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
+const EPOCH_COUNTER_STEP: u64 = 1 << 32;
+
+pub(crate) type Replicas = BTreeMap<ReplicaId, ReplicaPresence>;
+
+/// Only this type writes to a [`Node`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// An ID is never reused, because an offline peer may still hold it.
+    nodes: NodeMap<Node>,
+    replicas: Replicas,
+    endpoints_version: u64,
+    /// The nodes that are not removed.
+    by_name: imbl::OrdMap<SmolStr, NodeId>,
+    /// The nodes for which [`Node::is_active`] holds.
+    active: RoaringBitmap,
+    /// The nodes for which [`Node::is_reachable`] holds.
+    reachable: RoaringBitmap,
+    /// No lease of a reachable node expires before this time.
+    #[serde(skip)]
+    min_lease_expiry: ClusterTime,
+}
+
+impl Members {
+    pub fn from_parts(
+        nodes: NodeMap<Node>,
+        replicas: Replicas,
+        endpoints_version: u64,
+        by_name: imbl::OrdMap<SmolStr, NodeId>,
+        reachable: RoaringBitmap,
+    ) -> Self {
+        let active = nodes.values().filter(|it| it.is_active()).map(|it| it.id().0).collect();
+        Self { nodes, replicas, endpoints_version, by_name, active, reachable, ..Self::default() }
+    }
+
+    /// Returns `None` also for a removed node that has been deleted.
+    pub fn get(&self, node_id: NodeId) -> Option<&Node> {
+        self.nodes.get(node_id)
+    }
+
+    /// Looks a node up by name, in any letter case.
+    pub fn find(&self, name: &str) -> Result<&Node, Refusal> {
+        let node_id = self.by_name.get(name.to_ascii_lowercase().as_str());
+        node_id.map(|&node_id| &self.nodes[node_id]).ok_or_else(|| {
+            Refusal::not_found(format!("no node is named {name:?}"))
+                .with_help("`ceview node list` prints the names")
+        })
+    }
+
+    pub fn get_next_id(&self) -> NodeId {
+        self.nodes.get_next_id()
+    }
+
+    /// Iterates over the nodes that are not removed.
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.iter_all().filter(|node| node.membership != Membership::Removed)
+    }
+
+    pub fn iter_removed(&self) -> impl Iterator<Item = &Node> {
+        self.iter_all().filter(|node| node.membership == Membership::Removed)
+    }
+
+    pub fn iter_all(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
+        self.iter().filter(|node| predicate(node)).map(Node::id).collect()
+    }
+
+    pub fn by_name(&self) -> &imbl::OrdMap<SmolStr, NodeId> {
+        &self.by_name
+    }
+
+    pub fn active(&self) -> &RoaringBitmap {
+        &self.active
+    }
+
+    pub fn reachable(&self) -> &RoaringBitmap {
+        &self.reachable
+    }
+
+    pub fn endpoints_version(&self) -> u64 {
+        self.endpoints_version
+    }
+
+    pub fn insert(&mut self, node: Node) {
+        assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
+        self.by_name.insert(node.name().clone(), node.id());
+        self.nodes.insert(node.id(), node);
+    }
+
+    /// The node with the highest ID is never deleted, because the next ID derives from it.
+    pub fn is_deletable(&self, node_id: NodeId) -> bool {
+        self.nodes[node_id].membership == Membership::Removed
+            && node_id.0 + 1 < self.get_next_id().0
+    }
+
+    pub fn delete(&mut self, node_id: NodeId) {
+        assert!(self.is_deletable(node_id), "node_id={node_id} must not be deleted");
+        self.nodes.remove(node_id);
+    }
+
+    pub fn edit_record(&mut self, operation: &Operation) {
+        let node_id = operation.get_node_id().expect("a record edit names its node");
+        operation.edit_record(&mut self.nodes[node_id].record);
+    }
+
+    /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
+    pub fn enroll(&mut self, node_id: NodeId, key: WireguardKey, addresses: Addresses) {
+        let record = &mut self.nodes[node_id].record;
+        (record.keys, record.addresses) = (Keys::Single(key), addresses);
+        self.activate(node_id);
+    }
+
+    pub fn activate(&mut self, node_id: NodeId) {
+        self.nodes[node_id].membership = Membership::Active;
+        self.active.insert(node_id.0);
+    }
+
+    pub fn deactivate(
+        &mut self,
+        node_id: NodeId,
+        membership: Membership,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        (node.membership, node.status) = (membership, NodeStatus::default());
+        if membership == Membership::Removed {
+            self.by_name.remove(node.name());
+            // An enrollment of its key that is retried, or commits a second time, must find the
+            // node and not create another.
+            node.cut_off_at = now + settings.offline_deadline;
+        }
+        self.active.remove(node_id.0);
+        self.set_presence(node_id, None, now, observer);
+        observer.notify(node_id, Notice::Readmit);
+    }
+
+    pub fn start_incarnation(
+        &mut self,
+        node_id: NodeId,
+        snapshot_generation: Generation,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        let duration = settings.get_lease_duration(&node.record.identity);
+        node.incarnation += 1;
+        node.snapshot_generation = snapshot_generation;
+        node.cut_off_at = node.cut_off_at.max(now + duration);
+        node.offline_since = now;
+        observer.notify(node_id, Notice::Readmit);
+    }
+
+    /// Makes every member load a snapshot of `snapshot_generation` or a later one (R21).
+    pub fn start_recovery_epoch(
+        &mut self,
+        snapshot_generation: Generation,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        self.endpoints_version += EPOCH_COUNTER_STEP;
+        for node_id in self.list_ids(Node::is_member) {
+            // The lost history may have granted any node a lease a moment ago.
+            self.nodes[node_id].lease.epoch += EPOCH_COUNTER_STEP;
+            self.extend_lease(node_id, now, settings);
+            self.set_presence(node_id, None, now, observer);
+            self.start_incarnation(node_id, snapshot_generation, now, settings, observer);
+        }
+    }
+
+    pub fn set_acked(&mut self, node_id: NodeId, generation: Generation) {
+        self.nodes[node_id].acked = generation;
+    }
+
+    pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {
+        self.nodes[node_id].status = status;
+    }
+
+    /// Stores `endpoints` under the next version, and returns them.
+    pub fn set_endpoints(&mut self, node_id: NodeId, endpoints: Endpoints) -> Arc<Endpoints> {
+        self.endpoints_version += 1;
+        let endpoints = Arc::new(Endpoints { version: self.endpoints_version, ..endpoints });
+        self.nodes[node_id].endpoints = endpoints.clone();
+        endpoints
+    }
+
+    /// Call after a change to the membership, replica or lease of `node_id`.
+    fn refresh_reachable(&mut self, node_id: NodeId, now: ClusterTime) {
+        let node = &self.nodes[node_id];
+        if node.is_reachable(now) {
+            self.reachable.insert(node_id.0);
+            self.min_lease_expiry = self.min_lease_expiry.min(node.lease.expires_at);
+        } else {
+            self.reachable.remove(node_id.0);
+        }
+    }
+
+    pub fn check_invariants(
+        &self,
+        now: ClusterTime,
+        version: FormatVersion,
+    ) -> Result<(), InvariantError> {
+        for (id, node) in self.nodes.iter() {
+            ensure!(node.id() == id, "node_id={id} holds the record of node {}", node.id());
+            let is_named = self.by_name.get(node.name()) == Some(&id);
+            let is_removed = node.membership == Membership::Removed;
+            ensure!(is_named != is_removed, "by_name is wrong for node_id={id}");
+            ensure!(
+                self.active.contains(id.0) == node.is_active(),
+                "active is wrong for node_id={id}"
+            );
+            let may_be_stale = version.keeps_expired_lease_reachable() && !node.is_leased(now);
+            ensure!(
+                self.reachable.contains(id.0) == node.is_reachable(now) || may_be_stale,
+                "reachable is wrong for node_id={id}"
+            );
+            ensure!(
+                node.replica.is_none_or(|it| node.is_active() && self.replicas.contains_key(&it)),
+                "node_id={id} is inactive or on an unknown replica, and counts as connected"
+            );
+        }
+        ensure!(self.by_name.len() == self.iter().count(), "by_name has a deleted node");
+        let active_count = self.iter().filter(|node| node.is_active()).count() as u64;
+        ensure!(self.active.len() == active_count, "active has a deleted node");
+        ensure!(self.reachable.is_subset(&self.active), "reachable has an inactive node");
+        for (replica, node_count) in self.iter_replica_loads() {
+            let expected = self.iter().filter(|node| node.replica == Some(replica)).count() as u32;
+            ensure!(
+                node_count == expected,
+                "{replica:?} has node_count={node_count}, not {expected}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Panics for a deleted node. Use [`Members::get`] for an ID that can outlive its node.
+impl Index<NodeId> for Members {
+    type Output = Node;
+
+    fn index(&self, node_id: NodeId) -> &Node {
+        &self.nodes[node_id]
+    }
+}

@@ -1,0 +1,98 @@
+//! Leases (R17, R19), and which replica has heard from each node.
+
+use std::time::Duration;
+
+use ceview_model::control::LeaseGrant;
+use ceview_model::{Generation, Head, NodeId};
+
+use super::Members;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Gate, Notice, Observer, Settings};
+
+/// A node's clock may run this much slower than a controller's: 1 part in 100.
+const DRIFT_DIVISOR: u32 = 100;
+/// Covers rounding to milliseconds and packets that are in flight at expiry.
+const FIXED_MARGIN: Duration = Duration::from_millis(500);
+
+impl Members {
+    /// Records that `node_id` may forward for a whole lease from now, and returns that duration.
+    pub(super) fn extend_lease(
+        &mut self,
+        node_id: NodeId,
+        now: ClusterTime,
+        settings: &Settings,
+    ) -> Duration {
+        let node = &mut self.nodes[node_id];
+        let duration = settings.get_lease_duration(&node.record.identity);
+        let expires_at = now + duration + duration / DRIFT_DIVISOR + FIXED_MARGIN;
+        node.lease.epoch += 1;
+        node.lease.is_released = false;
+        node.lease.expires_at = node.lease.expires_at.max(expires_at);
+        node.cut_off_at = node.lease.expires_at;
+        self.refresh_reachable(node_id, now);
+        duration
+    }
+
+    pub fn grant_lease(
+        &mut self,
+        node_id: NodeId,
+        request_id: u64,
+        head: Head,
+        now: ClusterTime,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) {
+        let duration = self.extend_lease(node_id, now, settings);
+        let node = &self.nodes[node_id];
+        let mut tags = node.record.identity.tags.iter();
+        let grant = LeaseGrant {
+            request_id,
+            epoch: node.lease.epoch,
+            generation: if Gate::LeaseGeneration.is_removed() {
+                Generation(0)
+            } else {
+                head.generation
+            },
+            duration,
+            allows_offline_start: tags.any(|tag| settings.offline_start_tags.contains(tag)),
+        };
+        observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
+    }
+
+    /// Releases only the newest lease: a late release must not end that of a restarted node.
+    pub fn release_lease(&mut self, node_id: NodeId, epoch: u64, observer: &mut dyn Observer) {
+        if self.nodes[node_id].lease.epoch == epoch {
+            self.end_lease(node_id);
+        }
+        observer.notify(node_id, Notice::LeaseReleased);
+    }
+
+    /// Records that `node_id` is known to have stopped forwarding.
+    pub fn end_lease(&mut self, node_id: NodeId) {
+        self.nodes[node_id].lease.is_released = true;
+        self.reachable.remove(node_id.0);
+    }
+
+    /// Takes the nodes whose leases have expired out of the reachable set.
+    pub fn expire_reachable(&mut self, now: ClusterTime) {
+        if now >= self.min_lease_expiry {
+            self.min_lease_expiry = ClusterTime(u64::MAX);
+            iter_ids(&self.reachable.clone()).for_each(|id| self.refresh_reachable(id, now));
+        }
+    }
+
+    /// Returns whether `node_id` may be forwarding at `now`. A deleted node is not.
+    pub fn is_leased(&self, node_id: NodeId, now: ClusterTime) -> bool {
+        self.get(node_id).is_some_and(|node| node.is_leased(now))
+    }
+
+    /// Returns whether `node_id` may be forwarding under a generation before `generation`.
+    pub fn may_enforce_older(
+        &self,
+        node_id: NodeId,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
+        self.get(node_id).is_some_and(|node| node.acked < generation && node.is_leased(now))
+    }
+}

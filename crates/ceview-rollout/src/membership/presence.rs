@@ -1,0 +1,80 @@
+//! Which replica has heard from each node.
+
+use std::time::Duration;
+
+use ceview_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Members, Replicas};
+use crate::{ClusterTime, Notice, Observer, ReplicaId};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaPresence {
+    last_report_at: ClusterTime,
+    last_sequence: u64,
+    node_count: u32,
+}
+
+impl Members {
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    /// Iterates over the replicas that are reporting, with the number of nodes on each.
+    pub fn iter_replica_loads(&self) -> impl Iterator<Item = (ReplicaId, u32)> {
+        self.replicas.iter().map(|(&replica, presence)| (replica, presence.node_count))
+    }
+
+    /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
+    pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
+        let presence = self.replicas.entry(replica).or_default();
+        presence.last_report_at = now;
+        presence.last_sequence = presence.last_sequence.max(sequence);
+        presence.last_sequence == sequence
+    }
+
+    pub fn set_presence(
+        &mut self,
+        node_id: NodeId,
+        replica: Option<ReplicaId>,
+        now: ClusterTime,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        let previous = std::mem::replace(&mut node.replica, replica);
+        if previous == replica {
+            return;
+        }
+        if replica.is_none() {
+            node.offline_since = now;
+        }
+        for (replica, increment) in [(previous, -1), (replica, 1)] {
+            if let Some(presence) = replica.and_then(|replica| self.replicas.get_mut(&replica)) {
+                presence.node_count = presence.node_count.saturating_add_signed(increment);
+            }
+        }
+        self.refresh_reachable(node_id, now);
+        observer.notify(node_id, Notice::Presence(replica));
+    }
+
+    /// Returns whether every replica that serves nodes has reported within the last second.
+    pub fn are_replicas_reporting(&self, now: ClusterTime) -> bool {
+        let mut serving = self.replicas.values().filter(|presence| presence.node_count > 0);
+        serving.all(|presence| now < presence.last_report_at + Duration::from_secs(1))
+    }
+
+    /// Marks the nodes of silent replicas offline.
+    pub fn expire_replicas(
+        &mut self,
+        now: ClusterTime,
+        timeout: Duration,
+        observer: &mut dyn Observer,
+    ) {
+        let expired = self.replicas.extract_if(.., |_, it| now >= it.last_report_at + timeout);
+        for (replica, _) in expired.collect::<Vec<_>>() {
+            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
+                self.set_presence(node_id, None, now, observer);
+            }
+        }
+    }
+}

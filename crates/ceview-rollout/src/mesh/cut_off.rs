@@ -1,0 +1,154 @@
+//! Cuts off nodes at lease expiry and at deadlines, and lets them resync (R18, R21).
+
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, Operation};
+use roaring::RoaringBitmap;
+
+use crate::generations::Draft;
+use crate::membership::Membership;
+use crate::node_map::iter_ids;
+use crate::{CutOffReason, EventKind, Gate, Mesh, NodeState, Observer, PublicKeys, Refusal};
+
+/// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
+const MASS_CUT_OFF_COUNT: u64 = 100;
+
+impl Mesh {
+    pub(super) fn expire_leases(&mut self, observer: &mut dyn Observer) {
+        let now = self.now();
+        let expired =
+            self.common.members.list_ids(|node| node.is_active() && now >= node.cut_off_at);
+        self.cut_off_nodes(&expired, CutOffReason::LeaseExpired, observer);
+    }
+
+    pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
+        let now = self.now();
+        let overdue = self.iter_open_changes().filter(|change| now >= change.deadline);
+        for id in overdue.map(|change| change.id).collect::<Vec<_>>() {
+            let late_nodes = self.list_late_nodes(id);
+            let is_held = late_nodes.len() > MASS_CUT_OFF_COUNT
+                && late_nodes.len() * 2 > self.common.members.active().len()
+                && !self.changes.get(id).is_cut_off_approved;
+            let was_held = self.changes.set_cut_off_held(id, is_held);
+            if !is_held {
+                let node_ids: Vec<_> = iter_ids(&late_nodes).collect();
+                self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
+            } else if !was_held {
+                let count = late_nodes.len();
+                let message = format!("the deadline of change {id} would cut off {count} nodes");
+                self.log_event(EventKind::CutOffHeld, Some(id), message);
+            }
+        }
+    }
+
+    /// Lists the active nodes that have been late for change `id` for the whole grace period.
+    fn list_late_nodes(&self, id: ChangeId) -> RoaringBitmap {
+        let (now, grace) = (self.now(), self.common.settings.grace);
+        let responses = self.list_pending_responses(id).into_iter();
+        responses
+            .filter(|response| response.late_since.is_some_and(|since| now >= since + grace))
+            .filter(|response| self.common.members[response.node_id].is_active())
+            .map(|response| response.node_id.0)
+            .collect()
+    }
+
+    pub(super) fn confirm_down(
+        &mut self,
+        name: &str,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
+        if self.find_node(name).is_err()
+            && let Some(removed) = self.find_removed_node(name)
+        {
+            self.common.members.end_lease(removed);
+            return Ok(());
+        }
+        let node = self.find_node(name)?;
+        if node.get_state(self.now()) == NodeState::Live {
+            return Err(Refusal::conflict(format!("{name} is live, so it cannot be down")).with_help(
+                "wait for its heartbeat timeout, or use `ceview node revoke` to revoke a running node",
+            ));
+        }
+        let (node_id, is_active) = (node.id(), node.is_active());
+        self.common.members.end_lease(node_id);
+        if is_active {
+            self.cut_off_nodes(&[node_id], CutOffReason::ConfirmedDown, observer);
+        }
+        Ok(())
+    }
+
+    fn cut_off_nodes(
+        &mut self,
+        node_ids: &[NodeId],
+        reason: CutOffReason,
+        observer: &mut dyn Observer,
+    ) {
+        let mut draft = Draft::default();
+        for &node_id in node_ids {
+            self.deactivate_node(node_id, Membership::CutOff(reason), observer);
+            if Gate::LeaseOutlivesCutOff.is_removed() {
+                self.common.members.end_lease(node_id);
+            }
+            draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, true));
+            let keys = self.common.members[node_id].record.keys;
+            if !matches!(keys, Keys::Single(_)) {
+                let keys = Arc::new(Keys::Single(keys.active()));
+                draft.edit_record(&self.common.peerings, Operation::SetKeys(node_id, keys));
+            }
+            self.log_node_event(EventKind::NodeCutOff, node_id, &format!("was cut off: {reason}"));
+        }
+        self.common.publish_unless_empty(draft, observer);
+    }
+
+    /// Takes `node_id` out of every gate except those that count leases.
+    pub(super) fn deactivate_node(
+        &mut self,
+        node_id: NodeId,
+        membership: Membership,
+        observer: &mut dyn Observer,
+    ) {
+        let (now, head, common) = (self.now(), self.head(), &mut self.common);
+        common.members.deactivate(node_id, membership, now, &common.settings, observer);
+        common.generations.trim_backlog(node_id, head.generation);
+        self.rotations.deactivate_node(node_id, common);
+    }
+
+    /// Starts a new incarnation of `node_id` at the generation that `draft` becomes.
+    pub(super) fn resync_node(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        held_keys: &[IdentityKey],
+        offer: Option<&(Generation, PublicKeys)>,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &self.common.members[node_id];
+        let is_held = |key| held_keys.contains(&key);
+        if !node.is_member() || !self.rotations.keys().iter_identity_keys(node_id).any(is_held) {
+            return;
+        }
+        if node.is_active() {
+            self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
+        } else if self.rotations.draft_readmission(draft, node_id, offer, &self.common) {
+            self.common.members.activate(node_id);
+            draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
+        } else {
+            return;
+        }
+        draft.add_to_hash(&node_id);
+        self.common.start_incarnation(node_id, observer);
+        let predicate =
+            format!("resynced as incarnation {}", self.common.members[node_id].incarnation);
+        self.log_node_event(EventKind::NodeResynced, node_id, &predicate);
+    }
+
+    pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {
+        // The wall clock separates two restores of the same backup.
+        let epoch = (self.head().epoch + 1).max(self.common.clock.unix_ms() / 1000);
+        let common = &mut self.common;
+        common.generations.set_epoch(epoch);
+        let (generation, now) = (common.generations.get_next_generation(), common.now());
+        common.members.start_recovery_epoch(generation, now, &common.settings, observer);
+        common.publish(Draft::default(), observer);
+    }
+}

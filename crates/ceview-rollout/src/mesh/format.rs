@@ -1,0 +1,82 @@
+//! The versions of the state, and how each is encoded.
+//!
+//! A version also fixes what [`Mesh::apply`] does. Replicas of two releases apply one log during an
+//! upgrade, and a restart applies it again, so a state keeps the behavior of its version until a
+//! log entry upgrades it (`journal/state-versions.md`).
+
+use ceview_model::encoding::Encoding;
+use serde::{Deserialize, Serialize};
+
+use super::upgrade::MeshV2;
+use crate::Mesh;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error(
+        "mesh state has format_version={0}, and this release reads 2 to {latest}",
+        latest = FormatVersion::LATEST
+    )]
+    UnknownVersion(u32),
+    #[error(
+        "mesh state has format_version=1, which this release does not read; run release 0.1.0 \
+         until it has stored version 2, as CHANGELOG.md describes"
+    )]
+    ObsoleteVersion,
+    #[error("mesh state is corrupt: {0}")]
+    Corrupt(String),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display, Serialize, Deserialize,
+)]
+pub struct FormatVersion(pub u32);
+
+impl FormatVersion {
+    pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
+    pub const LATEST: Self = Self::V3;
+}
+
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::LATEST
+    }
+}
+
+impl Mesh {
+    pub fn format_version(&self) -> FormatVersion {
+        self.common.version
+    }
+
+    /// Serializes the state. Equal states give equal bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.encode_into(&mut bytes);
+        bytes
+    }
+
+    /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
+    pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
+        let version = self.common.version;
+        Encoding::V1.encode_into(&version, sink);
+        match version {
+            FormatVersion::V2 => Encoding::V1.encode_into(&MeshV2::from(self), sink),
+            _ => Encoding::V2.encode_into(self, sink),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let to_error = |error| DecodeError::Corrupt(format!("{error}"));
+        let (version, body) = Encoding::V1.decode_prefix(bytes).map_err(to_error)?;
+        let mut mesh: Self = match version {
+            FormatVersion(1) => return Err(DecodeError::ObsoleteVersion),
+            FormatVersion::V2 => {
+                Encoding::V1.decode::<MeshV2>(body).map_err(to_error)?.try_into()?
+            }
+            FormatVersion::V3 => Encoding::V2.decode(body).map_err(to_error)?,
+            FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),
+        };
+        mesh.common.version = version;
+        Ok(mesh)
+    }
+}

@@ -1,0 +1,133 @@
+//! Reads the stored policies, and compiles new ones against the mesh.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, Identity, NodeId, Subject};
+use ceview_policy::{Policy, PolicyError};
+use ipnet::Ipv4Net;
+
+use super::enrollment::normalize_identity;
+use crate::{CompiledPolicy, Mesh, Refusal};
+
+fn to_invalid(error: impl std::fmt::Display) -> Refusal {
+    Refusal::invalid(error.to_string())
+}
+
+impl Mesh {
+    /// The text of a mesh that has no policy yet, which denies everything.
+    pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
+
+    /// Fails if `expected` is set and is not the newest saved rule change.
+    pub fn check_if_match(&self, expected: Option<ChangeId>) -> Result<(), Refusal> {
+        let (newest_id, _) = self.get_saved_policy();
+        let Some(expected) = expected.filter(|&expected| expected != newest_id) else {
+            return Ok(());
+        };
+        let message = format!("the newest saved rule change is {newest_id}, not {expected}");
+        Err(Refusal::conflict(message).with_help("merge it from `ceview policy get`"))
+    }
+
+    /// Returns the policy of the newest rule change that has started.
+    pub fn get_current_policy(&self) -> &CompiledPolicy {
+        self.policies.current()
+    }
+
+    /// Returns the newest saved policy, and the ID that `if_match` has to name.
+    pub fn get_saved_policy(&self) -> (ChangeId, &CompiledPolicy) {
+        self.policies.get_saved()
+    }
+
+    /// Iterates over the retained policy texts as they were saved, oldest first.
+    pub fn iter_policy_history(&self) -> impl DoubleEndedIterator<Item = (ChangeId, &Arc<str>)> {
+        self.policies.iter_history()
+    }
+
+    /// Rewrites the literals in `text` that earlier renumbers retired, for a rollback.
+    pub fn translate_retired_literals(&self, text: &str) -> Result<String, Refusal> {
+        let translate = |network| self.addresses.translate_retired(network);
+        ceview_policy::rewrite_networks(text, translate).map_err(to_invalid)
+    }
+
+    /// Returns the new identity of each node that a queued change or `retags` would retag.
+    pub fn list_future_identities(
+        &self,
+        retags: &[Identity],
+    ) -> Result<BTreeMap<NodeId, Arc<Identity>>, Refusal> {
+        let queued = self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned());
+        Ok(queued.chain(self.resolve_retags(retags)?).collect())
+    }
+
+    /// Lists every node as rules see it, with `identities` in place of the current ones.
+    pub fn list_subjects<'a>(
+        &'a self,
+        identities: &'a BTreeMap<NodeId, Arc<Identity>>,
+    ) -> Vec<Subject<'a>> {
+        let subjects = self.common.members.iter().map(|node| Subject {
+            identity: identities.get(&node.id()).unwrap_or(&node.record.identity),
+            address: node.record.addresses.target(),
+        });
+        subjects.collect()
+    }
+
+    /// Compiles `text` for [`Action::ApplyPolicy`](crate::Action::ApplyPolicy): translates its
+    /// literals during a renumber, and runs its tests against the nodes as `retags` leave them.
+    pub fn compile_policy(
+        &self,
+        text: &str,
+        retags: &[Identity],
+    ) -> Result<CompiledPolicy, Refusal> {
+        self.compile_policy_with_warnings(text, retags).map(|(policy, _)| policy)
+    }
+
+    /// Like [`Mesh::compile_policy`], and also lists the parts of `text` that have no effect.
+    pub fn compile_policy_with_warnings(
+        &self,
+        text: &str,
+        retags: &[Identity],
+    ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
+        let text = self.translate_for_saving(text)?;
+        let policy = Policy::parse(&text).map_err(to_invalid)?;
+        let identities = self.list_future_identities(retags)?;
+        if policy.needs_subjects() {
+            policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
+        }
+        let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
+        let address_version = self.policies.current().address_version;
+        let rules = Arc::new(policy.into_rules());
+        Ok((CompiledPolicy { text, rules, address_version }, warnings))
+    }
+
+    /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
+    pub fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
+        if self.policies.current().address_version == 0 {
+            return Ok(text.into());
+        }
+        let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
+        let translate = |network: Ipv4Net| match self.addresses.translate_retired(network)? {
+            successor if successor != network => {
+                Err(format!("{network} was retired by a renumber and is now {successor}"))
+            }
+            _ => open_plan.map_or(Ok(network), |plan| plan.translate(network)),
+        };
+        ceview_policy::rewrite_networks(text, translate).map(Arc::from).map_err(|error| match self
+            .translate_retired_literals(text)
+        {
+            Ok(translated) if translated != text => {
+                to_invalid(error).with_help(format!("apply the translated policy:\n{translated}"))
+            }
+            _ => to_invalid(error),
+        })
+    }
+
+    pub(super) fn resolve_retags(
+        &self,
+        retags: &[Identity],
+    ) -> Result<Vec<(NodeId, Arc<Identity>)>, Refusal> {
+        let resolve = |identity: &Identity| {
+            let identity = normalize_identity(identity)?;
+            Ok((self.find_node(&identity.name)?.id(), Arc::new(identity)))
+        };
+        retags.iter().map(resolve).collect()
+    }
+}

@@ -1,0 +1,76 @@
+//! Collects the progress of an open change from the part that runs it.
+
+use ceview_model::ChangeId;
+
+use crate::{
+    ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress, StepProgress,
+};
+
+impl Mesh {
+    /// Returns the progress of change `id`, which is empty unless the change is open.
+    pub fn get_progress(&self, id: ChangeId) -> Progress {
+        let Ok(change) = self.changes.find_open(id) else { return Progress::default() };
+        let mut progress =
+            Progress { pending_responses: self.list_pending_responses(id), ..Progress::default() };
+        let enforce_step = || {
+            let pending_count =
+                change.generation.map_or(0, |it| self.common.generations.get_pending(it).len());
+            let total_count = change.audience_count;
+            vec![StepProgress {
+                name: "enforce",
+                done_count: total_count - pending_count,
+                total_count,
+            }]
+        };
+        match change.kind {
+            ChangeKind::Policy => {
+                progress.steps = enforce_step();
+                let is_queued = change.state == ChangeState::Queued;
+                let mut earlier = self.rule_changes.iter().take_while(|it| it.id < id);
+                let cause = earlier.find(|it| !is_queued || !it.are_flows_closed());
+                progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
+                progress.open_flows = self.predict_open_flows(id, |_| true);
+            }
+            ChangeKind::Renumber => {
+                progress.steps = self.get_open_renumber().list_steps(&self.common);
+                progress.hold = self.get_open_renumber().get_hold();
+            }
+            ChangeKind::KeyRotation => progress.steps = self.rotations.list_steps(id),
+            ChangeKind::Revocation => progress.steps = enforce_step(),
+        }
+        if change.is_cut_off_held && !change.is_cut_off_approved {
+            progress.hold = Some(Hold::CutOffApproval);
+        }
+        progress.pending_responses.sort_by_key(|response| (response.node_id, response.since));
+        progress.pending_responses.dedup_by_key(|response| response.node_id);
+        progress
+    }
+
+    /// Returns when change `id` stops waiting for `response`: at the node's cut-off, or at the
+    /// end of its lease for the kinds of change that count leases.
+    pub fn get_response_deadline(&self, id: ChangeId, response: &PendingResponse) -> ClusterTime {
+        let (node, change) = (&self.common.members[response.node_id], self.changes.get(id));
+        let counts_leases = matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation);
+        if counts_leases && node.replica.is_none() {
+            return node.lease.expires_at;
+        }
+        let cut_off_at = response
+            .late_since
+            .map(|since| change.deadline.max(since + self.common.settings.grace));
+        cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
+    }
+
+    /// Lists what the open change `id` needs from nodes. A node can appear more than once.
+    pub(super) fn list_pending_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
+        match self.changes.get(id).kind {
+            ChangeKind::Policy => self.rule_changes.list_pending_responses(
+                id,
+                &self.common,
+                &self.policies.current().rules,
+            ),
+            ChangeKind::Renumber => self.get_open_renumber().list_pending_responses(&self.common),
+            ChangeKind::KeyRotation => self.rotations.list_pending_responses(id, &self.common),
+            ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
+        }
+    }
+}

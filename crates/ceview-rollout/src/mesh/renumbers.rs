@@ -1,0 +1,155 @@
+//! Starts and aborts a renumber, and publishes its steps.
+
+use ceview_model::control::OldAddressUse;
+use ceview_model::{ChangeId, Generation, NodeId, Subject};
+use foldhash::HashMap;
+use ipnet::Ipv4Net;
+use smol_str::SmolStr;
+
+use crate::events::format_quantity;
+use crate::policy_store::PolicyStore;
+use crate::renumber::Renumber;
+use crate::rule_change::draft_reclassified_rules;
+use crate::{AddressPlan, ChangeKind, ClusterTime, Mesh, Observer, Refusal, RenumberRequest};
+
+impl Mesh {
+    /// Returns the range of the mesh, which is the new one during a renumber.
+    pub fn get_range(&self) -> Option<Ipv4Net> {
+        self.addresses.get_range().ok()
+    }
+
+    /// Chooses the new addresses for `request`, or says why it cannot start.
+    pub fn plan_renumber(&self, request: &RenumberRequest) -> Result<AddressPlan, Refusal> {
+        if let Some(open) = &self.renumber {
+            return Err(Refusal::conflict(format!("change {} is still renumbering", open.id()))
+                .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
+        }
+        AddressPlan::new(request, &self.addresses, &self.common.members)
+    }
+
+    /// Iterates over the sources and uses that were reported while renumber `id` awaited approval.
+    pub fn iter_old_address_uses(
+        &self,
+        id: ChangeId,
+    ) -> Result<impl Iterator<Item = (NodeId, OldAddressUse, ClusterTime)>, Refusal> {
+        self.changes.find_open(id)?;
+        let renumber = self.renumber.as_ref().filter(|it| it.id() == id);
+        renumber.and_then(Renumber::iter_old_address_uses).ok_or_else(|| {
+            Refusal::conflict(format!(
+                "change {id} is not a renumber that awaits approval to retire"
+            ))
+            .with_help("only `ceview renumber --manual-retire` collects this report")
+        })
+    }
+
+    /// Returns the plan of an open renumber or of a recent one. That of an aborted one is reversed.
+    pub fn get_address_plan(&self, id: ChangeId) -> Option<&AddressPlan> {
+        let open = self.renumber.iter().map(|renumber| (renumber.id(), renumber.plan()));
+        let retired = self.addresses.iter_retired_plans();
+        open.chain(retired).find(|&(plan_id, _)| plan_id == id).map(|(_, plan)| plan)
+    }
+
+    pub(super) fn start_renumber(
+        &mut self,
+        request: &RenumberRequest,
+        actor: &SmolStr,
+        observer: &mut dyn Observer,
+    ) -> Result<ChangeId, Refusal> {
+        let plan = self.plan_renumber(request)?;
+        let policies = self.translate_policies(&plan)?;
+        let description = match plan.is_within_range() {
+            true => format!(
+                "move {} within {}",
+                format_quantity(plan.iter_moves().len(), "node"),
+                plan.new_range
+            ),
+            false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
+        };
+        let id = self.save_change(ChangeKind::Renumber, actor, description, request.deadline);
+        self.renumber = Some(Renumber::new(id, plan, request, &mut self.addresses, &self.common));
+        let accept = self.publish_target_addresses(policies, observer);
+        self.mark_started(id, accept);
+        Ok(id)
+    }
+
+    pub(super) fn abort_renumber(&mut self, observer: &mut dyn Observer) -> Result<(), Refusal> {
+        let id = self.get_open_renumber().id();
+        let Some(plan) = self.get_open_renumber().get_unretired_plan().map(AddressPlan::reverse)
+        else {
+            return Err(Refusal::conflict(format!("change {id} has retired the old addresses"))
+                .with_help("wait for it to complete, and renumber back"));
+        };
+        let policies = self.translate_policies(&plan)?;
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.start_reverting(plan, &self.common);
+        self.publish_target_addresses(policies, observer);
+        self.changes.mark_aborting(id);
+        Ok(())
+    }
+
+    pub(super) fn approve_retire(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        self.changes.find_open(id)?;
+        let renumber = self.renumber.as_mut().filter(|renumber| renumber.id() == id);
+        let not_renumber = || Refusal::invalid(format!("change {id} is not a renumber"));
+        renumber.map(Renumber::approve_retire).ok_or_else(not_renumber)
+    }
+
+    pub(super) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
+        let Some(renumber) = &mut self.renumber else { return };
+        let (id, mut is_enforced) = (renumber.id(), false);
+        if renumber.get_unretired_plan().is_some() {
+            if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
+                let wave = self.common.publish(draft, observer);
+                self.enforcements.record_switch_wave(id, wave, &switched);
+            }
+            renumber.forget_acked_waves(&self.common);
+            is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
+            if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
+                self.common.publish(draft, observer);
+            }
+        }
+        let is_finished = renumber.is_finished(&self.common);
+        if is_enforced {
+            self.mark_enforced(id);
+        }
+        if is_finished {
+            self.renumber = None;
+            self.mark_ended(id);
+        }
+    }
+
+    pub(super) fn get_open_renumber(&self) -> &Renumber {
+        self.renumber.as_ref().expect("an open renumber has state")
+    }
+
+    fn translate_policies(&self, plan: &AddressPlan) -> Result<PolicyStore, Refusal> {
+        let mut translations = HashMap::default();
+        self.policies.translate(|network| {
+            translations.entry(network).or_insert_with(|| plan.translate_exactly(network)).clone()
+        })
+    }
+
+    /// Changes target addresses and the rules that match them in one generation (R10).
+    fn publish_target_addresses(
+        &mut self,
+        policies: PolicyStore,
+        observer: &mut dyn Observer,
+    ) -> Generation {
+        let previous_rules = self.policies.current().rules.clone();
+        self.rule_changes.search_open_flows(&self.common, &previous_rules);
+        self.policies = policies;
+        self.addresses.set_range(self.get_open_renumber().plan().new_range);
+        let (renumber, rules) = (self.get_open_renumber(), &self.policies.current().rules);
+        let mut draft = renumber.draft_target_addresses(&self.common);
+        if previous_rules != *rules {
+            let subjects = self.common.members.iter().map(|node| {
+                let previous = node.record.as_subject();
+                let address = renumber.get_retargeted_addresses(&node.record).target();
+                (node.id(), previous, Subject { address, ..previous })
+            });
+            draft_reclassified_rules(&mut draft, &previous_rules, rules, subjects);
+            self.prepeering.clear(self.now());
+        }
+        self.common.publish(draft, observer)
+    }
+}

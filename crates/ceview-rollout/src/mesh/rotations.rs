@@ -1,0 +1,111 @@
+//! Starts rotations, and publishes their waves.
+
+use std::time::Duration;
+
+use ceview_model::{ChangeId, NodeId};
+use smol_str::SmolStr;
+
+use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
+
+impl Mesh {
+    /// Returns the open rotation that has yet to retire the keys of `node_id`.
+    pub fn get_rotation(&self, node_id: NodeId) -> Option<ChangeId> {
+        self.rotations.keys().get(node_id)?.phase.get_rotation()
+    }
+
+    /// Returns `None` for a node that never enrolled.
+    pub fn get_keys_created_at(&self, node_id: NodeId) -> Option<ClusterTime> {
+        Some(self.rotations.keys().get(node_id)?.created_at)
+    }
+
+    pub(super) fn rotate_keys(
+        &mut self,
+        selection: &NodeSelection,
+        deadline: Option<Duration>,
+        actor: &SmolStr,
+        observer: &mut dyn Observer,
+    ) -> Result<ChangeId, Refusal> {
+        let (mut node_ids, subject) = match selection {
+            NodeSelection::All => (self.common.members.list_ids(|_| true), "all nodes"),
+            NodeSelection::Tag(tag) => {
+                (self.common.members.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
+            }
+            NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
+        };
+        node_ids.retain(|&node_id| self.common.members[node_id].is_member());
+        if node_ids.is_empty() {
+            return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
+        }
+        for node in node_ids.iter().map(|&node_id| &self.common.members[node_id]) {
+            if let Some(open) = self.get_rotation(node.id()) {
+                let message =
+                    format!("change {open} is still rotating the keys of {}", node.name());
+                let help = format!("`ceview change show {open}` says what it waits for");
+                return Err(Refusal::conflict(message).with_help(help));
+            }
+        }
+        let description = format!("rotate the keys of {subject}");
+        let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
+        self.start_rotation(id, node_ids, observer);
+        Ok(id)
+    }
+
+    pub(super) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
+        let (now, Some(lifetime)) = (self.now(), self.common.settings.key_lifetime) else { return };
+        let is_older = |node: &Node, age| {
+            node.is_active()
+                && self.get_rotation(node.id()).is_none()
+                && self
+                    .get_keys_created_at(node.id())
+                    .is_some_and(|created_at| now >= created_at + age)
+        };
+        if self.common.members.iter().any(|node| is_older(node, lifetime)) {
+            // Taking keys that are nearly due as well merges them into a few rotations.
+            let node_ids =
+                self.common.members.list_ids(|node| is_older(node, lifetime - lifetime / 4));
+            let description =
+                format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
+            let id = self.save_change(ChangeKind::KeyRotation, &"ceview".into(), description, None);
+            self.start_rotation(id, node_ids, observer);
+        }
+    }
+
+    fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
+        let draft = self.rotations.draft_start(id, node_ids, &self.common);
+        let request = self.common.publish(draft, observer);
+        self.mark_started(id, request);
+    }
+
+    pub(super) fn abort_rotation(
+        &mut self,
+        id: ChangeId,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
+        let draft = self.rotations.draft_abort(id)?;
+        self.common.publish(draft, observer);
+        self.changes.mark_aborting(id);
+        Ok(())
+    }
+
+    pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
+        for id in self.rotations.iter_ids().collect::<Vec<_>>() {
+            if let Some(draft) = self.rotations.draft_accept_wave(id, &self.common) {
+                self.common.publish(draft, observer);
+            }
+            if let Some((draft, switched)) = self.rotations.draft_switch_wave(id, &self.common) {
+                let wave = self.common.publish(draft, observer);
+                self.enforcements.record_switch_wave(id, wave, &switched);
+            }
+            if let Some(draft) = self.rotations.draft_retire_wave(id, &self.common) {
+                self.common.publish(draft, observer);
+            }
+            self.rotations.forget_acked_waves(id, &self.common);
+            if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
+                self.mark_enforced(id);
+            }
+            if self.rotations.remove_if_finished(id) {
+                self.mark_ended(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Queues rule changes, and starts and completes them in saved order (R6, R9).
+
+use ceview_model::{ChangeId, NodeId};
+use smol_str::SmolStr;
+
+use crate::events::format_quantity;
+use crate::policy_store::QueuedRuleChange;
+use crate::rule_change::RuleChange;
+use crate::{ChangeKind, Gate, Mesh, Observer, OpenFlow, PolicyRequest, Refusal};
+
+const MAX_QUEUE_LENGTH: usize = 512;
+
+impl Mesh {
+    pub(super) fn queue_rule_change(
+        &mut self,
+        request: &PolicyRequest,
+        actor: &SmolStr,
+    ) -> Result<ChangeId, Refusal> {
+        self.check_if_match(request.if_match)?;
+        let address_version = self.policies.current().address_version;
+        if request.policy.as_ref().is_some_and(|policy| policy.address_version != address_version) {
+            return Err(Refusal::conflict(
+                "a renumber changed the addresses while the policy was checked",
+            )
+            .with_help("submit it again"));
+        }
+        if self.policies.queue().len() >= MAX_QUEUE_LENGTH && !request.is_overlapping {
+            let message = format!("{MAX_QUEUE_LENGTH} rule changes are already queued");
+            return Err(
+                Refusal::conflict(message).with_help("`ceview change show` names the cause")
+            );
+        }
+        let retags = self.resolve_retags(&request.retags)?;
+        let description = describe_request(request);
+        let id = self.save_change(ChangeKind::Policy, actor, description, request.deadline);
+        let (policy, is_overlapping) = (request.policy.clone(), request.is_overlapping);
+        self.policies.enqueue(QueuedRuleChange {
+            id,
+            policy,
+            retags: retags.into(),
+            is_overlapping,
+        });
+        Ok(id)
+    }
+
+    pub(super) fn abort_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        if !self.policies.remove_queued(id) {
+            return Err(Refusal::conflict(format!("change {id} has already reached nodes"))
+                .with_help("`ceview policy rollback ID` submits an earlier policy again"));
+        }
+        self.changes.mark_aborting(id);
+        self.mark_ended(id);
+        Ok(())
+    }
+
+    pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
+        loop {
+            if !self.policies.queue().is_empty() || self.rule_changes.is_search_due(&self.common) {
+                self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+            }
+            self.settle_rule_changes();
+            if !self.may_start_rule_change() {
+                return;
+            }
+            self.start_rule_change(observer);
+        }
+    }
+
+    fn may_start_rule_change(&self) -> bool {
+        let queue = self.policies.queue();
+        // Changes start in saved order, so an overlapping one releases those before it.
+        !queue.is_empty()
+            && (self.settings().is_overlapping
+                || queue.iter().any(|queued| queued.is_overlapping)
+                || Gate::PreviousRuleChange
+                    .is_open(self.rule_changes.iter().all(RuleChange::are_flows_closed)))
+    }
+
+    /// Forgets closed flows, and advances the state of each running change.
+    fn settle_rule_changes(&mut self) {
+        self.rule_changes.forget_closed_flows(&self.common);
+        let (now, mut is_oldest, mut is_enforced) = (self.now(), true, true);
+        let changes =
+            self.rule_changes.iter().map(|it| (it.id, it.started_at, it.are_flows_closed()));
+        for (id, started_at, are_flows_closed) in changes.collect::<Vec<_>>() {
+            if self.enforcements.are_rules_enforced(id, is_enforced, &self.changes, &self.common) {
+                self.mark_enforced(id);
+            }
+            is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
+            // R8 needs no ack from a node that has just gone silent, and so still counts as live.
+            // A silent replica is different: its nodes are up, and about to move to another.
+            let is_overdue = now >= started_at + self.settings().step_timeout;
+            is_oldest &= are_flows_closed
+                && (is_enforced || is_overdue && self.common.members.are_replicas_reporting(now));
+            if is_oldest {
+                self.rule_changes.remove_oldest();
+                self.mark_ended(id);
+            }
+        }
+    }
+
+    fn start_rule_change(&mut self, observer: &mut dyn Observer) {
+        let previous_rules = self.policies.current().rules.clone();
+        let queued = self.policies.start_next().expect("a rule change is queued");
+        let rules = &self.policies.current().rules;
+        let (draft, affects_peerings) =
+            self.rule_changes.draft_start(&queued, previous_rules, rules, &self.common);
+        let generation = self.common.publish(draft, observer);
+        self.mark_started(queued.id, generation);
+        if affects_peerings {
+            self.prepeering.request(self.now());
+        }
+    }
+
+    /// Lists the flows that rule change `id` keeps open if every node acknowledges it, except
+    /// those that `is_absent` accepts.
+    pub fn predict_open_flows(
+        &self,
+        id: ChangeId,
+        is_absent: impl Fn(NodeId) -> bool,
+    ) -> Vec<OpenFlow> {
+        let rules = &self.policies.current().rules;
+        self.rule_changes.list_open_flows(id, &self.common, rules, &is_absent)
+    }
+}
+
+fn describe_request(request: &PolicyRequest) -> String {
+    let policy = request.policy.as_ref();
+    let rule_count = policy.map(|it| format_quantity(it.rules.as_slice().len(), "rule"));
+    let rules = rule_count.map(|count| format!("apply a policy of {count}"));
+    let retags = match request.retags.as_slice() {
+        [] => None,
+        [identity] => {
+            Some(format!("set the tags of {} to [{}]", identity.name, identity.tags.join(" ")))
+        }
+        identities => Some(format!("set the tags of {} nodes", identities.len())),
+    };
+    let parts: Vec<_> = rules.into_iter().chain(retags).collect();
+    if parts.is_empty() { "keep the policy".into() } else { parts.join(" and ") }
+}

@@ -1,0 +1,157 @@
+//! Keeps peerings in line with the rules: peers small groups ahead of use, and drops the peerings
+//! that no rule justifies any more (R2).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::{NodeId, NodeRecord, Rule, RuleSet, Selector};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterTime;
+use crate::classes::Classifier;
+use crate::common::Common;
+
+/// A pass reads every peering, so it waits for a pause in enrollments and rule changes...
+const QUIET_PERIOD: Duration = Duration::from_millis(700);
+/// ...but no longer than this.
+const MAX_DELAY: Duration = Duration::from_secs(10);
+/// Bounds the size of one generation, and the time for which a pass delays other entries.
+const MAX_ADDED_PER_PASS: usize = 100_000;
+/// Keeps the peerings made ahead of use proportional to the node count under any policy.
+const MAX_PAIRS_PER_NODE: usize = 32;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Prepeering {
+    /// When the first and the latest request for the next pass were made.
+    requested_at: Option<(ClusterTime, ClusterTime)>,
+    /// One rule for each pair of groups that is peered ahead of use.
+    rules: Arc<RuleSet>,
+}
+
+pub(crate) struct PeeringPlan {
+    /// The peerings to drop.
+    pub unrelated: Vec<(NodeId, NodeId)>,
+    /// The peerings to add. A pair can appear more than once.
+    pub missing: Vec<(NodeId, NodeId)>,
+}
+
+type Groups<'a> = HashMap<&'a Selector, Vec<NodeId>>;
+
+impl Prepeering {
+    /// Schedules a pass. Call when nodes, tags or the groups that rules relate have changed.
+    pub fn request(&mut self, now: ClusterTime) {
+        self.requested_at = Some((self.requested_at.map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn covers(&self, first: &NodeRecord, second: &NodeRecord) -> bool {
+        self.rules.relates(first.as_subject(), second.as_subject())
+    }
+
+    /// Forgets rules whose literals belong to an earlier address plan, and schedules a pass.
+    pub fn clear(&mut self, now: ClusterTime) {
+        self.rules = Arc::default();
+        self.request(now);
+    }
+
+    pub fn is_requested(&self) -> bool {
+        self.requested_at.is_some()
+    }
+
+    /// Plans a pass over the peerings under `rules`, if one is due.
+    pub fn plan_pass(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
+        let now = common.now();
+        let is_due = |&mut (first, latest): &mut (ClusterTime, ClusterTime)| {
+            now >= (latest + QUIET_PERIOD).min(first + MAX_DELAY)
+        };
+        self.requested_at.take_if(is_due)?;
+        let mut classifier = Classifier::new(rules.as_slice());
+        let mut classes = vec![0; common.members.get_next_id().0 as usize];
+        let mut groups = Groups::default();
+        for node in common.members.iter().filter(|node| node.is_member()) {
+            let class = classifier.classify(node.record.as_subject());
+            classes[node.id().0 as usize] = class;
+            for selector in classifier.iter_selectors(class) {
+                groups.entry(selector).or_default().push(node.id());
+            }
+        }
+        self.rules = Arc::new(select_small_rules(common, rules, &groups));
+        let missing = self.list_missing_peerings(common, &groups);
+        if missing.len() == MAX_ADDED_PER_PASS {
+            self.request(now);
+        }
+        Some(PeeringPlan { unrelated: list_unrelated_peerings(common, rules, &classes), missing })
+    }
+
+    fn list_missing_peerings(&self, common: &Common, groups: &Groups<'_>) -> Vec<(NodeId, NodeId)> {
+        let pairs = self.rules.as_slice().iter().flat_map(|rule| {
+            let destinations = &groups[&rule.destination];
+            groups[&rule.source].iter().flat_map(move |&source| {
+                let node = &common.members[source];
+                let is_missing = move |&&peer: &&NodeId| {
+                    peer != source
+                        && !common.peerings.are_peered(source, peer)
+                        && (rule.destination != Selector::SameUser
+                            || self.covers(&node.record, &common.members[peer].record))
+                };
+                destinations.iter().filter(is_missing).map(move |&peer| (source, peer))
+            })
+        });
+        pairs.take(MAX_ADDED_PER_PASS).collect()
+    }
+}
+
+fn list_unrelated_peerings(
+    common: &Common,
+    rules: &RuleSet,
+    classes: &[u32],
+) -> Vec<(NodeId, NodeId)> {
+    let mut is_related_by_classes = HashMap::default();
+    let mut unrelated = Vec::new();
+    for node in common.members.iter() {
+        for peer in common.peerings.iter_peers(node.id()).filter(|&peer| peer >= node.id()) {
+            let key = (classes[node.id().0 as usize], classes[peer.0 as usize]);
+            let is_related = is_related_by_classes.entry(key).or_insert_with(|| {
+                rules.relates(node.record.as_subject(), common.members[peer].record.as_subject())
+            });
+            if !*is_related {
+                unrelated.push((node.id(), peer));
+            }
+        }
+    }
+    unrelated
+}
+
+/// Selects the pairs of groups to peer ahead of use, the smallest first.
+fn select_small_rules(common: &Common, rules: &RuleSet, groups: &Groups<'_>) -> RuleSet {
+    let count_members = |selector| groups.get(selector).map_or(0, Vec::len);
+    let same_groups = |first: &Rule, second: &Rule| {
+        (&first.source, &first.destination) == (&second.source, &second.destination)
+    };
+    // An allow-all rule says nothing about who talks. Its peerings would join offline gateways
+    // that have never met, and such a pair would hold up the change that narrows it (R8).
+    let member_count = common.members.iter().filter(|node| node.is_member()).count();
+    let is_whole_mesh = |selector| {
+        count_members(selector) == member_count
+            && matches!(selector, Selector::Any | Selector::Tagged | Selector::Network(_))
+    };
+    let mut candidates = Vec::new();
+    for rule in rules.as_slice().chunk_by(same_groups).map(|chunk| &chunk[0]) {
+        let (sources, destinations) =
+            (count_members(&rule.source), count_members(&rule.destination));
+        if (1..=common.settings.prepeer_small_group_size as usize)
+            .contains(&sources.min(destinations))
+            && sources.max(destinations) <= common.settings.prepeer_large_group_size as usize
+            && !(is_whole_mesh(&rule.source) && is_whole_mesh(&rule.destination))
+        {
+            candidates.push((sources * destinations, rule));
+        }
+    }
+    candidates.sort_unstable();
+    let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());
+    let affordable = candidates.into_iter().take_while(|&(pair_count, _)| {
+        budget = budget.and_then(|budget| budget.checked_sub(pair_count));
+        budget.is_some()
+    });
+    affordable.map(|(_, rule)| rule.clone()).collect()
+}
