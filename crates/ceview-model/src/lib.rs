@@ -3,6 +3,7 @@
 //! A controller holds the state of the whole mesh. A node holds a [`NodeView`]: the projection of
 //! that state onto itself and its peers. [`Update`]s move a view from one generation to a later one.
 
+mod address_report;
 pub mod control;
 pub mod encoding;
 mod ids;
@@ -11,6 +12,9 @@ mod release;
 mod rules;
 mod view;
 
+pub use address_report::{
+    AddressReport, Dependency, DependencyKind, InterfaceReport, Listener, OpenFlow,
+};
 pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
 pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};

@@ -89,8 +89,18 @@ impl Addresses {
         self.iter().any(|valid| valid == address)
     }
 
-    /// Returns the `(local, remote)` addresses that a tunnel carries: new addresses only when
-    /// both ends are switched (R14).
+    /// Returns the valid address that the renumber will retire.
+    pub fn retiring(self) -> Option<Ipv4Addr> {
+        self.iter().find(|&address| address != self.target())
+    }
+
+    /// Returns whether `address`, which the node has or had, is neither in use nor about to be.
+    pub fn has_replaced(self, address: Ipv4Addr) -> bool {
+        address != self.active() && address != self.target()
+    }
+
+    /// Returns the `(local, remote)` addresses that a tunnel to a node of release 0.1.0 carries: new
+    /// addresses only when both ends are switched.
     pub fn select_wire_pair(local: Self, remote: Self) -> (Ipv4Addr, Ipv4Addr) {
         let is_ready = |end| matches!(end, Self::Single(_) | Self::Switched { .. });
         if is_ready(local) && is_ready(remote) {

@@ -23,6 +23,8 @@ fn each_step_has_the_documented_addresses() {
     assert_eq!(steps.map(Addresses::active), [old, old, new, new, old]);
     assert_eq!(steps.map(Addresses::target), [old, new, new, new, old]);
     assert_eq!(steps.map(Addresses::original), [old, old, old, new, old]);
+    assert_eq!(steps.map(Addresses::retiring), [None, Some(old), Some(old), None, Some(new)]);
+    assert_eq!(steps.map(|step| step.has_replaced(old)), [false, false, true, true, false]);
     let expected = [vec![old], vec![old, new], vec![new, old], vec![new], vec![old, new]];
     assert_eq!(steps.map(|step| Vec::from_iter(step.iter())), expected);
 }

@@ -21,6 +21,7 @@ pub mod relay;
 mod time;
 mod transport;
 mod tunnel;
+mod upgrade;
 
 pub use data_plane::{Config, Context, DataPlane};
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};

@@ -2,6 +2,7 @@
 
 mod compromised;
 mod inbound;
+mod old_flows;
 mod outbound;
 mod suspension;
 mod timers;

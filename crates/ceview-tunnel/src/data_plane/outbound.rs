@@ -3,11 +3,11 @@
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
+use ceview_model::NodeId;
 use ceview_model::control::PeeringRefusal;
-use ceview_model::{Addresses, NodeId};
 
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{Denial, Direction, FilterContext};
+use crate::filter::{AddressPair, Denial, Direction, FilterContext};
 use crate::packet::{Packet, write_rejection};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
@@ -122,9 +122,11 @@ impl DataPlane {
     fn find_former_owner(&self, context: &Context<'_>, packet: &Packet) -> Option<NodeId> {
         let former_owners = self.former_owners.get(&packet.destination).into_iter().flatten();
         let mut flow_owners = former_owners.copied().filter(|owner| {
+            let is_unowned = self.directory.find_by_address(packet.destination).is_none()
+                && !context.view.local.addresses.contains(packet.destination);
             self.peers
                 .get(owner)
-                .is_some_and(|state| state.filter.has_flow_for(context.now, packet))
+                .is_some_and(|state| state.filter.has_flow_for(context.now, packet, is_unowned))
         });
         flow_owners.next()
     }
@@ -171,17 +173,14 @@ impl DataPlane {
             FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
-        match verdict {
-            Ok(_) => {}
+        let AddressPair { local: source, remote: destination } = match verdict {
+            Ok(addresses) => addresses,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }
             Err(Denial::InvalidAddress) => return Err(self.classify_invalid_address(packet)),
-        }
-
-        let (source, destination) =
-            Addresses::select_wire_pair(view.local.addresses, peer.record.addresses);
+        };
         let wire_bytes = if packet.needs_translation(source, destination) {
             bytes.clone_into(&mut self.translation_buffer);
             packet.translate(&mut self.translation_buffer, source, destination);

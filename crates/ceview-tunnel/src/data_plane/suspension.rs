@@ -40,10 +40,14 @@ impl Suspensions {
         self.deadlines.front().map(|&(deadline, _)| deadline)
     }
 
+    pub fn iter_filters(&self) -> impl Iterator<Item = (NodeId, &Filter)> {
+        self.peers.iter().map(|(&peer_id, peer)| (peer_id, &peer.filter))
+    }
+
     /// Returns the address whose peering the outbound `packet` waits for, if its flow is suspended.
     pub fn find_request_address(&self, now: Instant, packet: &Packet) -> Option<Ipv4Addr> {
         let peer = &self.peers[self.by_address.get(&packet.destination)?];
-        peer.filter.has_flow_for(now, packet).then_some(peer.request_address)
+        peer.filter.has_flow_for(now, packet, true).then_some(peer.request_address)
     }
 
     /// Resets the connections that wait for a peering with `address`.

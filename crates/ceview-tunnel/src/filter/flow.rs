@@ -1,31 +1,33 @@
 //! One connection-tracking entry.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
 
-use super::{Direction, FilterContext};
+use super::{AddressPair, Direction, FilterContext, FlowAddresses};
 use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 const TCP_ESTABLISHED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// For a connection that has seen only one direction, a reset, or both FINs.
 const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A closed connection needs its addresses for this long, to answer a retransmitted FIN.
+const TCP_CLOSE_GRACE: Duration = Duration::from_secs(3);
 /// A revoked entry stays, so that its packets are not taken for those of another flow.
 const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
 const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
 const ICMP_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Identifies a flow with one peer. It has no addresses, so it outlives them (R16).
+/// With the peer and both addresses, this identifies a flow (R16).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct FlowKey {
+pub(super) struct FlowPorts {
     pub protocol: u8,
     pub local_port: Port,
     pub remote_port: Port,
 }
 
-impl FlowKey {
+impl FlowPorts {
     /// Returns the port by which rules select this flow if it was opened in direction `origin`.
     pub fn get_service_port(self, origin: Direction) -> u16 {
         match origin {
@@ -37,12 +39,6 @@ impl FlowKey {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct AddressPair {
-    pub local: Ipv4Addr,
-    pub remote: Ipv4Addr,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
     Allowed,
     Revoked { is_reported: bool },
@@ -50,10 +46,9 @@ enum Verdict {
 
 #[derive(Debug)]
 pub(super) struct Flow {
-    /// The addresses that the local application uses. They can be retired.
-    pub addresses: AddressPair,
+    pub addresses: FlowAddresses,
     pub expires_at: Instant,
-    origin: Direction,
+    pub origin: Direction,
     verdict: Verdict,
     /// The version under which `verdict` was computed.
     rule_version: u64,
@@ -74,7 +69,7 @@ struct TcpState {
 
 impl Flow {
     /// Creates the entry for a flow that the rules of `context` allow in direction `origin`.
-    pub fn new(context: &FilterContext<'_>, origin: Direction, addresses: AddressPair) -> Self {
+    pub fn new(context: &FilterContext<'_>, origin: Direction, addresses: FlowAddresses) -> Self {
         Self {
             addresses,
             expires_at: context.now,
@@ -83,6 +78,23 @@ impl Flow {
             rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
         }
+    }
+
+    /// Returns the addresses of this flow's packets as they enter the filter in `direction`.
+    pub fn get_input_addresses(&self, direction: Direction) -> AddressPair {
+        match direction {
+            Direction::Outbound => self.addresses.application,
+            Direction::Inbound => self.addresses.wire,
+        }
+    }
+
+    /// Returns whether the flow can still carry data.
+    pub fn is_open(&self, now: Instant) -> bool {
+        let margin = match self.tcp.is_closed() {
+            true => TCP_TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE,
+            false => Duration::ZERO,
+        };
+        self.verdict == Verdict::Allowed && self.expires_at > now + margin
     }
 
     /// Returns false for a segment on this flow's ports that opens another flow.
@@ -97,11 +109,11 @@ impl Flow {
     }
 
     /// Returns whether the current rules allow the flow in its original direction (R7).
-    pub fn revalidate(&mut self, context: &FilterContext<'_>, key: FlowKey) -> bool {
-        let (version, port) = (context.rule_version, key.get_service_port(self.origin));
+    pub fn revalidate(&mut self, context: &FilterContext<'_>, ports: FlowPorts) -> bool {
+        let (version, port) = (context.rule_version, ports.get_service_port(self.origin));
         let previous = std::mem::replace(&mut self.rule_version, version.get_number());
-        if !version.is_verdict_current(previous, key.protocol, port) {
-            if context.allows(self.origin, key) {
+        if !version.is_verdict_current(previous, ports.protocol, port) {
+            if context.allows(self.origin, ports) {
                 self.verdict = Verdict::Allowed;
             } else if self.verdict == Verdict::Allowed {
                 self.verdict = Verdict::Revoked { is_reported: false };
@@ -138,14 +150,14 @@ impl Flow {
     }
 
     /// Tells the local application that the flow has ended, unless it has closed the flow itself.
-    pub fn report_end(&self, output: &mut Output, key: FlowKey, reason: RefusalReason) {
-        if key.protocol == TCP && self.tcp.is_closed() {
+    pub fn report_end(&self, output: &mut Output, ports: FlowPorts, reason: RefusalReason) {
+        if ports.protocol == TCP && self.tcp.is_closed() {
             return;
         }
         let refusal = FlowRefusal {
-            protocol: key.protocol,
-            local: SocketAddrV4::new(self.addresses.local, key.local_port as u16),
-            remote: SocketAddrV4::new(self.addresses.remote, key.remote_port as u16),
+            protocol: ports.protocol,
+            local: SocketAddrV4::new(self.addresses.application.local, ports.local_port as u16),
+            remote: SocketAddrV4::new(self.addresses.application.remote, ports.remote_port as u16),
             reason,
         };
         if let Some((sent, expected)) = self.tcp.local_numbers {

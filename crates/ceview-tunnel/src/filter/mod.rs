@@ -1,30 +1,29 @@
 //! The default-deny stateful filter for the traffic with one peer (R7, R16).
 
+mod addresses;
 mod flow;
 mod fragments;
+mod table;
 mod version;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{NodeRecord, NodeView, TCP};
+use ceview_model::{NodeId, NodeRecord, NodeView, OpenFlow, TCP};
 use foldhash::fast::FixedState;
 
-pub(crate) use flow::AddressPair;
-use flow::{Flow, FlowKey};
+pub(crate) use addresses::{AddressPair, FlowAddresses};
+use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
+use table::FlowTable;
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{HashMap, Output, RefusalReason};
+use crate::{Output, RefusalReason, upgrade};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
 const FLOW_LIMIT_RANGE: (usize, usize) = (1024, 65_536);
-
-/// The shortest and the longest time between two scans for expired entries.
-const SWEEP_INTERVAL_RANGE: (Duration, Duration) =
-    (Duration::from_secs(60), Duration::from_secs(600));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -48,9 +47,14 @@ impl Direction {
         }
     }
 
-    fn build_key(self, protocol: u8, source_port: Port, destination_port: Port) -> FlowKey {
+    fn get_addresses(self, packet: &Packet) -> AddressPair {
+        let (local, remote) = self.orient(packet.source, packet.destination);
+        AddressPair { local, remote }
+    }
+
+    fn build_ports(self, protocol: u8, source_port: Port, destination_port: Port) -> FlowPorts {
         let (local_port, remote_port) = self.orient(source_port, destination_port);
-        FlowKey { protocol, local_port, remote_port }
+        FlowPorts { protocol, local_port, remote_port }
     }
 }
 
@@ -63,28 +67,16 @@ pub(crate) struct FilterContext<'a> {
 }
 
 impl FilterContext<'_> {
-    fn allows(&self, origin: Direction, key: FlowKey) -> bool {
+    fn allows(&self, origin: Direction, ports: FlowPorts) -> bool {
         let (source, destination) =
             origin.orient(self.view.local.as_subject(), self.peer.as_subject());
         !self.peer.is_cut_off
             && self.view.rules.allows(
                 source,
                 destination,
-                key.protocol,
-                key.get_service_port(origin),
+                ports.protocol,
+                ports.get_service_port(origin),
             )
-    }
-
-    fn are_valid(&self, addresses: AddressPair) -> bool {
-        self.view.local.addresses.contains(addresses.local)
-            && self.peer.addresses.contains(addresses.remote)
-    }
-
-    /// Returns whether each of `addresses` is valid or is the one that `flow` uses.
-    fn are_usable(&self, addresses: AddressPair, flow: &Flow) -> bool {
-        let AddressPair { local, remote } = addresses;
-        (local == flow.addresses.local || self.view.local.addresses.contains(local))
-            && (remote == flow.addresses.remote || self.peer.addresses.contains(remote))
     }
 
     pub fn get_denial_reason(&self) -> RefusalReason {
@@ -95,29 +87,27 @@ impl FilterContext<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Denial {
     NotAllowed,
-    /// An address does not belong to its end of the tunnel, and no existing flow uses it.
+    /// An outbound packet has an address that is not valid for its end, and belongs to no flow.
     InvalidAddress,
     OrphanFragment,
 }
 
 pub(crate) struct Filter {
-    flows: HashMap<FlowKey, Flow>,
+    flows: FlowTable,
     fragments: FragmentTable,
-    next_sweep_at: Option<Instant>,
 }
 
 impl Filter {
     pub fn new(hasher: FixedState) -> Self {
-        let flows = HashMap::with_hasher(hasher);
-        Self { flows, fragments: FragmentTable::default(), next_sweep_at: None }
+        Self { flows: FlowTable::new(hasher), fragments: FragmentTable::default() }
     }
 
     pub fn count_flows(&self) -> usize {
         self.flows.len()
     }
 
-    /// Decides whether `packet` passes, and returns the addresses that the local application uses
-    /// for its flow. If an inbound packet shows that a flow is revoked, `output` gets the report.
+    /// Decides whether `packet` passes, and returns the addresses with which it leaves the filter.
+    /// If an inbound packet shows that a flow is revoked, `output` gets the report.
     pub fn check_packet(
         &mut self,
         context: &FilterContext<'_>,
@@ -125,133 +115,108 @@ impl Filter {
         direction: Direction,
         packet: &Packet,
     ) -> Result<AddressPair, Denial> {
-        let (local, remote) = direction.orient(packet.source, packet.destination);
-        let addresses = AddressPair { local, remote };
-        if direction == Direction::Inbound && !context.are_valid(addresses) {
-            return Err(Denial::InvalidAddress);
-        }
-        let key = self.find_key(context.now, direction, packet).ok_or(Denial::OrphanFragment)?;
-        let Payload::Segment(segment) = &packet.payload else {
-            return self.check_related(context, key, addresses);
+        let ports =
+            self.find_ports(context.now, direction, packet).ok_or(Denial::OrphanFragment)?;
+        let index = find_flow_index(context, &self.flows, direction, ports, packet);
+        let flow = index.map(|index| &mut self.flows.get_mut(ports)[index]);
+        let addresses = if let Payload::Segment(Segment { kind, .. }) = &packet.payload {
+            let input = direction.get_addresses(packet);
+            let result = match flow {
+                Some(flow) => continue_flow(context, output, direction, ports, kind, input, flow),
+                None => self.open_flow(context, output, direction, ports, kind, input),
+            };
+            if let Some(id) = packet.fragment_id {
+                let id = (direction, input, packet.protocol, id);
+                self.fragments.set_flow(id, result.is_ok().then_some(ports), context.now);
+            }
+            result?
+        } else {
+            // An ICMP error or a later fragment neither opens nor refreshes a flow.
+            flow.and_then(|flow| flow.revalidate(context, ports).then_some(flow.addresses))
+                .ok_or(Denial::NotAllowed)?
         };
-        let result = self
-            .continue_flow(context, output, direction, key, segment, addresses)
-            .unwrap_or_else(|| self.open_flow(context, output, direction, key, segment, addresses));
-        if let Some(id) = packet.fragment_id {
-            let flow = result.is_ok().then_some(key);
-            self.fragments.set_flow((direction, packet.protocol, id), flow, context.now);
-        }
-        result
+        Ok(match direction {
+            Direction::Outbound => upgrade::adapt_wire_addresses(context, packet, addresses.wire),
+            Direction::Inbound => addresses.application,
+        })
     }
 
-    /// Returns whether the outbound `packet` belongs to a flow that uses its destination address.
-    pub fn has_flow_for(&self, now: Instant, packet: &Packet) -> bool {
-        let flow =
-            self.find_key(now, Direction::Outbound, packet).and_then(|key| self.flows.get(&key));
-        flow.is_some_and(|flow| {
-            flow.expires_at > now
-                && flow.addresses.remote == packet.destination
-                && match &packet.payload {
-                    Payload::Segment(segment) => flow.contains(Direction::Outbound, &segment.kind),
-                    _ => true,
-                }
+    /// Returns whether the outbound `packet` belongs to a flow with exactly its addresses, or, with
+    /// `allows_other_source`, to a datagram flow with its destination address.
+    pub fn has_flow_for(&self, now: Instant, packet: &Packet, allows_other_source: bool) -> bool {
+        let direction = Direction::Outbound;
+        let Some(ports) = self.find_ports(now, direction, packet) else { return false };
+        self.flows.get(ports).iter().any(|flow| {
+            let AddressPair { local, remote } = flow.addresses.application;
+            can_continue(flow, now, direction, packet)
+                && remote == packet.destination
+                && (local == packet.source || allows_other_source && ports.protocol != TCP)
+        })
+    }
+
+    /// Iterates over the flows that can still carry data.
+    pub fn iter_open_flows(&self, peer: NodeId, now: Instant) -> impl Iterator<Item = OpenFlow> {
+        let open_flows = self.flows.iter().filter(move |(_, flow)| flow.is_open(now));
+        open_flows.map(move |(ports, flow)| OpenFlow {
+            is_inbound: flow.origin == Direction::Inbound,
+            peer,
+            protocol: ports.protocol,
+            port: ports.get_service_port(flow.origin),
+            local: flow.addresses.application.local,
+            remote: flow.addresses.application.remote,
         })
     }
 
     /// Resets the TCP connections that the rules no longer allow. An idle connection has no packet
     /// that would trigger its revalidation.
     pub fn reset_revoked(&mut self, context: &FilterContext<'_>, output: &mut Output) {
-        for (&key, flow) in self.flows.iter_mut().filter(|(key, _)| key.protocol == TCP) {
-            if !flow.revalidate(context, key) && flow.take_unreported_revocation() {
-                flow.report_end(output, key, context.get_denial_reason());
+        self.flows.retain(|ports, flow| {
+            if ports.protocol == TCP
+                && !flow.revalidate(context, ports)
+                && flow.take_unreported_revocation()
+            {
+                flow.report_end(output, ports, context.get_denial_reason());
             }
-        }
+            true
+        });
     }
 
     /// Resets every TCP connection, because the peering has ended.
     pub fn reset_all(&self, output: &mut Output) {
-        for (&key, flow) in self.flows.iter().filter(|(key, _)| key.protocol == TCP) {
-            flow.report_end(output, key, RefusalReason::DeniedByPolicy);
+        for (ports, flow) in self.flows.iter().filter(|(ports, _)| ports.protocol == TCP) {
+            flow.report_end(output, ports, RefusalReason::DeniedByPolicy);
         }
+    }
+
+    /// Forgets the flows whose application addresses satisfy `is_removed`.
+    pub fn remove_flows(&mut self, is_removed: impl Fn(AddressPair) -> bool) {
+        self.flows.retain(|_, flow| !is_removed(flow.addresses.application));
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.next_sweep_at
+        self.flows.poll_timeout()
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        if self.next_sweep_at.is_none_or(|next_sweep_at| next_sweep_at > now) {
-            return;
-        }
-        self.flows.retain(|_, flow| flow.expires_at > now);
-        self.flows.shrink_to(2 * self.flows.len());
-        let (min_interval, max_interval) = SWEEP_INTERVAL_RANGE;
-        let first_expiry = self.flows.values().map(|flow| flow.expires_at).min();
-        self.next_sweep_at =
-            first_expiry.map(|at| at.clamp(now + min_interval, now + max_interval));
+        self.flows.remove_expired(now);
     }
 
-    fn find_key(&self, now: Instant, direction: Direction, packet: &Packet) -> Option<FlowKey> {
+    fn find_ports(&self, now: Instant, direction: Direction, packet: &Packet) -> Option<FlowPorts> {
         match packet.payload {
             Payload::Segment(Segment { source_port, destination_port, .. }) => {
-                Some(direction.build_key(packet.protocol, source_port, destination_port))
+                Some(direction.build_ports(packet.protocol, source_port, destination_port))
             }
-            Payload::IcmpError(quote) => Some(direction.reverse().build_key(
+            Payload::IcmpError(quote) => Some(direction.reverse().build_ports(
                 quote.protocol,
                 quote.source_port,
                 quote.destination_port,
             )),
             Payload::LaterFragment => {
-                self.fragments.find_flow((direction, packet.protocol, packet.fragment_id?), now)
+                let addresses = direction.get_addresses(packet);
+                self.fragments
+                    .find_flow((direction, addresses, packet.protocol, packet.fragment_id?), now)
             }
         }
-    }
-
-    /// Checks an ICMP error or a later fragment. Neither opens nor refreshes a flow.
-    fn check_related(
-        &mut self,
-        context: &FilterContext<'_>,
-        key: FlowKey,
-        addresses: AddressPair,
-    ) -> Result<AddressPair, Denial> {
-        let flow = self.flows.get_mut(&key).filter(|flow| flow.expires_at > context.now);
-        let flow = flow.ok_or(Denial::NotAllowed)?;
-        if !context.are_usable(addresses, flow) {
-            return Err(Denial::InvalidAddress);
-        }
-        flow.revalidate(context, key).then_some(flow.addresses).ok_or(Denial::NotAllowed)
-    }
-
-    /// Returns `None` if `segment` belongs to no known flow.
-    fn continue_flow(
-        &mut self,
-        context: &FilterContext<'_>,
-        output: &mut Output,
-        direction: Direction,
-        key: FlowKey,
-        segment: &Segment,
-        addresses: AddressPair,
-    ) -> Option<Result<AddressPair, Denial>> {
-        let flow = self.flows.get_mut(&key).filter(|flow| {
-            flow.expires_at > context.now
-                && flow.contains(direction, &segment.kind)
-                && context.are_usable(addresses, flow)
-        })?;
-        let mut is_allowed = flow.revalidate(context, key);
-        // Both ends can send datagrams on one pair of ports, each under its own rule.
-        if !is_allowed && segment.kind == SegmentKind::Datagram && context.allows(direction, key) {
-            flow.reopen(direction);
-            is_allowed = true;
-        }
-        flow.observe(context.now, direction, &segment.kind);
-        // The caller answers a refused outbound packet itself.
-        if flow.take_unreported_revocation() && direction == Direction::Inbound {
-            flow.report_end(output, key, context.get_denial_reason());
-        }
-        if direction == Direction::Outbound {
-            flow.addresses = addresses;
-        }
-        Some(is_allowed.then_some(flow.addresses).ok_or(Denial::NotAllowed))
     }
 
     fn open_flow(
@@ -259,14 +224,24 @@ impl Filter {
         context: &FilterContext<'_>,
         output: &mut Output,
         direction: Direction,
-        key: FlowKey,
-        segment: &Segment,
-        addresses: AddressPair,
-    ) -> Result<AddressPair, Denial> {
-        if !context.are_valid(addresses) {
-            return Err(Denial::InvalidAddress);
+        ports: FlowPorts,
+        kind: &SegmentKind,
+        input: AddressPair,
+    ) -> Result<FlowAddresses, Denial> {
+        let mut addresses = match direction {
+            Direction::Outbound => context.select_outbound(input).ok_or(Denial::InvalidAddress)?,
+            Direction::Inbound => context.select_inbound(input),
+        };
+        // Another source address must not merge this connection with an open one.
+        let is_merged = |other: &Flow| {
+            other.addresses.wire == addresses.wire
+                && other.addresses.application != input
+                && other.is_open(context.now)
+        };
+        if addresses.wire != input && self.flows.get(ports).iter().any(is_merged) {
+            addresses.wire = input;
         }
-        let origins: &[Direction] = match segment.kind {
+        let origins: &[Direction] = match kind {
             SegmentKind::EchoReply => &[],
             // A local server may resume a connection whose entry was lost. The client's filter
             // still has to know the connection, so no unsolicited segment is delivered.
@@ -275,37 +250,94 @@ impl Filter {
             }
             _ => &[direction],
         };
-        let origin = origins.iter().find(|&&origin| context.allows(origin, key));
+        let origin = origins.iter().find(|&&origin| context.allows(origin, ports));
         let mut flow = Flow::new(context, *origin.ok_or(Denial::NotAllowed)?, addresses);
-        flow.observe(context.now, direction, &segment.kind);
+        flow.observe(context.now, direction, kind);
         let peer = context.peer;
-        if origin == Some(&Direction::Outbound)
-            && addresses.remote == peer.addresses.original()
-            && addresses.remote != peer.addresses.active()
+        if flow.origin == Direction::Outbound
+            && input.remote == peer.addresses.original()
+            && input.remote != peer.addresses.active()
         {
-            let (protocol, port) = (key.protocol, key.get_service_port(Direction::Outbound));
+            let (protocol, port) = (ports.protocol, ports.get_service_port(Direction::Outbound));
             let old_use = OldAddressUse { peer: peer.id, protocol, port };
             output.events.push(crate::Event::OldAddressUsed(old_use));
         }
         let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
         let share = NODE_FLOW_BUDGET / context.view.peers.len().max(1);
-        if self.flows.len() >= share.clamp(min_limit, max_limit) {
-            self.evict_flows();
-        }
-        self.flows.insert(key, flow);
-        self.next_sweep_at.get_or_insert(context.now + SWEEP_INTERVAL_RANGE.0);
+        let is_replaced = |other: &Flow| {
+            other.addresses.wire == addresses.wire
+                || ports.protocol == TCP && upgrade::identifies_flows_by_ports(context)
+        };
+        let max_flow_count = share.clamp(min_limit, max_limit);
+        self.flows.insert(ports, flow, is_replaced, max_flow_count, context.now);
         Ok(addresses)
     }
+}
 
-    /// Removes the eighth of the entries that would expire first, which amortizes the scan.
-    /// Established TCP connections have the longest timeout, so they go last.
-    fn evict_flows(&mut self) {
-        let mut entries: Vec<_> =
-            self.flows.iter().map(|(&key, flow)| (flow.expires_at, key)).collect();
-        let eviction_count = entries.len() / 8;
-        entries.select_nth_unstable_by_key(eviction_count, |&(expires_at, _)| expires_at);
-        for (_, key) in &entries[..eviction_count] {
-            self.flows.remove(key);
+/// Returns whether `packet` can belong to `flow`, which has its ports, whatever the addresses.
+fn can_continue(flow: &Flow, now: Instant, direction: Direction, packet: &Packet) -> bool {
+    flow.expires_at > now
+        && match &packet.payload {
+            Payload::Segment(segment) => flow.contains(direction, &segment.kind),
+            Payload::IcmpError(_) | Payload::LaterFragment => true,
         }
+}
+
+/// Finds the flow of `packet` among those on `ports`.
+fn find_flow_index(
+    context: &FilterContext<'_>,
+    table: &FlowTable,
+    direction: Direction,
+    ports: FlowPorts,
+    packet: &Packet,
+) -> Option<usize> {
+    let input = direction.get_addresses(packet);
+    let mut candidates = (table.get(ports).iter().enumerate())
+        .filter(|(_, flow)| can_continue(flow, context.now, direction, packet));
+    let exact = candidates.clone().find(|(_, flow)| flow.get_input_addresses(direction) == input);
+    let is_source_local = || {
+        context.view.local.addresses.contains(input.local)
+            || table.iter().any(|(_, other)| other.addresses.application.local == input.local)
+    };
+    let is_alias = |flow: &Flow| match direction {
+        // A datagram socket that is bound to no address gets another source when the node switches.
+        // Its replies still have to come from the address that the client dialed.
+        Direction::Outbound => {
+            packet.protocol != TCP
+                && flow.addresses.application.remote == input.remote
+                && is_source_local()
+                && (flow.origin == Direction::Inbound
+                    || context
+                        .select_outbound(input)
+                        .is_none_or(|it| it.wire == flow.addresses.wire))
+        }
+        Direction::Inbound => upgrade::may_have_changed_addresses(context, packet),
+    };
+    exact.or_else(|| candidates.find(|(_, flow)| is_alias(flow))).map(|(index, _)| index)
+}
+
+fn continue_flow(
+    context: &FilterContext<'_>,
+    output: &mut Output,
+    direction: Direction,
+    ports: FlowPorts,
+    kind: &SegmentKind,
+    input: AddressPair,
+    flow: &mut Flow,
+) -> Result<FlowAddresses, Denial> {
+    let mut is_allowed = flow.revalidate(context, ports);
+    // Both ends can send datagrams on one pair of ports, each under its own rule.
+    if !is_allowed && *kind == SegmentKind::Datagram && context.allows(direction, ports) {
+        flow.reopen(direction);
+        is_allowed = true;
     }
+    flow.observe(context.now, direction, kind);
+    // The caller answers a refused outbound packet itself.
+    if flow.take_unreported_revocation() && direction == Direction::Inbound {
+        flow.report_end(output, ports, context.get_denial_reason());
+    }
+    if direction == Direction::Outbound {
+        flow.addresses.application = input;
+    }
+    is_allowed.then_some(flow.addresses).ok_or(Denial::NotAllowed)
 }

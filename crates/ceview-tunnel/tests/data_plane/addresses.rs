@@ -1,7 +1,7 @@
 //! Renumbering (R14, R16).
 
 use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
-use ceview_tunnel::{DropReason, RefusalReason};
+use ceview_tunnel::RefusalReason;
 use etherparse::icmpv4::DestUnreachableHeader;
 use rand::RngExt;
 
@@ -58,19 +58,64 @@ fn idle_connection_outlives_its_addresses() {
 }
 
 #[test]
-fn tunnel_carries_new_addresses_only_when_both_ends_are_switched() {
+fn a_flow_arrives_at_the_dialed_address_and_an_old_one_from_the_old_source() {
     let mut network = create_network(&[build_rule(0, 1, UDP, None)]);
-    let build_datagram = |get_address: fn(usize) -> _, port| {
-        build_udp((get_address(0), port), (get_address(1), 22), b"payload")
+    renumber(&mut network, 0..2);
+    let ([old_client, old_server], [new_client, new_server]) =
+        ([0, 1].map(get_old_address), [0, 1].map(get_new_address));
+    for (port, source, destination, expected_source) in [
+        (1, old_client, old_server, old_client),
+        (2, new_client, old_server, old_client),
+        (3, old_client, new_server, old_client),
+        (4, new_client, new_server, new_client),
+    ] {
+        let [sent, expected] = [source, expected_source]
+            .map(|it| build_udp((it, port), (destination, 22), b"request"));
+        assert_eq!(network.transfer(0, 1, &sent), [expected], "port={port}");
+        let [sent, expected] =
+            [expected_source, source].map(|it| build_udp((destination, 22), (it, port), b"reply"));
+        assert_eq!(network.transfer(1, 0, &sent), [expected], "port={port}");
+    }
+}
+
+#[test]
+fn connections_that_share_their_ports_keep_their_own_addresses() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    let (client, server) = ((get_new_address(0), get_client().1), (get_new_address(1), 22));
+    for (flags, reply_flags) in [("S", "S"), ("", ""), ("R", "R")] {
+        assert_passes(&mut network, 0, &build_tcp(client, server, flags, 7777, None));
+        assert_passes(&mut network, 1, &build_tcp(server, client, reply_flags, 1, Some(7778)));
+        assert_passes(&mut network, 0, &build_client_segment());
+        assert_passes(&mut network, 1, &build_server_segment());
+    }
+}
+
+#[test]
+fn one_way_flow_on_retired_addresses_outlives_the_entry_of_its_receiver() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let datagram = build_udp(get_client(), get_server(), b"log line");
+    assert_passes(&mut network, 0, &datagram);
+    renumber(&mut network, 0..3);
+    let count_old_flows = |network: &Network| {
+        [&network[0], &network[1]].map(|node| {
+            let flows = node.data_plane.list_old_flows(&node.view, network.now);
+            flows.iter().filter(|flow| flow.port == 22).count()
+        })
     };
-    // Node 1 has not even seen the accept step.
-    let [first, second] = [0, 1].map(Network::plan_renumber);
-    network.apply(0, vec![first[1].clone(), second[0].clone()]);
-    let received = network.transfer(0, 1, &build_datagram(get_new_address, 1));
-    assert_eq!(received, [build_datagram(get_old_address, 1)]);
-    renumber(&mut network, 1..2);
-    let received = network.transfer(0, 1, &build_datagram(get_old_address, 2));
-    assert_eq!(received, [build_datagram(get_new_address, 2)]);
+    assert_eq!(count_old_flows(&network), [1, 1]);
+    network[1].is_reachable = false;
+    for _ in 0..4 {
+        network.send(0, &datagram);
+        network.run_for(seconds(60));
+    }
+    assert_eq!(count_old_flows(&network), [1, 0]);
+    network[1].is_reachable = true;
+    let expected = build_udp((get_new_address(0), 40_000), (get_new_address(1), 22), b"log line");
+    assert_eq!(network.transfer(0, 1, &datagram), [expected]);
+    network.run_for(seconds(200));
+    assert_eq!(count_old_flows(&network), [0, 0]);
 }
 
 #[test]
@@ -96,19 +141,19 @@ fn errors_and_fragments_are_translated() {
     let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
     renumber(&mut network, 0..2);
     let payload = [7; 2999];
-    let old_datagram = build_udp(get_client(), get_server(), &payload);
-    let new_datagram = build_udp((get_new_address(0), 40_000), (get_new_address(1), 22), &payload);
-    assert_eq!(network.transfer(0, 1, &old_datagram), std::slice::from_ref(&new_datagram));
+    let sent = build_udp((get_new_address(0), 40_000), get_server(), &payload);
+    let received = build_udp(get_client(), get_server(), &payload);
+    assert_eq!(network.transfer(0, 1, &sent), std::slice::from_ref(&received));
     renumber(&mut network, 2..3);
 
-    let [old_fragments, new_fragments] =
-        [&old_datagram, &new_datagram].map(|datagram| split_packet(datagram, 1, 1200));
-    for (sent, expected) in old_fragments.iter().zip(new_fragments) {
-        assert_eq!(network.transfer(0, 1, sent), [expected]);
+    let [sent_fragments, received_fragments] =
+        [&sent, &received].map(|datagram| split_packet(datagram, 1, 1200));
+    for (fragment, expected) in sent_fragments.iter().zip(received_fragments) {
+        assert_eq!(network.transfer(0, 1, fragment), [expected]);
     }
-    let [old_error, new_error] = [&old_datagram, &new_datagram]
+    let [expected_error, error] = [&sent, &received]
         .map(|datagram| build_unreachable(&datagram[..101], DestUnreachableHeader::Port));
-    assert_eq!(network.transfer(1, 0, &new_error), [old_error]);
+    assert_eq!(network.transfer(1, 0, &error), [expected_error]);
 }
 
 #[test]
@@ -138,6 +183,7 @@ fn peer_cannot_use_a_source_address_that_it_does_not_own() {
     let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
     let address = get_old_address(5);
     network.apply(0, vec![Operation::SetAddresses(NodeId(0), Addresses::Single(address))]);
-    assert!(network.transfer(0, 1, &build_udp((address, 1), get_server(), b"")).is_empty());
-    assert_eq!(network[1].get_drop_count(DropReason::InvalidAddress), 1);
+    let [sent, expected] =
+        [address, get_old_address(0)].map(|source| build_udp((source, 1), get_server(), b""));
+    assert_eq!(network.transfer(0, 1, &sent), [expected]);
 }

@@ -1,0 +1,104 @@
+//! The flows with one peer. Flows can share their ports and differ only in addresses (R16).
+
+use std::time::{Duration, Instant};
+
+use foldhash::fast::FixedState;
+use smallvec::SmallVec;
+
+use super::flow::{Flow, FlowPorts};
+use crate::HashMap;
+
+/// The shortest and the longest time between two scans for expired entries.
+const SWEEP_INTERVAL_RANGE: (Duration, Duration) =
+    (Duration::from_secs(60), Duration::from_secs(600));
+
+/// Bounds a lookup. Two nodes with two addresses each have four pairs.
+const MAX_FLOWS_PER_PORTS: usize = 8;
+
+pub(super) struct FlowTable {
+    /// Each list has the newest flow first, and is never empty.
+    flows: HashMap<FlowPorts, SmallVec<[Flow; 1]>>,
+    flow_count: usize,
+    next_sweep_at: Option<Instant>,
+}
+
+impl FlowTable {
+    pub fn new(hasher: FixedState) -> Self {
+        Self { flows: HashMap::with_hasher(hasher), flow_count: 0, next_sweep_at: None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.flow_count
+    }
+
+    /// Returns the flows on `ports`, newest first. They can be expired.
+    pub fn get(&self, ports: FlowPorts) -> &[Flow] {
+        self.flows.get(&ports).map_or(&[], SmallVec::as_slice)
+    }
+
+    pub fn get_mut(&mut self, ports: FlowPorts) -> &mut [Flow] {
+        self.flows.get_mut(&ports).map_or(&mut [], SmallVec::as_mut_slice)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (FlowPorts, &Flow)> {
+        self.flows.iter().flat_map(|(&ports, flows)| flows.iter().map(move |flow| (ports, flow)))
+    }
+
+    /// Adds `flow` in place of those on `ports` that satisfy `is_replaced`. A table that has
+    /// `max_flow_count` entries evicts some first.
+    pub fn insert(
+        &mut self,
+        ports: FlowPorts,
+        flow: Flow,
+        is_replaced: impl Fn(&Flow) -> bool,
+        max_flow_count: usize,
+        now: Instant,
+    ) {
+        if self.flow_count >= max_flow_count {
+            self.evict_flows();
+        }
+        let flows = self.flows.entry(ports).or_default();
+        self.flow_count -= flows.len();
+        flows.retain(|other| other.expires_at > now && !is_replaced(other));
+        flows.truncate(MAX_FLOWS_PER_PORTS - 1);
+        flows.insert(0, flow);
+        self.flow_count += flows.len();
+        self.next_sweep_at.get_or_insert(now + SWEEP_INTERVAL_RANGE.0);
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(FlowPorts, &mut Flow) -> bool) {
+        self.flow_count = 0;
+        self.flows.retain(|&ports, flows| {
+            flows.retain(|flow| is_kept(ports, flow));
+            self.flow_count += flows.len();
+            !flows.is_empty()
+        });
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_sweep_at
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        if self.next_sweep_at.is_none_or(|next_sweep_at| next_sweep_at > now) {
+            return;
+        }
+        self.retain(|_, flow| flow.expires_at > now);
+        self.flows.shrink_to(2 * self.flows.len());
+        let (min_interval, max_interval) = SWEEP_INTERVAL_RANGE;
+        let first_expiry = self.iter().map(|(_, flow)| flow.expires_at).min();
+        self.next_sweep_at =
+            first_expiry.map(|at| at.clamp(now + min_interval, now + max_interval));
+    }
+
+    /// Removes the eighth of the entries that would expire first, which amortizes the scan.
+    /// Established TCP connections have the longest timeout, so they go last.
+    fn evict_flows(&mut self) {
+        let mut expiries: Vec<_> = self.iter().map(|(_, flow)| flow.expires_at).collect();
+        let (evicted, &mut threshold, _) = expiries.select_nth_unstable(self.flow_count / 8);
+        let mut ties = evicted.iter().filter(|&&expires_at| expires_at == threshold);
+        self.retain(|_, flow| {
+            flow.expires_at > threshold || flow.expires_at == threshold && ties.next().is_none()
+        });
+    }
+}
