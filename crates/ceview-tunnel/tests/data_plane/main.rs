@@ -10,3 +10,4 @@ mod peerings;
 mod relay_failover;
 mod robustness;
 mod support;
+mod underlays;

@@ -19,8 +19,7 @@ fn create_network(kinds: [Option<NatKind>; 2], is_metered: bool, delay: Duration
     RELAYS.into_iter().for_each(|relay| network.restart_relay(relay));
     for (index, kind) in kinds.into_iter().enumerate() {
         network[index].nat = kind.map(|kind| Nat::new(kind, index as u8));
-        network.connect_relay(index);
-        network.call(index, |plane, context| plane.set_relays(context, RELAYS.into(), is_metered));
+        network.connect_controller(index, RELAY, &RELAYS, is_metered);
     }
     network.run_for(seconds(100));
     assert_eq!(network.echo_for(seconds(3)).lost_count, 0);

@@ -3,6 +3,7 @@
 mod nat;
 mod node;
 pub mod packets;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -13,13 +14,15 @@ use std::time::{Duration, Instant};
 use ceview_model::{
     Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
 };
-use ceview_tunnel::relay::{RelayDirectory, RelayServer};
-use ceview_tunnel::{Context, DataPlane, Event, Output, PrivateKey};
+use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
+use ceview_tunnel::{Context, DataPlane, Event, Output, PrivateKey, StreamCommand};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 pub use nat::{Nat, NatKind};
 pub use node::{Node, get_new_address, get_old_address};
+use streams::to_ipv4;
+pub use streams::to_ipv6;
 
 pub const ECHO_PORT: u16 = 7;
 pub const RELAYS: [SocketAddr; 3] = [build_relay(1), build_relay(2), build_relay(3)];
@@ -27,6 +30,11 @@ pub const RELAY: SocketAddr = RELAYS[0];
 
 const fn build_relay(host: u8) -> SocketAddr {
     SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(198, 51, 100, host)), 7000)
+}
+
+/// Returns the size of the IP and UDP headers.
+fn get_header_size(address: SocketAddr) -> usize {
+    if address.is_ipv4() { 28 } else { 48 }
 }
 
 pub const fn millis(count: u64) -> Duration {
@@ -54,6 +62,7 @@ pub struct Datagram {
     pub source: SocketAddr,
     pub destination: SocketAddr,
     pub bytes: Vec<u8>,
+    pub is_stream_frame: bool,
 }
 
 /// What happened to the requests of [`Network::run_echoes`].
@@ -70,6 +79,8 @@ pub struct Network {
     pub delay: Duration,
     pub jitter: Duration,
     pub loss_rate: f64,
+    /// Larger IP packets are dropped without an error.
+    pub mtu: usize,
     pub is_blocked: fn(&Datagram) -> bool,
     /// The virtual CPU time of one `step_handshake`.
     pub step_time: Duration,
@@ -134,6 +145,7 @@ impl Network {
             delay: millis(5),
             jitter: Duration::ZERO,
             loss_rate: 0.0,
+            mtu: 1500,
             is_blocked: |_| false,
             step_time: Duration::from_micros(200),
             capture: None,
@@ -181,8 +193,9 @@ impl Network {
             &mut node.data_plane,
             &mut Context { view: &node.view, now: self.now, output: &mut output },
         );
-        let is_reachable = node.is_reachable;
-        for transmit in output.iter_transmits().filter(|_| is_reachable) {
+        let has_udp = node.is_reachable && node.has_udp;
+        output.iter_stream_commands().for_each(|command| self.run_stream_command(index, command));
+        for transmit in output.iter_transmits().filter(|_| has_udp) {
             for bytes in transmit.iter_datagrams() {
                 let now = self.now;
                 let source = self[index].translate_outbound(transmit.destination, bytes.len(), now);
@@ -222,11 +235,17 @@ impl Network {
     }
 
     pub fn inject(&mut self, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
-        let datagram = Datagram { source, destination, bytes: bytes.to_vec() };
+        let datagram =
+            Datagram { source, destination, bytes: bytes.to_vec(), is_stream_frame: false };
+        let packet_size = bytes.len() + get_header_size(destination);
         if let Some(capture) = &mut self.capture {
             capture.push(datagram.clone());
         }
-        if !self.rng.random_bool(self.loss_rate) && !(self.is_blocked)(&datagram) {
+        if !self.rng.random_bool(self.loss_rate)
+            && !(self.is_blocked)(&datagram)
+            && packet_size <= self.mtu
+            && source.is_ipv4() == destination.is_ipv4()
+        {
             let arrival = self.now + self.delay + self.jitter.mul_f64(self.rng.random());
             self.datagram_count += 1;
             self.in_flight.insert((arrival, self.datagram_count), datagram);
@@ -286,10 +305,21 @@ impl Network {
 
     /// Tells a node its local address and the relay.
     pub fn connect_relay(&mut self, index: usize) {
-        let addresses = [self[index].socket_address];
-        self.call(index, |data_plane, context| {
-            data_plane.set_network(context, &addresses, Some(RELAY));
-        });
+        self.connect_controller(index, RELAY, &[RELAY], true);
+    }
+
+    /// Each of `relays` also has an IPv6 address.
+    pub fn connect_controller(
+        &mut self,
+        index: usize,
+        controller: SocketAddr,
+        relays: &[SocketAddr],
+        is_metered: bool,
+    ) {
+        let local_addresses = vec![self[index].socket_address];
+        let relays = relays.iter().map(|&relay| vec![to_ipv6(relay), relay]).collect();
+        let underlay = Underlay { local_addresses, controller, relays, is_metered };
+        self.call(index, |data_plane, context| data_plane.set_underlay(context, underlay));
     }
 
     /// Starts the relay at `address` with a new key and no state.
@@ -401,20 +431,36 @@ impl Network {
     }
 
     fn deliver_datagram(&mut self) {
-        let Datagram { source, destination, bytes } = self.in_flight.pop_first().unwrap().1;
+        let Datagram { source, destination, bytes, is_stream_frame } =
+            self.in_flight.pop_first().unwrap().1;
         let now = self.now;
-        if let Some(mut relay) = self.relays.remove(&destination) {
+        if let Some(mut relay) = self.relays.remove(&to_ipv4(destination)) {
             let mut output = Output::default();
-            relay.handle_datagram(self, source, &bytes, now, &mut output);
-            self.relays.insert(destination, relay);
+            let sender = if is_stream_frame { Hop::Tls(source) } else { Hop::Udp(source) };
+            relay.handle_frame(self, sender, &bytes, now, &mut output);
+            self.relays.insert(to_ipv4(destination), relay);
+            let select_source = |node: SocketAddr| match node {
+                SocketAddr::V4(_) => to_ipv4(destination),
+                SocketAddr::V6(_) => to_ipv6(destination),
+            };
+            for command in output.iter_stream_commands() {
+                let StreamCommand::Send(node, frame) = command else { panic!("{command:?}") };
+                self.send_stream_frame(select_source(node), node, frame, now);
+            }
             for transmit in output.iter_transmits() {
                 assert!(transmit.contents.len() <= bytes.len(), "the relay amplifies");
-                self.inject(destination, transmit.destination, transmit.contents);
+                self.inject(
+                    select_source(transmit.destination),
+                    transmit.destination,
+                    transmit.contents,
+                );
             }
+        } else if is_stream_frame {
+            self.deliver_stream_frame(source, destination, &bytes);
         } else if let Some(index) =
             self.nodes.iter().position(|node| node.accepts(source, destination, now))
         {
-            self[index].wire_byte_count += bytes.len() + 28;
+            self[index].wire_byte_count += bytes.len() + get_header_size(source);
             self.call(index, |data_plane, context| {
                 data_plane.handle_datagram(context, source, &bytes);
             });

@@ -1,5 +1,6 @@
 //! One simulated node.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,8 @@ use ceview_tunnel::{Config, DataPlane, DropReason, Event, PeerStatus, PrivateKey
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::{Nat, build_echo_rule};
+use super::streams::Stream;
+use super::{Nat, build_echo_rule, get_header_size};
 
 pub fn get_old_address(index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(0x0a0a_0001 + index as u32)
@@ -29,6 +31,9 @@ pub struct Node {
     pub socket_address: SocketAddr,
     pub endpoints: Arc<Endpoints>,
     pub nat: Option<Nat>,
+    pub has_udp: bool,
+    /// The TLS connections, by relay address.
+    pub streams: BTreeMap<SocketAddr, Stream>,
     /// Whether the node can send and receive, and whether its endpoints reach its peers.
     pub is_reachable: bool,
     pub has_controller: bool,
@@ -37,7 +42,7 @@ pub struct Node {
     /// Inbound packets other than echo requests, with their arrival times.
     pub inbox: Vec<(Instant, Vec<u8>)>,
     pub events: Vec<Event>,
-    /// Sent and received, with IPv4 and UDP headers.
+    /// Sent and received, with all headers from IP upward.
     pub wire_byte_count: usize,
     pub busy_until: Instant,
 }
@@ -71,6 +76,8 @@ impl Node {
                 relay: None,
             }),
             nat: None,
+            has_udp: true,
+            streams: BTreeMap::new(),
             is_reachable: true,
             has_controller: true,
             ignores_rules: false,
@@ -100,12 +107,13 @@ impl Node {
         size: usize,
         now: Instant,
     ) -> SocketAddr {
-        self.wire_byte_count += size + 28;
+        self.wire_byte_count += size + get_header_size(destination);
         self.nat.as_mut().map_or(self.socket_address, |nat| nat.translate(destination, now))
     }
 
     pub fn accepts(&self, source: SocketAddr, destination: SocketAddr, now: Instant) -> bool {
         self.is_reachable
+            && self.has_udp
             && match &self.nat {
                 Some(nat) => nat.accepts(source, destination, now),
                 None => destination == self.socket_address,
