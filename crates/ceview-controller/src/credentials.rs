@@ -15,7 +15,9 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::raft::PEER_PROTOCOL;
+/// Carries the messages between controllers.
+pub const PEER_PROTOCOL: tls::Protocol =
+    tls::Protocol { name: "ceview-peer/2", previous_name: "ceview-peer/1" };
 
 pub struct Credentials {
     /// Presented to nodes and peers.

@@ -1,7 +1,7 @@
 //! The requests that only the leader executes: proposals, read indexes and membership changes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use ceview_api::controllers::ReplicaStatus;
@@ -12,18 +12,16 @@ use openraft::errors::{ClientWriteError, RaftError};
 use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResponse;
 use openraft::{ChangeMembers, Instant as _, Precondition, ReadPolicy};
-use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::{AdminError, LeaderRequest, LeaderResponse};
 use super::planning::{
     plan_addition, plan_address_change, plan_removal, plan_retirement, plan_rotation,
 };
-use super::replica::{Replica, wait_for_other_leader};
+use super::replica::{Raft, Replica, wait_for_other_leader};
 use super::snapshot::ClusterState;
-use super::types::{ControllerId, LogData, LogId, Member, Membership, Raft, TypeConfig};
+use super::types::{ControllerId, LogData, LogId, Member, TypeConfig, is_joint, to_unix_ms};
 
-const MAX_PENDING_PROPOSALS: usize = 1024;
 /// A controller is current if it has answered the leader within this time...
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 /// ...and its log is at most this many entries behind.
@@ -35,32 +33,6 @@ const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 type LeaderResult = Result<LeaderResponse, AdminError>;
 type WriteResult =
     Result<ClientWriteResponse<TypeConfig>, RaftError<TypeConfig, ClientWriteError<TypeConfig>>>;
-
-pub struct LeaderState {
-    clock_id: u64,
-    clock_start: Instant,
-    /// Locked while an entry is stamped and queued, so that stamps increase along the log.
-    pub last_proposal: Mutex<Instant>,
-    pending_proposals: Semaphore,
-    /// Locked while the membership or the authority is read and changed.
-    administration: Mutex<()>,
-}
-
-impl LeaderState {
-    pub fn new() -> Self {
-        Self {
-            clock_id: rand::random(),
-            clock_start: Instant::now(),
-            last_proposal: Instant::now().into(),
-            pending_proposals: Semaphore::new(MAX_PENDING_PROPOSALS),
-            administration: Mutex::new(()),
-        }
-    }
-}
-
-pub fn to_unix_ms(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
 
 fn convert_write_result(result: WriteResult) -> LeaderResult {
     match result {
@@ -281,8 +253,4 @@ async fn get_read_log_id(raft: &Raft) -> Result<Option<LogId>, AdminError> {
             Err(AdminError::NotSaved("the leader has no majority, or has been replaced".into()))
         }
     }
-}
-
-pub fn is_joint(membership: &Membership) -> bool {
-    membership.get_joint_config().len() > 1
 }

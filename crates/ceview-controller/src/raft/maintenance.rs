@@ -9,13 +9,12 @@ use ceview_rollout::{Action, Command, FormatVersion, Request};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::leader::{MAX_CURRENT_LAG, find_current_controllers, is_joint};
+use super::leader::{MAX_CURRENT_LAG, find_current_controllers};
 use super::messages::LeaderRequest;
 use super::planning::{describe_cluster, is_in_last_fraction, plan_promotion};
-use super::replica::{Replica, get_leader_silence};
+use super::replica::{Raft, Replica, get_leader_silence};
 use super::snapshot::ClusterState;
-use super::state_machine::StateMachine;
-use super::types::{Raft, encode_command};
+use super::types::{encode_command, is_joint};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A leader commits ten entries a second, so this long without one means that it does not work.
@@ -93,7 +92,7 @@ impl Replica {
         let mut next_warning = Instant::now();
         loop {
             let membership = metrics.borrow_watched().membership_config.clone();
-            self.transport.record_membership(&membership);
+            self.connections.record_membership(&membership);
             let authority = self.machine.read_cluster().authority.clone();
             if self.credentials.set_authority(&authority)? {
                 tracing::info!(authority = authority.get_name(), "replaced the certificates");
@@ -233,17 +232,5 @@ impl Replica {
             Request { idempotency_key: rand::random(), actor: "controller".into(), action };
         self.propose(Command::Operate(request.into())).await?;
         Ok(())
-    }
-
-    /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
-    pub(super) async fn is_cluster_announced(&self) -> bool {
-        let compare = |machine: StateMachine| {
-            let announced = ClusterInfo {
-                version: 0,
-                ..ClusterInfo::clone(machine.get_shared_state().read().cluster())
-            };
-            Ok(announced == describe_cluster(&machine.read_cluster()))
-        };
-        self.machine.run_blocking(compare).await.unwrap_or(false)
     }
 }

@@ -3,9 +3,10 @@
 //! A connection starts with a [`Greeting`] and its answer. One with [`Purpose::Append`] then carries
 //! pipelined `AppendEntries`; one with [`Purpose::Call`] carries one [`Request`] at a time.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
-use ceview_proto::tls::Protocol;
 use ceview_rollout::{FormatVersion, Refusal, Reply};
 use openraft::raft::{
     AppendError, AppendResult, ConflictHint, TransferLeaderRequest, TransferLeaderResponse,
@@ -16,8 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::recovery::Probe;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 
-pub const PEER_PROTOCOL: Protocol =
-    Protocol { name: "ceview-peer/2", previous_name: "ceview-peer/1" };
+pub const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 pub const MAX_COMMAND_BYTES: usize = 96 << 20;
 pub const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);
 pub const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;

@@ -4,21 +4,24 @@
 //!
 //! - storage: `log_store` keeps the log in memory and `log_file` makes it durable;
 //!   `state_machine` applies entries and `snapshot` stores their result;
-//! - network: `transport` makes connections, `network` sends Raft's messages and `server` answers;
+//! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out;
-//! - duties: `leader` executes requests that `planning` has checked, and `maintenance` runs the
-//!   periodic tasks.
+//! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
+//! - tasks: `lifecycle` starts and stops them, and `maintenance` has the periodic ones.
 
 mod leader;
+mod lifecycle;
 pub(crate) mod log_file;
 mod log_store;
 mod maintenance;
 mod messages;
 mod network;
+mod peer_connections;
 mod planning;
 mod previous_release;
 pub mod recovery;
 mod replica;
+mod requests;
 mod server;
 pub(crate) mod snapshot;
 mod startup;
@@ -27,16 +30,16 @@ mod status;
 pub(crate) mod storage;
 #[cfg(test)]
 mod storage_tests;
-mod transport;
 pub(crate) mod types;
 mod upgrade;
 
-pub(crate) use leader::to_unix_ms;
 pub use messages::AdminError;
-pub(crate) use messages::{MAX_COMMAND_BYTES, PEER_PROTOCOL};
+pub(crate) use messages::MAX_COMMAND_BYTES;
 pub(crate) use planning::describe_cluster;
+pub use replica::Replica;
 pub(crate) use replica::ReplicaOptions;
-pub use replica::{ProposeError, Replica, Unavailable};
+pub use requests::{ProposeError, Unavailable};
 pub use snapshot::{decode_snapshot, encode_snapshot};
 pub use state_machine::CompactionLimits;
 pub use types::ControllerId;
+pub(crate) use types::to_unix_ms;

@@ -1,4 +1,4 @@
-//! Sends openraft's messages over the transport.
+//! Sends openraft's messages over the connections.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,9 +20,9 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout};
 
 use super::messages::{AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::peer_connections::{Connection, PeerConnections, exchange};
 use super::snapshot::SnapshotData;
 use super::state_machine::Snapshot;
-use super::transport::{Connection, Transport, exchange};
 use super::types::{ControllerId, Member, TypeConfig, Vote, get_entry_bytes};
 
 /// How long a follower may take to answer. openraft suggests the heartbeat interval, which a large
@@ -45,19 +45,19 @@ fn to_unreachable(error: impl std::fmt::Display) -> Unreachable<TypeConfig> {
     Unreachable::from_string(format!("{error:#}"))
 }
 
-pub struct Network(pub Arc<Transport>);
+pub struct Network(pub Arc<PeerConnections>);
 
 impl RaftNetworkFactory<TypeConfig> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, target: ControllerId, _: &Member) -> Client {
-        Client { transport: self.0.clone(), target, idle_connection: None }
+        Client { connections: self.0.clone(), target, idle_connection: None }
     }
 }
 
 /// openraft makes separate clients for entries, heartbeats and snapshots, so none delays another.
 pub struct Client {
-    transport: Arc<Transport>,
+    connections: Arc<PeerConnections>,
     target: ControllerId,
     /// An append connection whose last stream ended with every request answered.
     idle_connection: Option<AppendConnection>,
@@ -66,7 +66,7 @@ pub struct Client {
 impl Client {
     async fn call(&self, request: Request) -> RpcResult<Response> {
         Ok(self
-            .transport
+            .connections
             .call(self.target, &request, RESPONSE_TIMEOUT)
             .await
             .map_err(to_unreachable)?)
@@ -80,7 +80,7 @@ impl Client {
     }
 
     async fn send_snapshot(&self, vote: Vote, data: SnapshotData) -> Result<Vote> {
-        let mut connection = self.transport.connect(self.target, Purpose::Call).await?;
+        let mut connection = self.connections.connect(self.target, Purpose::Call).await?;
         let mut reader = data.into_reader();
         let mut sent_bytes = 0;
         loop {
@@ -198,7 +198,7 @@ impl RaftNetworkV2<TypeConfig> for Client {
             let connection = match self.idle_connection.take() {
                 Some(connection) => connection,
                 None => self
-                    .transport
+                    .connections
                     .connect(self.target, Purpose::Append)
                     .await
                     .map_err(to_unreachable)?,

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::ControllerId;
+use super::types::ControllerId;
 
 /// What a controller holds, in memory or on disk, when it answers a probe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,58 +1,68 @@
-//! The handle through which the rest of a controller proposes commands and orders its reads.
+//! The state that the tasks and the users of one replica share.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Result;
-use ceview_api::controllers::{ControllerAddresses, JoinRequest, RotateAuthorityRequest};
-use ceview_rollout::{Command, FormatVersion, Refusal, Reply};
+use ceview_api::controllers::ControllerAddresses;
+use ceview_rollout::FormatVersion;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::{SetOnce, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::{Semaphore, SetOnce, watch};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
-use super::leader::LeaderState;
 use super::log_store::LogStore;
-use super::messages::{
-    AdminError, LeaderRequest, LeaderResponse, MAX_COMMAND_BYTES, Request, Response,
-};
-use super::snapshot::encode_snapshot;
-use super::startup::RecoveryPhase;
+use super::messages::AdminError;
+use super::peer_connections::PeerConnections;
+use super::recovery;
 use super::state_machine::{CompactionLimits, StateMachine};
 use super::storage::Storage;
-use super::transport::{CallError, Transport};
-use super::types::{ControllerId, LogId, Member, Raft, StoredMembership, encode_command};
+use super::types::{ControllerId, LogId, StoredMembership, TypeConfig, Vote};
 use crate::credentials::Credentials;
 
-/// How long a request is repeated while there is no working leader.
-const LEADER_WAIT: Duration = Duration::from_secs(5);
+const MAX_PENDING_PROPOSALS: usize = 1024;
 /// How long one attempt, and then applying its entry locally, may take.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProposeError {
-    /// The command is in no log, and never will be.
-    #[error("not saved: {0}")]
-    NotSaved(String),
-    /// The command may have been committed, or may still be.
-    #[error("the outcome is unknown: {0}")]
-    OutcomeUnknown(String),
+pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
+pub type Constraints = recovery::Constraints<Option<Vote>, Option<LogId>>;
+
+#[derive(Clone, Debug)]
+pub enum RecoveryPhase {
+    /// Raft is not running. The values say why each awaited voter has not answered.
+    Probing(BTreeMap<ControllerId, String>),
+    /// Raft is running, and the log has not reached `min_log`.
+    Constrained(Constraints),
+    Recovered,
 }
 
-/// This replica cannot confirm that its state is current.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Unavailable(pub String);
+pub struct LeaderState {
+    pub clock_id: u64,
+    pub clock_start: Instant,
+    /// Locked while an entry is stamped and queued, so that stamps increase along the log.
+    pub last_proposal: tokio::sync::Mutex<Instant>,
+    pub pending_proposals: Semaphore,
+    /// Locked while the membership or the authority is read and changed.
+    pub administration: tokio::sync::Mutex<()>,
+}
+
+impl LeaderState {
+    fn new() -> Self {
+        Self {
+            clock_id: rand::random(),
+            clock_start: Instant::now(),
+            last_proposal: Instant::now().into(),
+            pending_proposals: Semaphore::new(MAX_PENDING_PROPOSALS),
+            administration: tokio::sync::Mutex::new(()),
+        }
+    }
+}
 
 pub struct ReplicaOptions {
     pub addresses: ControllerAddresses,
@@ -71,7 +81,7 @@ pub struct ReplicaState {
     pub(super) options: ReplicaOptions,
     pub(super) log: LogStore,
     pub(super) machine: StateMachine,
-    pub(super) transport: Arc<Transport>,
+    pub(super) connections: Arc<PeerConnections>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) recovery: Mutex<RecoveryPhase>,
     /// Set when the recovery allows it.
@@ -80,11 +90,11 @@ pub struct ReplicaState {
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
     /// Ends the peer server, so that no message reaches a stopped Raft.
     pub(super) stopping: CancellationToken,
-    started_read_count: AtomicU64,
+    pub(super) started_read_count: AtomicU64,
     /// The number and result of the last finished read request. Locked during a request.
-    last_read: tokio::sync::Mutex<(u64, Result<Option<LogId>, Unavailable>)>,
+    pub(super) last_read: tokio::sync::Mutex<(u64, Result<Option<LogId>, AdminError>)>,
     /// Runs Raft, and owns every peer connection.
-    runtime: Handle,
+    pub(super) runtime: Handle,
 }
 
 impl Deref for Replica {
@@ -103,7 +113,7 @@ impl Replica {
         options: ReplicaOptions,
         runtime: Handle,
     ) -> Result<Self> {
-        let transport = Transport::new(
+        let connections = PeerConnections::new(
             storage.identity,
             options.addresses.peer_address.clone(),
             options.peer_source_ip,
@@ -115,7 +125,7 @@ impl Replica {
             options,
             log: LogStore::start(storage.log_file, storage.log)?,
             machine: storage.machine,
-            transport: Arc::new(transport),
+            connections: Arc::new(connections),
             credentials,
             recovery: RecoveryPhase::Probing(BTreeMap::new()).into(),
             raft: SetOnce::new(),
@@ -126,123 +136,13 @@ impl Replica {
             last_read: (0, Ok(None)).into(),
             runtime,
         }));
-        replica.transport.record_membership(&replica.get_membership());
+        replica.connections.record_membership(&replica.get_membership());
         Ok(replica)
-    }
-
-    /// Recovers, and then takes part in the cluster. Returns only on a fatal error.
-    pub(crate) async fn run(self, peer_listener: TcpListener) -> Result<()> {
-        tokio::spawn(super::server::serve(peer_listener, self.clone()));
-        let raft = self.start_raft().await?;
-        tokio::try_join!(self.end_constraints(), self.run_maintenance(raft)).map(drop)
-    }
-
-    /// Hands over the leadership, stops Raft and closes the log.
-    pub(crate) async fn shut_down(&self) {
-        if let Some(raft) = self.raft.get() {
-            if self.hand_over_leadership(raft).await {
-                timeout(SHUTDOWN_STEP_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
-            }
-            self.stopping.cancel();
-            timeout(SHUTDOWN_STEP_TIMEOUT, raft.shutdown()).await.ok();
-        }
-        timeout(SHUTDOWN_STEP_TIMEOUT, self.log.close()).await.ok();
     }
 
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.
     pub fn watch_leader(&self) -> watch::Receiver<Option<ControllerId>> {
         self.working_leader.subscribe()
-    }
-
-    /// Commits `command` through the leader, and returns once this replica has applied it.
-    ///
-    /// Every command but `Enroll` is repeated across a failover, and can then be applied twice.
-    pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
-        let is_repeatable = !matches!(command, Command::Enroll(_));
-        let bytes = match encode_command(command, self.get_format_version()) {
-            Ok(bytes) => bytes,
-            Err(refusal) => return Ok(Reply::Operated(Err(refusal))),
-        };
-        if bytes.len() > MAX_COMMAND_BYTES {
-            let message = format!(
-                "the command has {} bytes, and the limit is {MAX_COMMAND_BYTES}",
-                bytes.len()
-            );
-            return Err(ProposeError::NotSaved(message));
-        }
-        match self.submit(LeaderRequest::Propose(bytes), is_repeatable).await {
-            Ok(response) => Ok(response.reply.unwrap_or(Reply::Applied)),
-            Err(AdminError::OutcomeUnknown(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
-            Err(error) => Err(ProposeError::NotSaved(error.to_string())),
-        }
-    }
-
-    /// Returns once this replica has applied everything that was committed before the call.
-    ///
-    /// Concurrent calls share requests, so a storm of reads costs the leader one at a time.
-    pub async fn ensure_linearizable(&self) -> Result<(), Unavailable> {
-        let to_unavailable = |error| match error {
-            AdminError::OutcomeUnknown(cause) => Unavailable(cause),
-            error => Unavailable(error.to_string()),
-        };
-        let first_later_number = self.started_read_count.load(Ordering::SeqCst) + 1;
-        let mut last_read = self.last_read.lock().await;
-        if last_read.0 < first_later_number {
-            let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
-            let replica = self.clone();
-            let request = async move {
-                replica.repeat_until_executed(LeaderRequest::GetReadIndex, true).await
-            };
-            let result = self.run_on_raft_runtime(request).await;
-            *last_read = (number, result.map(|response| response.log_id).map_err(to_unavailable));
-        }
-        let log_id = last_read.1.clone()?;
-        // The next request to the leader must not wait while this replica applies a backlog.
-        drop(last_read);
-        self.wait_until_applied(log_id).await.map_err(to_unavailable)
-    }
-
-    /// Returns a snapshot of everything that was committed before the call. It holds the
-    /// certificate authority's private key.
-    pub async fn create_backup(&self) -> Result<Vec<u8>, Unavailable> {
-        self.ensure_linearizable().await?;
-        let encode = |machine: StateMachine| {
-            let (cluster, mesh) = machine.clone_state();
-            Ok(encode_snapshot(&cluster, &mesh))
-        };
-        self.machine.run_blocking(encode).await.map_err(|error| Unavailable(error.to_string()))
-    }
-
-    /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
-    /// The caller validates the addresses.
-    pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
-        let JoinRequest { addresses, is_voting, join_key } = request;
-        self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
-            .await?;
-        let cluster = self.machine.read_cluster();
-        let member = cluster.membership.nodes().find(|(_, member)| member.join_key == join_key);
-        Ok(*member.ok_or_else(|| Refusal::conflict("the new controller was removed again"))?.0)
-    }
-
-    pub async fn remove_controller(&self, id: ControllerId) -> Result<(), AdminError> {
-        self.submit(LeaderRequest::RemoveController(id), true).await.map(drop)
-    }
-
-    pub async fn transfer_leadership(&self, id: ControllerId) -> Result<(), AdminError> {
-        self.submit(LeaderRequest::TransferLeadership(id), true).await.map(drop)
-    }
-
-    /// Replaces the certificate authority, and with it every controller's certificates.
-    pub async fn rotate_authority(
-        &self,
-        request: RotateAuthorityRequest,
-    ) -> Result<(), AdminError> {
-        self.submit(LeaderRequest::RotateAuthority(request), true).await.map(drop)
-    }
-
-    /// Stops trusting the authorities before the current one.
-    pub async fn retire_authorities(&self) -> Result<(), AdminError> {
-        self.submit(LeaderRequest::RetireAuthorities, true).await.map(drop)
     }
 
     pub(super) fn get_format_version(&self) -> FormatVersion {
@@ -255,104 +155,6 @@ impl Replica {
         self.log
             .find_membership_after(cluster.last_applied)
             .unwrap_or_else(|| cluster.membership.clone())
-    }
-
-    /// Has the leader execute `request`, and waits until its entry is applied here.
-    pub(super) async fn submit(
-        &self,
-        request: LeaderRequest,
-        is_repeatable: bool,
-    ) -> Result<LeaderResponse, AdminError> {
-        let replica = self.clone();
-        self.run_on_raft_runtime(async move {
-            let response = replica.repeat_until_executed(request, is_repeatable).await?;
-            replica.wait_until_applied(response.log_id).await?;
-            Ok(response)
-        })
-        .await
-    }
-
-    async fn run_on_raft_runtime(
-        &self,
-        request: impl Future<Output = Result<LeaderResponse, AdminError>> + Send + 'static,
-    ) -> Result<LeaderResponse, AdminError> {
-        let result = AbortOnDropHandle::new(self.runtime.spawn(request)).await;
-        result.unwrap_or_else(|_| {
-            Err(AdminError::OutcomeUnknown("the controller is stopping".into()))
-        })
-    }
-
-    async fn repeat_until_executed(
-        &self,
-        request: LeaderRequest,
-        is_repeatable: bool,
-    ) -> Result<LeaderResponse, AdminError> {
-        let deadline = Instant::now() + LEADER_WAIT;
-        let Ok(raft) = timeout_at(deadline, self.raft.wait()).await else {
-            return Err(AdminError::NotSaved(self.get_status().blocked_reason.unwrap_or_default()));
-        };
-        let mut may_be_saved = false;
-        loop {
-            let cause = match self.send_to_leader(raft, request.clone()).await {
-                Err(AdminError::NotSaved(cause)) => cause,
-                Err(AdminError::OutcomeUnknown(cause)) if is_repeatable => {
-                    may_be_saved = true;
-                    cause
-                }
-                result => return result,
-            };
-            if Instant::now() >= deadline {
-                return Err(if may_be_saved {
-                    AdminError::OutcomeUnknown(cause)
-                } else {
-                    AdminError::NotSaved(cause)
-                });
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn send_to_leader(
-        &self,
-        raft: &Raft,
-        request: LeaderRequest,
-    ) -> Result<LeaderResponse, AdminError> {
-        let leader = raft.server_metrics().borrow_watched().current_leader;
-        let leader =
-            leader.ok_or_else(|| AdminError::NotSaved("the controllers have no leader".into()))?;
-        if leader == self.id {
-            let result = timeout(REQUEST_TIMEOUT, self.execute_as_leader(request)).await;
-            return result.unwrap_or_else(|_| {
-                Err(AdminError::OutcomeUnknown("no majority answered".into()))
-            });
-        }
-        let request = Request::Leader(request);
-        let result = tokio::select! {
-            biased;
-            result = self.transport.call(leader, &request, REQUEST_TIMEOUT) => result,
-            // A leader that went silent never answers, and never closes the connection.
-            () = self.wait_for_loss_of(raft, leader) => {
-                self.transport.drop_idle_connections(leader);
-                return Err(AdminError::OutcomeUnknown(format!("controller {leader}, the leader, was replaced or went silent")));
-            }
-        };
-        match result {
-            Ok(Response::Leader(result)) => result,
-            Ok(_) => Err(AdminError::OutcomeUnknown("unexpected response from the leader".into())),
-            Err(error @ CallError::NotSent(_)) => Err(AdminError::NotSaved(error.to_string())),
-            Err(error @ CallError::NoResponse(_)) => {
-                Err(AdminError::OutcomeUnknown(error.to_string()))
-            }
-        }
-    }
-
-    async fn wait_for_loss_of(&self, raft: &Raft, leader: ControllerId) {
-        let limit = 2 * self.options.election_timeout;
-        while timeout(limit, wait_for_other_leader(raft, leader)).await.is_err()
-            && get_leader_silence(raft) < limit
-        {}
-        // A leader that handed over may have committed the request, and be about to say so.
-        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 
     pub(super) async fn wait_until_applied(&self, log_id: Option<LogId>) -> Result<(), AdminError> {

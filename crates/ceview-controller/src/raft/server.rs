@@ -15,11 +15,11 @@ use tokio::time::timeout;
 use super::messages::{
     AppendResponse, MAX_FRAME_BYTES, MAX_SNAPSHOT_BYTES, Purpose, Request, Response,
 };
-use super::replica::Replica;
+use super::peer_connections::PeerIo;
+use super::replica::{Raft, Replica};
 use super::snapshot::{SnapshotData, split_snapshot};
 use super::state_machine::build_raft_snapshot;
-use super::transport::PeerIo;
-use super::types::{ControllerId, Raft, TypeConfig, Vote};
+use super::types::{ControllerId, TypeConfig, Vote};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the memory and descriptors that unauthenticated clients occupy.
@@ -53,7 +53,7 @@ async fn serve_connection(
     permit: OwnedSemaphorePermit,
     replica: &Replica,
 ) -> Result<()> {
-    let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.transport.accept(socket)).await??;
+    let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
     drop(permit);
     let mut cluster = replica.machine.watch_cluster();
     let anchors = cluster.borrow().authority.get_trust_anchors();

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
 use super::recovery::{self, Probe, ProbeTicket};
-use super::replica::Replica;
-use super::types::{ControllerId, LogId, Raft, Vote, get_proposer_vote};
+use super::replica::{Constraints, Raft, RecoveryPhase, Replica};
+use super::types::{ControllerId, LogId, Vote, get_proposer_vote};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,17 +28,6 @@ const REPORT_DELAY: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 type Recovery = recovery::Recovery<Option<Vote>, Option<LogId>>;
-type Constraints = recovery::Constraints<Option<Vote>, Option<LogId>>;
-
-#[derive(Clone, Debug)]
-pub enum RecoveryPhase {
-    /// Raft is not running. The values say why each awaited voter has not answered.
-    Probing(BTreeMap<ControllerId, String>),
-    /// Raft is running, and the log has not reached `min_log`.
-    Constrained(Constraints),
-    Recovered,
-}
-
 /// What a task that contacts one peer returns.
 enum Contact {
     Probed(ControllerId, ProbeTicket, Box<ProbeResponse>),
@@ -58,7 +47,7 @@ impl Replica {
         }
         *self.recovery.lock() = RecoveryPhase::Constrained(constraints);
         let config = Arc::new(self.build_raft_config().validate()?);
-        let network = Network(self.transport.clone());
+        let network = Network(self.connections.clone());
         let raft = Raft::new(self.id, config, network, log, self.machine.clone()).await?;
         tracing::info!(elapsed = ?start.elapsed(), "started Raft");
         self.raft.set(raft).ok();
@@ -129,7 +118,7 @@ impl Replica {
         let mut failures = BTreeMap::new();
         let mut is_fencing = false;
         loop {
-            let peers = self.transport.list_peers();
+            let peers = self.connections.list_peers();
             // Even a sole voter hears from each known peer, or fails to, before it decides.
             let has_tried_all = peers.iter().all(|id| failures.contains_key(id));
             let may_decide =
@@ -157,7 +146,7 @@ impl Replica {
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(&response)?;
-                    self.transport.record_membership(&response.membership);
+                    self.connections.record_membership(&response.membership);
                     recovery.record_probe(id, ticket, response.probe);
                     failures.insert(id, None);
                     let awaited = recovery.find_awaited_voters();
@@ -212,7 +201,7 @@ impl Replica {
         sleep(delay).await;
         let Some(ticket) = ticket else {
             return match self
-                .transport
+                .connections
                 .call(id, &Request::Leader(LeaderRequest::Fence), PROBE_TIMEOUT)
                 .await
             {
@@ -229,7 +218,7 @@ impl Replica {
     }
 
     async fn send_probe(&self, id: ControllerId) -> Result<Box<ProbeResponse>> {
-        match self.transport.call(id, &Request::Probe, PROBE_TIMEOUT).await? {
+        match self.connections.call(id, &Request::Probe, PROBE_TIMEOUT).await? {
             Response::Probe(response) => Ok(response),
             _ => bail!("controller {id} sent an unexpected response"),
         }
@@ -237,7 +226,7 @@ impl Replica {
 
     /// Fails if any peer that answers a probe knows that this controller was removed.
     pub(super) async fn check_for_removal(&self) -> Result<()> {
-        let probes = self.transport.list_peers().into_iter().map(|id| self.send_probe(id));
+        let probes = self.connections.list_peers().into_iter().map(|id| self.send_probe(id));
         let responses = futures::future::join_all(probes).await;
         responses.iter().flatten().try_for_each(|response| self.check_still_member(response))
     }

@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::leader::to_unix_ms;
 use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
+    to_unix_ms,
 };
 use crate::state::SharedState;
 

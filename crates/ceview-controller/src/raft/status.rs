@@ -1,24 +1,23 @@
 //! Describes this replica and the cluster to operators.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ceview_api::controllers::{
     AuthorityStatus, ClusterStatus, Controller, ControllerRole, ReplicaStatus,
 };
+use ceview_model::control::ClusterInfo;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 
-use super::leader::to_unix_ms;
-use super::messages::{Request, Response};
-use super::planning::is_in_last_fraction;
-use super::replica::{Replica, get_leader_silence};
-use super::startup::RecoveryPhase;
-use super::types::{ControllerId, LogId, StoredMembership};
+use super::messages::{Request, Response, STATUS_TIMEOUT};
+use super::planning::{describe_cluster, is_in_last_fraction};
+use super::replica::{RecoveryPhase, Replica, get_leader_silence};
+use super::state_machine::StateMachine;
+use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
 
-pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 /// Warnings start in the last fifth of the authority's lifetime.
 const WARNING_DIVISOR: u32 = 5;
 
@@ -85,7 +84,7 @@ impl Replica {
         );
         // A controller that has just joined first replays the memberships from before its own.
         let is_settled = membership.membership().get_node(&self.id).is_some()
-            && !super::leader::is_joint(membership.membership())
+            && !is_joint(membership.membership())
             && self.machine.read_cluster().membership == membership;
         let is_announced = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
         // Each controller installs new certificates shortly after it has applied them.
@@ -112,13 +111,25 @@ impl Replica {
         }
     }
 
+    /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
+    pub(super) async fn is_cluster_announced(&self) -> bool {
+        let compare = |machine: StateMachine| {
+            let announced = ClusterInfo {
+                version: 0,
+                ..ClusterInfo::clone(machine.get_shared_state().read().cluster())
+            };
+            Ok(announced == describe_cluster(&machine.read_cluster()))
+        };
+        self.machine.run_blocking(compare).await.unwrap_or(false)
+    }
+
     /// Returns the status of each member that answers.
     pub(super) async fn collect_statuses(&self) -> BTreeMap<ControllerId, ReplicaStatus> {
         let fetch_status = async |id| {
             if id == self.id {
                 return Some((id, self.get_status()));
             }
-            match self.transport.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
+            match self.connections.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
                 Ok(Response::Status(status)) => Some((id, *status)),
                 _ => None,
             }

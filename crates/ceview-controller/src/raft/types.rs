@@ -1,6 +1,7 @@
 //! The types with which openraft is instantiated. They are part of the log and snapshot formats.
 
 use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use ceview_api::controllers::ControllerAddresses;
@@ -71,7 +72,6 @@ openraft::declare_raft_types!(
     pub TypeConfig: D = LogData, R = Reply, NodeId = ControllerId, Node = Member,
 );
 
-pub type Raft = openraft::Raft<TypeConfig, super::state_machine::StateMachine>;
 pub type LogEntry = alias::EntryOf<TypeConfig>;
 pub type LogId = alias::LogIdOf<TypeConfig>;
 pub type Vote = alias::VoteOf<TypeConfig>;
@@ -91,6 +91,14 @@ pub fn get_entry_bytes(entry: &LogEntry) -> usize {
 /// Returns the vote of the leader that proposed `log_id`.
 pub fn get_proposer_vote(log_id: &LogId) -> Vote {
     Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id)
+}
+
+pub fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+pub fn is_joint(membership: &Membership) -> bool {
+    membership.get_joint_config().len() > 1
 }
 
 /// The first byte of a command in [`Encoding::V2`]. One in [`Encoding::V1`] starts with its variant

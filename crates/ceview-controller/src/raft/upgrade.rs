@@ -5,10 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use ceview_rollout::{Action, FormatVersion};
 
-use super::messages::{Request, Response};
-use super::replica::Replica;
-use super::status::STATUS_TIMEOUT;
-use super::types::{ControllerId, Raft};
+use super::messages::{Request, Response, STATUS_TIMEOUT};
+use super::replica::{Raft, Replica};
+use super::types::ControllerId;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,7 +46,7 @@ impl Replica {
     /// [`FormatVersion::LATEST`].
     async fn list_unconfirmed_controllers(&self) -> Vec<ControllerId> {
         let ask = async |id| match self
-            .transport
+            .connections
             .call(id, &Request::GetFormatVersion, STATUS_TIMEOUT)
             .await
         {

@@ -16,9 +16,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
-use super::messages::{Greeting, MAX_FRAME_BYTES, PEER_PROTOCOL, Purpose, Request, Response};
+use super::messages::{Greeting, MAX_FRAME_BYTES, Purpose, Request, Response};
 use super::types::{ControllerId, StoredMembership};
-use crate::credentials::Credentials;
+use crate::credentials::{Credentials, PEER_PROTOCOL};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
@@ -63,7 +63,7 @@ struct Peer {
     idle_connections: Vec<CallConnection>,
 }
 
-pub struct Transport {
+pub struct PeerConnections {
     identity: Identity,
     own_address: String,
     /// Outgoing connections leave from the listener's address, which firewalls expect.
@@ -74,7 +74,7 @@ pub struct Transport {
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
 }
 
-impl Transport {
+impl PeerConnections {
     pub fn new(
         identity: Identity,
         own_address: String,

@@ -1,0 +1,33 @@
+//! Starts and stops the tasks of a replica.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+use super::replica::{Replica, wait_for_other_leader};
+use super::server;
+
+const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Replica {
+    /// Recovers, and then takes part in the cluster. Returns only on a fatal error.
+    pub(crate) async fn run(self, peer_listener: TcpListener) -> Result<()> {
+        tokio::spawn(server::serve(peer_listener, self.clone()));
+        let raft = self.start_raft().await?;
+        tokio::try_join!(self.end_constraints(), self.run_maintenance(raft)).map(drop)
+    }
+
+    /// Hands over the leadership, stops Raft and closes the log.
+    pub(crate) async fn shut_down(&self) {
+        if let Some(raft) = self.raft.get() {
+            if self.hand_over_leadership(raft).await {
+                timeout(SHUTDOWN_STEP_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
+            }
+            self.stopping.cancel();
+            timeout(SHUTDOWN_STEP_TIMEOUT, raft.shutdown()).await.ok();
+        }
+        timeout(SHUTDOWN_STEP_TIMEOUT, self.log.close()).await.ok();
+    }
+}

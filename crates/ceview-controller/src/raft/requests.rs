@@ -1,0 +1,229 @@
+//! Sends proposals, reads and administrative requests to the leader, across failovers.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ceview_api::controllers::{JoinRequest, RotateAuthorityRequest};
+use ceview_rollout::{Command, Refusal, Reply};
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::messages::{
+    AdminError, LeaderRequest, LeaderResponse, MAX_COMMAND_BYTES, Request, Response,
+};
+use super::peer_connections::CallError;
+use super::replica::{REQUEST_TIMEOUT, Raft, Replica, get_leader_silence, wait_for_other_leader};
+use super::snapshot::encode_snapshot;
+use super::state_machine::StateMachine;
+use super::types::{ControllerId, Member, encode_command};
+
+/// How long a request is repeated while there is no working leader.
+const LEADER_WAIT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command is in no log, and never will be.
+    #[error("not saved: {0}")]
+    NotSaved(String),
+    /// The command may have been committed, or may still be.
+    #[error("the outcome is unknown: {0}")]
+    OutcomeUnknown(String),
+}
+
+/// This replica cannot confirm that its state is current.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+impl Replica {
+    /// Commits `command` through the leader, and returns once this replica has applied it.
+    ///
+    /// Every command but `Enroll` is repeated across a failover, and can then be applied twice.
+    pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
+        let is_repeatable = !matches!(command, Command::Enroll(_));
+        let bytes = match encode_command(command, self.get_format_version()) {
+            Ok(bytes) => bytes,
+            Err(refusal) => return Ok(Reply::Operated(Err(refusal))),
+        };
+        if bytes.len() > MAX_COMMAND_BYTES {
+            let message = format!(
+                "the command has {} bytes, and the limit is {MAX_COMMAND_BYTES}",
+                bytes.len()
+            );
+            return Err(ProposeError::NotSaved(message));
+        }
+        match self.submit(LeaderRequest::Propose(bytes), is_repeatable).await {
+            Ok(response) => Ok(response.reply.unwrap_or(Reply::Applied)),
+            Err(AdminError::OutcomeUnknown(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
+            Err(error) => Err(ProposeError::NotSaved(error.to_string())),
+        }
+    }
+
+    /// Returns once this replica has applied everything that was committed before the call.
+    ///
+    /// Concurrent calls share requests, so a storm of reads costs the leader one at a time.
+    pub async fn ensure_linearizable(&self) -> Result<(), Unavailable> {
+        let to_unavailable = |error| match error {
+            AdminError::OutcomeUnknown(cause) => Unavailable(cause),
+            error => Unavailable(error.to_string()),
+        };
+        let first_later_number = self.started_read_count.load(Ordering::SeqCst) + 1;
+        let mut last_read = self.last_read.lock().await;
+        if last_read.0 < first_later_number {
+            let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
+            let replica = self.clone();
+            let request = async move {
+                replica.repeat_until_executed(LeaderRequest::GetReadIndex, true).await
+            };
+            let result = self.run_on_raft_runtime(request).await;
+            *last_read = (number, result.map(|response| response.log_id));
+        }
+        let log_id = last_read.1.clone().map_err(to_unavailable)?;
+        // The next request to the leader must not wait while this replica applies a backlog.
+        drop(last_read);
+        self.wait_until_applied(log_id).await.map_err(to_unavailable)
+    }
+
+    /// Returns a snapshot of everything that was committed before the call. It holds the
+    /// certificate authority's private key.
+    pub async fn create_backup(&self) -> Result<Vec<u8>, Unavailable> {
+        self.ensure_linearizable().await?;
+        let encode = |machine: StateMachine| {
+            let (cluster, mesh) = machine.clone_state();
+            Ok(encode_snapshot(&cluster, &mesh))
+        };
+        self.machine.run_blocking(encode).await.map_err(|error| Unavailable(error.to_string()))
+    }
+
+    /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
+    /// The caller validates the addresses.
+    pub async fn add_controller(&self, request: JoinRequest) -> Result<ControllerId, AdminError> {
+        let JoinRequest { addresses, is_voting, join_key } = request;
+        self.submit(LeaderRequest::AddController(Member { addresses, is_voting, join_key }), true)
+            .await?;
+        let cluster = self.machine.read_cluster();
+        let member = cluster.membership.nodes().find(|(_, member)| member.join_key == join_key);
+        Ok(*member.ok_or_else(|| Refusal::conflict("the new controller was removed again"))?.0)
+    }
+
+    pub async fn remove_controller(&self, id: ControllerId) -> Result<(), AdminError> {
+        self.submit(LeaderRequest::RemoveController(id), true).await.map(drop)
+    }
+
+    pub async fn transfer_leadership(&self, id: ControllerId) -> Result<(), AdminError> {
+        self.submit(LeaderRequest::TransferLeadership(id), true).await.map(drop)
+    }
+
+    /// Replaces the certificate authority, and with it every controller's certificates.
+    pub async fn rotate_authority(
+        &self,
+        request: RotateAuthorityRequest,
+    ) -> Result<(), AdminError> {
+        self.submit(LeaderRequest::RotateAuthority(request), true).await.map(drop)
+    }
+
+    /// Stops trusting the authorities before the current one.
+    pub async fn retire_authorities(&self) -> Result<(), AdminError> {
+        self.submit(LeaderRequest::RetireAuthorities, true).await.map(drop)
+    }
+
+    /// Has the leader execute `request`, and waits until its entry is applied here.
+    pub(super) async fn submit(
+        &self,
+        request: LeaderRequest,
+        is_repeatable: bool,
+    ) -> Result<LeaderResponse, AdminError> {
+        let replica = self.clone();
+        self.run_on_raft_runtime(async move {
+            let response = replica.repeat_until_executed(request, is_repeatable).await?;
+            replica.wait_until_applied(response.log_id).await?;
+            Ok(response)
+        })
+        .await
+    }
+
+    async fn run_on_raft_runtime(
+        &self,
+        request: impl Future<Output = Result<LeaderResponse, AdminError>> + Send + 'static,
+    ) -> Result<LeaderResponse, AdminError> {
+        let result = AbortOnDropHandle::new(self.runtime.spawn(request)).await;
+        result.unwrap_or_else(|_| {
+            Err(AdminError::OutcomeUnknown("the controller is stopping".into()))
+        })
+    }
+
+    async fn repeat_until_executed(
+        &self,
+        request: LeaderRequest,
+        is_repeatable: bool,
+    ) -> Result<LeaderResponse, AdminError> {
+        let deadline = Instant::now() + LEADER_WAIT;
+        let Ok(raft) = timeout_at(deadline, self.raft.wait()).await else {
+            return Err(AdminError::NotSaved(self.get_status().blocked_reason.unwrap_or_default()));
+        };
+        let mut may_be_saved = false;
+        loop {
+            let cause = match self.send_to_leader(raft, request.clone()).await {
+                Err(AdminError::NotSaved(cause)) => cause,
+                Err(AdminError::OutcomeUnknown(cause)) if is_repeatable => {
+                    may_be_saved = true;
+                    cause
+                }
+                result => return result,
+            };
+            if Instant::now() >= deadline {
+                return Err(if may_be_saved {
+                    AdminError::OutcomeUnknown(cause)
+                } else {
+                    AdminError::NotSaved(cause)
+                });
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn send_to_leader(
+        &self,
+        raft: &Raft,
+        request: LeaderRequest,
+    ) -> Result<LeaderResponse, AdminError> {
+        let leader = raft.server_metrics().borrow_watched().current_leader;
+        let leader =
+            leader.ok_or_else(|| AdminError::NotSaved("the controllers have no leader".into()))?;
+        if leader == self.id {
+            let result = timeout(REQUEST_TIMEOUT, self.execute_as_leader(request)).await;
+            return result.unwrap_or_else(|_| {
+                Err(AdminError::OutcomeUnknown("no majority answered".into()))
+            });
+        }
+        let request = Request::Leader(request);
+        let result = tokio::select! {
+            biased;
+            result = self.connections.call(leader, &request, REQUEST_TIMEOUT) => result,
+            // A leader that went silent never answers, and never closes the connection.
+            () = self.wait_for_loss_of(raft, leader) => {
+                self.connections.drop_idle_connections(leader);
+                return Err(AdminError::OutcomeUnknown(format!("controller {leader}, the leader, was replaced or went silent")));
+            }
+        };
+        match result {
+            Ok(Response::Leader(result)) => result,
+            Ok(_) => Err(AdminError::OutcomeUnknown("unexpected response from the leader".into())),
+            Err(error @ CallError::NotSent(_)) => Err(AdminError::NotSaved(error.to_string())),
+            Err(error @ CallError::NoResponse(_)) => {
+                Err(AdminError::OutcomeUnknown(error.to_string()))
+            }
+        }
+    }
+
+    async fn wait_for_loss_of(&self, raft: &Raft, leader: ControllerId) {
+        let limit = 2 * self.options.election_timeout;
+        while timeout(limit, wait_for_other_leader(raft, leader)).await.is_err()
+            && get_leader_silence(raft) < limit
+        {}
+        // A leader that handed over may have committed the request, and be about to say so.
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
