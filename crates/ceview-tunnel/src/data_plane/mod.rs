@@ -183,7 +183,11 @@ impl DataPlane {
         local_addresses: &[SocketAddr],
         controller: Option<SocketAddr>,
     ) {
-        let Some(controller) = controller else { return };
+        let Some(controller) = controller else {
+            let endpoints =
+                ceview_model::Endpoints { direct: local_addresses.into(), ..Default::default() };
+            return context.output.events.push(crate::Event::EndpointsChanged(endpoints));
+        };
         let (relays, is_metered) =
             self.underlay.take().map_or((Vec::new(), true), |old| (old.relays, old.is_metered));
         let underlay =
@@ -217,7 +221,8 @@ impl DataPlane {
 
     /// Must follow each message from a controller, whose relay then has no reason to be silent.
     pub fn record_controller_message(&mut self, context: &mut Context<'_>) {
-        self.transport.relays.record_controller_message(context.now);
+        let packet_count = self.transport.counters.received_packet_count;
+        self.transport.relays.record_controller_message(packet_count, context.now);
         self.poll_relays(context);
     }
 

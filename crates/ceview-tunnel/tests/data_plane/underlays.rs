@@ -176,6 +176,18 @@ fn an_idle_node_that_loses_udp_is_reached_over_tls() {
 }
 
 #[test]
+fn a_server_that_only_answers_notices_the_loss_of_udp_with_its_heartbeats() {
+    let mut network = create_network([Uplink::Ipv4; 2], false);
+    let report = network.run_echoes(&[(0, 1)], millis(20), seconds(15), |network, elapsed| {
+        network[1].has_udp = elapsed < seconds(3);
+        if elapsed.as_millis() % 2000 == 0 {
+            network.call(1, DataPlane::record_controller_message);
+        }
+    });
+    assert!(report.max_gap < seconds(5), "{report:?}");
+}
+
+#[test]
 fn traffic_over_tls_survives_its_relay_and_its_connection() {
     let faults: [fn(&mut Network); 3] = [
         |network| {

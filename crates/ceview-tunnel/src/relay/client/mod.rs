@@ -59,6 +59,9 @@ const METERED_INTERVALS: Intervals = Intervals {
 /// The longest interval between attempts to return to UDP while traffic is relayed.
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Shorter than the interval between heartbeats, at which inbound packets are counted.
+const INBOUND_STALL_TIME: Duration = Duration::from_millis(1500);
+
 /// A node that moves to another controller stays reachable at the previous relay for this long,
 /// because its peers learn of the move later.
 const PREVIOUS_HOME_TIME: Duration = Duration::from_secs(120);
@@ -78,6 +81,8 @@ pub(crate) struct RelayClient {
     /// The route on which the home relay last answered. New links start with it.
     route: Route,
     pub health: Health,
+    packet_count: u64,
+    inbound_stalls_at: Option<Instant>,
     /// One for each relay in use: the node's own and those of peers.
     links: Vec<Link>,
     /// What was last announced, or `None` before the first `set_underlay`.
@@ -99,6 +104,8 @@ impl RelayClient {
             intervals: &METERED_INTERVALS,
             route: Route::default(),
             health: Health::default(),
+            packet_count: 0,
+            inbound_stalls_at: None,
             links: Vec::new(),
             endpoints: None,
             has_moved: false,
@@ -208,10 +215,17 @@ impl RelayClient {
     }
 
     /// Records that the control connection works, so that the home relay should answer too.
-    pub fn record_controller_message(&mut self, now: Instant) {
+    /// `packet_count` is the total of inbound packets.
+    pub fn record_controller_message(&mut self, packet_count: u64, now: Instant) {
         let silent_link = self.find_home_link().filter(|link| link.selector.is_querying());
         self.health.record_relay_state(silent_link.map(Link::get_relay), now);
-        if self.health.is_relay_silent() {
+        // This is the only sign that a directly reachable node which only answers has lost UDP.
+        if std::mem::replace(&mut self.packet_count, packet_count) != packet_count {
+            self.inbound_stalls_at =
+                Some(now + INBOUND_STALL_TIME).filter(|_| !self.is_behind_nat());
+        }
+        let has_stalled = self.inbound_stalls_at.take_if(|at| *at <= now).is_some();
+        if has_stalled || self.health.is_relay_silent() {
             self.check_route(now);
         }
     }
