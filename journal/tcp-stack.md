@@ -96,10 +96,32 @@ connection that falls idle after the outage, which has a test of its own. Discar
 rejected, because a path whose delay has really grown would never be measured again. The price of the 1 s
 limit is one segment a second towards a dead peer, for at most 10 minutes.
 
+## Slow links
+
+A probe every second was a full segment, and the first ones came within milliseconds, because the handshake's
+round trip says nothing about a queue. Eight connections filled a 128 kbit/s link with probes. The original's
+acknowledgement was then taken for the probe's, which marked the rest of the window as lost.
+
+Bytes in both directions for each byte of payload, from `tests/slow_links.rs`: eight connections, 128 kbit/s.
+Headers and acknowledgements alone make 1.17. Each row includes the ones above it.
+
+| variant | 2 ms, 0.4 s queue | 2 ms, 5 s queue | 300 ms, 2 s queue |
+|---|---|---|---|
+| before | 10.5 | 17.1 | 4.1 |
+| a timeout sends one byte of a long segment; smoltcp's own timeouts send nothing; one tail loss probe for each round-trip sample | 4.2 | 3.3 | 1.6 |
+| those probes double their interval, up to 1 s | 3.5 | 2.3 | 1.5 |
+| samples up to 700 ms count in full | 2.8 | 1.6 | 1.5 |
+| the same without the limit on tail loss probes (rejected) | 3.3 | 1.6 | 1.6 |
+
+An acknowledgement of exactly that byte proves that the segment was lost, so the ambiguity is gone. RFC 6298's
+unlimited doubling was not built: a truck that is back would stay silent for up to a minute. The price is one
+more round trip when a tail loss probe is lost too. At 90 ms and 1% loss the longest gap rose from 295-299 ms
+to 386-410 ms, at the same throughput.
+
 ## Faults in smoltcp 0.14
 
 The seeded transfer test (loss up to 25%, reordering, duplicates, slow readers) and a reading of the
-source found these. `tcp/transport.rs` and `tcp/connection.rs` correct them from outside.
+source found these. `tcp/adapter.rs` and `tcp/connection.rs` correct them from outside.
 
 | fault | effect | found by |
 |---|---|---|

@@ -9,9 +9,9 @@ use smoltcp::wire::{TcpControl, TcpRepr};
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
+use super::adapter::SocketAdapter;
 use super::engine::Engine;
 use super::segment::Tuple;
-use super::transport::Transport;
 use crate::SocketError;
 use crate::ip::Outbox;
 
@@ -40,7 +40,7 @@ pub(super) enum Owner {
 pub(super) struct Connection {
     pub tuple: Tuple,
     pub owner: Owner,
-    transport: Transport,
+    adapter: SocketAdapter,
     is_established: bool,
     error: Option<SocketError>,
     abort_at: Option<Instant>,
@@ -64,7 +64,7 @@ impl Connection {
         Ok(Self {
             tuple,
             owner,
-            transport: Transport::new(tuple, engine, now),
+            adapter: SocketAdapter::new(tuple, engine, now),
             is_established: false,
             error: None,
             abort_at: None,
@@ -80,7 +80,7 @@ impl Connection {
 
     /// Returns whether the connection neither sends nor accepts any more segments.
     pub fn is_finished(&self) -> bool {
-        self.transport.get_socket().remote_endpoint().is_none()
+        self.adapter.get_socket().remote_endpoint().is_none()
     }
 
     /// Returns whether a new SYN may take over the tuple.
@@ -89,7 +89,7 @@ impl Connection {
     }
 
     fn get_state(&self) -> State {
-        self.transport.get_socket().state()
+        self.adapter.get_socket().state()
     }
 
     /// Processes `segment`, which was parsed from `packet`.
@@ -104,7 +104,7 @@ impl Connection {
         if previous_state != State::TimeWait {
             self.time_wait_started_at = now;
         }
-        self.transport.handle_segment(packet, segment, outbox, now);
+        self.adapter.handle_segment(packet, segment, outbox, now);
         self.handle_transition(previous_state, segment.control == TcpControl::Rst);
     }
 
@@ -114,7 +114,7 @@ impl Connection {
         self.release_idle_memory(now);
         let previous_state = self.get_state();
         if !self.is_suspended(now) {
-            self.transport.transmit(output, max_count, now);
+            self.adapter.transmit(output, max_count, now);
         }
         self.handle_transition(previous_state, false);
         output.len() < max_count
@@ -122,7 +122,7 @@ impl Connection {
 
     pub fn get_deadline(&mut self, now: Instant) -> Option<Instant> {
         let abort_at = self.abort_at.filter(|_| self.get_state() == State::FinWait2);
-        let deadline = self.transport.get_deadline(now).filter(|_| !self.is_suspended(now));
+        let deadline = self.adapter.get_deadline(now).filter(|_| !self.is_suspended(now));
         [deadline, abort_at, self.release_at].into_iter().flatten().min()
     }
 
@@ -135,8 +135,8 @@ impl Connection {
 
     fn release_idle_memory(&mut self, now: Instant) {
         if self.release_at.take_if(|release_at| *release_at <= now).is_some() {
-            self.has_used_buffers = !self.transport.release_memory();
-        } else if self.has_used_buffers && self.transport.is_drained() {
+            self.has_used_buffers = !self.adapter.release_memory();
+        } else if self.has_used_buffers && self.adapter.is_drained() {
             self.release_at.get_or_insert(now + MEMORY_RELEASE_DELAY);
         }
     }
@@ -145,7 +145,7 @@ impl Connection {
         let state = self.get_state();
         if !self.is_established && matches!(state, State::Established | State::CloseWait) {
             self.is_established = true;
-            self.transport.get_socket_mut().set_timeout(Some(SILENCE_TIMEOUT.into()));
+            self.adapter.get_socket_mut().set_timeout(Some(SILENCE_TIMEOUT.into()));
         }
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
         if was_open && state == State::Closed {
@@ -166,8 +166,8 @@ impl Connection {
         }
         let has_expired = self.get_state() == State::FinWait2
             && *self.abort_at.get_or_insert(now + FIN_TIMEOUT) <= now;
-        if has_expired || self.transport.get_socket().can_recv() {
-            self.transport.get_socket_mut().abort();
+        if has_expired || self.adapter.get_socket().can_recv() {
+            self.adapter.get_socket_mut().abort();
         }
     }
 
@@ -175,13 +175,13 @@ impl Connection {
     pub fn abort(&mut self, error: SocketError) {
         if !matches!(self.get_state(), State::Closed | State::TimeWait) {
             self.error = Some(error);
-            self.transport.get_socket_mut().abort();
+            self.adapter.get_socket_mut().abort();
         }
     }
 
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
-        self.transport.get_socket_mut().close();
+        self.adapter.get_socket_mut().close();
     }
 
     pub fn check_error(&self) -> io::Result<()> {
@@ -193,14 +193,14 @@ impl Connection {
             return Poll::Ready(Ok(()));
         }
         self.check_error()?;
-        self.transport.get_socket_mut().register_send_waker(context.waker());
+        self.adapter.get_socket_mut().register_send_waker(context.waker());
         Poll::Pending
     }
 
     pub fn poll_acknowledged(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.check_error()?;
         let has_finished = self.is_finished();
-        let socket = self.transport.get_socket_mut();
+        let socket = self.adapter.get_socket_mut();
         match socket.send_queue() {
             0 => Poll::Ready(Ok(())),
             _ if has_finished => Poll::Ready(Err(ErrorKind::BrokenPipe.into())),
@@ -218,7 +218,7 @@ impl Connection {
     ) -> Poll<io::Result<()>> {
         let initial_remaining = buffer.remaining();
         loop {
-            let result = self.transport.receive_bytes(buffer);
+            let result = self.adapter.receive_bytes(buffer);
             let is_done = buffer.remaining() < initial_remaining || initial_remaining == 0;
             return match result {
                 // The ring buffer can hold a second contiguous part.
@@ -228,7 +228,7 @@ impl Connection {
                 }
                 _ if is_done => Poll::Ready(Ok(())),
                 Ok(0) => {
-                    self.transport.get_socket_mut().register_recv_waker(context.waker());
+                    self.adapter.get_socket_mut().register_recv_waker(context.waker());
                     Poll::Pending
                 }
                 Err(RecvError::Finished) => Poll::Ready(Ok(())),
@@ -245,7 +245,7 @@ impl Connection {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.check_error()?;
-        let socket = self.transport.get_socket_mut();
+        let socket = self.adapter.get_socket_mut();
         let length = socket.send_slice(bytes).map_err(|_| ErrorKind::BrokenPipe)?;
         if length == 0 && !bytes.is_empty() {
             socket.register_send_waker(context.waker());

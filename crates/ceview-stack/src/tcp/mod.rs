@@ -2,8 +2,9 @@
 //!
 //! smoltcp scans every socket of an interface for each packet. Each connection therefore has an
 //! interface of its own (`engine`), and a hash table demultiplexes packets to them (`table`).
-//! A packet passes from `table` through `connection` and `transport` to `engine`.
+//! A packet passes from `table` through `connection` and `adapter` to `engine`.
 
+mod adapter;
 mod buffers;
 mod connection;
 mod engine;
@@ -11,7 +12,6 @@ mod recovery;
 mod segment;
 mod sockets;
 mod table;
-mod transport;
 
 pub use sockets::{TcpListener, TcpStream};
 pub(crate) use table::TcpTable;

@@ -11,18 +11,22 @@ use std::time::Duration;
 use smoltcp::wire::{TcpRepr, TcpSeqNumber};
 use tokio::time::Instant;
 
+use super::segment::extract_byte;
 use crate::ip::IDLE_QUEUE_CAPACITY;
 
 /// The probe timeout before the first round-trip sample, which is that of a SYN.
 const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Covers a geostationary satellite link, and keeps the first probe timeout under the 2 s of P3.
-const MAX_FIRST_SAMPLE: Duration = Duration::from_millis(700);
+const MAX_TRUSTED_SAMPLE: Duration = Duration::from_millis(700);
 /// Added to twice the round-trip time. It exceeds smoltcp's 10 ms delay of acknowledgements.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
-/// Probes back off to this fraction of the time without progress, which bounds what they add to it.
-const PROBE_BACKOFF_DIVISOR: u32 = 4;
+/// The interval between probes doubles. For a short segment, which cannot have filled a queue, it
+/// grows only to this fraction of the time without progress.
+const SHORT_BACKOFF_DIVISOR: u32 = 4;
 /// Bounds how long a connection stays silent once its link is back.
 const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(1);
+/// A longer segment is not repeated on a timeout alone, because it may only be waiting in a queue.
+const MAX_SHORT_SEGMENT_LENGTH: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -42,6 +46,12 @@ struct SentSegment {
     is_retransmitted: bool,
 }
 
+impl SentSegment {
+    fn is_short(&self) -> bool {
+        self.end - self.start <= MAX_SHORT_SEGMENT_LENGTH
+    }
+}
+
 /// What acknowledgements have shown about the path.
 #[derive(Default)]
 struct Deliveries {
@@ -51,6 +61,8 @@ struct Deliveries {
     newest: Option<(u64, Duration)>,
     /// The shortest round trip that the current acknowledgement has shown.
     pending_sample: Option<Duration>,
+    /// A sample was taken since the last tail loss probe (RFC 8985, section 7.3).
+    has_new_sample: bool,
 }
 
 impl Deliveries {
@@ -67,12 +79,15 @@ impl Deliveries {
     }
 
     /// Takes one sample for each acknowledgement. A segment that is acknowledged after an outage
-    /// measures the outage and not the path, so a sample counts for one probe timeout at most.
+    /// measures the outage and not the path, so a long sample counts for one probe timeout at most.
     fn update_smoothed_rtt(&mut self) {
         let Some(sample) = self.pending_sample.take() else { return };
+        self.has_new_sample = true;
         self.smoothed_rtt = Some(match self.smoothed_rtt {
-            Some(old) => (old * 7 + sample.min(self.get_probe_timeout())) / 8,
-            None => sample.min(MAX_FIRST_SAMPLE),
+            Some(old) => {
+                (old * 7 + sample.min(self.get_probe_timeout().max(MAX_TRUSTED_SAMPLE))) / 8
+            }
+            None => sample.min(MAX_TRUSTED_SAMPLE),
         });
     }
 
@@ -97,6 +112,8 @@ pub(super) struct Recovery {
     progress_at: Instant,
     /// The latest probe since `progress_at`.
     probed_at: Option<Instant>,
+    /// The end and the send index of the first one-byte probe since `progress_at`.
+    byte_probe: Option<(TcpSeqNumber, u64)>,
 }
 
 impl Recovery {
@@ -112,6 +129,7 @@ impl Recovery {
             reorder_deadline: None,
             progress_at: now,
             probed_at: None,
+            byte_probe: None,
         }
     }
 
@@ -130,20 +148,26 @@ impl Recovery {
     }
 
     /// Records that smoltcp sent `packet`, which occupies the sequence numbers `start..end`.
+    /// Returns `false` for a retransmission that the caller must drop, because nothing shows a loss.
     pub fn record_transmission(
         &mut self,
         start: TcpSeqNumber,
         end: TcpSeqNumber,
         packet: &[u8],
         now: Instant,
-    ) {
+    ) -> bool {
         if self.was_sent(end) {
             let first = self.segments.partition_point(|segment| segment.end <= start);
             let last = self.segments.partition_point(|segment| segment.end <= end);
-            return (first..last).for_each(|index| self.record_retransmission(index, now));
+            let is_needed = end - start <= MAX_SHORT_SEGMENT_LENGTH
+                || self.segments.range(first..last).any(|segment| segment.status == Status::Lost);
+            if is_needed {
+                (first..last).for_each(|index| self.record_retransmission(index, now));
+            }
+            return is_needed;
         }
         if self.segments.is_empty() {
-            (self.progress_at, self.probed_at) = (now, None);
+            self.record_progress(now);
         }
         self.highest_end = Some(end);
         self.send_count += 1;
@@ -156,6 +180,7 @@ impl Recovery {
             send_index: self.send_count,
             is_retransmitted: false,
         });
+        true
     }
 
     fn record_retransmission(&mut self, index: usize, now: Instant) {
@@ -182,6 +207,7 @@ impl Recovery {
             self.mark_delivered(0, now);
             self.segments.pop_front();
         }
+        self.trim_first_segment(ack_number, now);
         for (left, right) in inbound.sack_ranges.into_iter().flatten() {
             let (left, right) = (TcpSeqNumber(left as i32), TcpSeqNumber(right as i32));
             let first = self.segments.partition_point(|segment| segment.end <= left);
@@ -197,6 +223,27 @@ impl Recovery {
         self.detect_losses(now);
     }
 
+    /// Handles an `ack_number` inside the first segment. If it covers just a one-byte probe, that
+    /// probe has overtaken the segment, and everything else that was sent before it.
+    fn trim_first_segment(&mut self, ack_number: TcpSeqNumber, now: Instant) {
+        let Some(first) = self.segments.front_mut().filter(|it| it.start < ack_number) else {
+            return;
+        };
+        first.start = ack_number;
+        if let Some((_, send_index)) = self.byte_probe.filter(|&(end, _)| end == ack_number) {
+            // A peer may discard data that it has selectively acknowledged.
+            if first.status == Status::Sacked {
+                first.status = Status::InFlight;
+            }
+            self.deliveries.newest = self.deliveries.newest.max(Some((send_index, Duration::ZERO)));
+        }
+        self.record_progress(now);
+    }
+
+    fn record_progress(&mut self, now: Instant) {
+        (self.progress_at, self.probed_at, self.byte_probe) = (now, None, None);
+    }
+
     fn mark_delivered(&mut self, index: usize, now: Instant) {
         let segment = &mut self.segments[index];
         match std::mem::replace(&mut segment.status, Status::Sacked) {
@@ -206,7 +253,7 @@ impl Recovery {
         }
         self.deliveries.record_delivery(segment, now);
         self.retransmission_credit += 1;
-        (self.progress_at, self.probed_at) = (now, None);
+        self.record_progress(now);
     }
 
     /// Marks each segment that a later one has overtaken by over a quarter of a round trip.
@@ -247,19 +294,38 @@ impl Recovery {
 
     /// Returns the next packet to send again: a lost segment, or a probe after a silence.
     pub fn poll_retransmission(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let index = if self.has_lost_segments() && self.retransmission_credit > 0 {
-            self.segments.iter().position(|segment| segment.status == Status::Lost)?
-        } else if self.get_probe_deadline()? <= now {
-            // The SACK for the last segment exposes every loss before it. If that brings nothing,
-            // the first segment is the one that the peer is sure to accept.
-            let last = self.segments.iter().rposition(|segment| segment.status != Status::Sacked);
-            let is_first_probe = self.probed_at.replace(now).is_none();
-            last.filter(|_| is_first_probe).unwrap_or(0)
-        } else {
-            return None;
-        };
+        if self.has_lost_segments() && self.retransmission_credit > 0 {
+            let index = self.segments.iter().position(|segment| segment.status == Status::Lost)?;
+            return Some(self.retransmit_segment(index, now));
+        }
+        (self.get_probe_deadline()? <= now).then(|| self.build_probe(now))
+    }
+
+    /// The SACK for the last segment exposes every loss before it. If that brings nothing, the
+    /// first byte is the one that the peer is sure to accept.
+    ///
+    /// P3 needs a probe every second, where RFC 6298 would double the interval without that limit.
+    /// Those probes are short, so that they cannot fill a slow link.
+    fn build_probe(&mut self, now: Instant) -> Vec<u8> {
+        if self.probed_at.replace(now).is_none()
+            && let Some(last) = self.segments.iter().rposition(|it| it.status != Status::Sacked)
+            && (self.segments[last].is_short()
+                || std::mem::take(&mut self.deliveries.has_new_sample))
+        {
+            return self.retransmit_segment(last, now);
+        }
+        let first = &self.segments[0];
+        if first.is_short() {
+            return self.retransmit_segment(0, now);
+        }
+        self.send_count += 1;
+        self.byte_probe.get_or_insert((first.start + 1, self.send_count));
+        extract_byte(&first.packet, Some(first.start))
+    }
+
+    fn retransmit_segment(&mut self, index: usize, now: Instant) -> Vec<u8> {
         self.record_retransmission(index, now);
-        Some(self.segments[index].packet.clone())
+        self.segments[index].packet.clone()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -269,8 +335,9 @@ impl Recovery {
     fn get_probe_deadline(&self) -> Option<Instant> {
         let timeout = self.deliveries.get_probe_timeout();
         let start = self.probed_at.unwrap_or(self.progress_at);
-        let backoff = ((start - self.progress_at) / PROBE_BACKOFF_DIVISOR).min(MAX_PROBE_BACKOFF);
-        (!self.segments.is_empty()).then(|| start + timeout.max(backoff))
+        let divisor = if self.segments.front()?.is_short() { SHORT_BACKOFF_DIVISOR } else { 1 };
+        let backoff = ((start - self.progress_at) / divisor).min(MAX_PROBE_BACKOFF);
+        Some(start + timeout.max(backoff))
     }
 
     pub fn release_memory(&mut self) {

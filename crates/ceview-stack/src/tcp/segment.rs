@@ -39,6 +39,19 @@ pub(super) fn parse_segment<'a>(packet: &Ipv4Packet<&'a [u8]>) -> Option<TcpRepr
     TcpRepr::parse(&segment, &source, &destination, &ChecksumCapabilities::default()).ok()
 }
 
+/// Returns a copy of this stack's `packet` that carries only its byte at `seq_number`, or its first.
+pub(super) fn extract_byte(packet: &[u8], seq_number: Option<TcpSeqNumber>) -> Vec<u8> {
+    let packet = Ipv4Packet::new_unchecked(packet);
+    let segment = parse_segment(&packet).expect("the stack built this packet");
+    let tuple = Tuple {
+        local: SocketAddrV4::new(packet.src_addr(), segment.src_port),
+        remote: SocketAddrV4::new(packet.dst_addr(), segment.dst_port),
+    };
+    let seq_number = seq_number.unwrap_or(segment.seq_number);
+    let payload = &segment.payload[seq_number - segment.seq_number..][..1];
+    tuple.build_packet(&TcpRepr { control: TcpControl::None, seq_number, payload, ..segment })
+}
+
 /// Returns a segment without payload or options. [`Tuple::build_packet`] sets its ports.
 pub(super) fn build_empty_segment(
     control: TcpControl,

@@ -35,6 +35,8 @@ pub struct Link {
     pub conditions: Conditions,
     pub drivers: [Driver; 2],
     pub packet_count: usize,
+    /// Includes the packets that the link then dropped.
+    pub byte_count: usize,
     pub max_packet_length: usize,
     random: StdRng,
     resumed: Arc<Notify>,
@@ -60,6 +62,7 @@ impl Network {
             conditions,
             drivers: [client_driver, server_driver],
             packet_count: 0,
+            byte_count: 0,
             max_packet_length: 0,
             random: StdRng::seed_from_u64(seed),
             resumed: Arc::default(),
@@ -123,6 +126,7 @@ impl Link {
             return packets.push((Instant::now(), sender, packet));
         }
         self.packet_count += 1;
+        self.byte_count += packet.len();
         self.max_packet_length = self.max_packet_length.max(packet.len());
         let Conditions { delay, jitter, loss_probability, duplicate_probability, bottleneck } =
             self.conditions;

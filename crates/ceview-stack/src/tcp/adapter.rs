@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::engine::Engine;
 use super::recovery::Recovery;
-use super::segment::{Tuple, build_empty_segment};
+use super::segment::{Tuple, build_empty_segment, extract_byte};
 use crate::ip::Outbox;
 
 /// smoltcp reduces its window and retransmits on this many duplicate acknowledgements.
@@ -22,7 +22,7 @@ struct Acknowledgement {
     window: u16,
 }
 
-pub(super) struct Transport {
+pub(super) struct SocketAdapter {
     tuple: Tuple,
     engine: Engine,
     recovery: Recovery,
@@ -35,7 +35,7 @@ pub(super) struct Transport {
     fast_recovery_ack: Option<TcpSeqNumber>,
 }
 
-impl Transport {
+impl SocketAdapter {
     pub fn new(tuple: Tuple, engine: Engine, now: Instant) -> Self {
         Self {
             tuple,
@@ -232,19 +232,26 @@ impl Transport {
     fn transmit_next_packet(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) -> bool {
         let index = output.len();
         self.engine.transmit(output, now);
-        output.get(index).inspect(|packet| self.record_packet(packet, now)).is_some()
+        let Some(packet) = output.get(index) else { return false };
+        let previous_ack = self.last_sent_ack;
+        if !self.record_packet(packet, now) {
+            let packet = output.remove(index);
+            // smoltcp sends no other acknowledgement for what this packet covered.
+            output
+                .extend((self.last_sent_ack != previous_ack).then(|| extract_byte(&packet, None)));
+        }
+        true
     }
 
-    fn record_packet(&mut self, packet: &[u8], now: Instant) {
+    /// Returns `false` if the payload of `packet` is a needless retransmission.
+    fn record_packet(&mut self, packet: &[u8], now: Instant) -> bool {
         let segment = TcpPacket::new_unchecked(Ipv4Packet::new_unchecked(packet).payload());
         if segment.ack() && !segment.syn() && !segment.rst() {
             let (number, window) = (segment.ack_number(), segment.window_len());
             self.last_sent_ack = Some(Acknowledgement { number, window });
         }
-        if segment.segment_len() > 0 {
-            let start = segment.seq_number();
-            self.recovery.record_transmission(start, start + segment.segment_len(), packet, now);
-        }
+        let (start, length) = (segment.seq_number(), segment.segment_len());
+        length == 0 || self.recovery.record_transmission(start, start + length, packet, now)
     }
 
     /// Duplicate acknowledgements are the only way to report a loss to smoltcp's congestion control.
