@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::ClusterInfo;
-use ceview_node::{ClientConfig, ControlClient, Node, StopReason, StoredNode, Write};
+use ceview_node::{
+    ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
+};
 use ceview_proto::{EnrollmentToken, create_private_directory};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
@@ -16,7 +18,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::budget::CryptoBudget;
 use crate::clock::{read_clocks, read_now};
-use crate::control::{ControlLink, Dialer};
+use crate::control::Dialer;
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
@@ -108,10 +110,9 @@ impl Host {
             |error| AgentError::Bind { address: config.listen, cause: error.to_string() },
         )?;
         let listen = socket.local_address();
-        let mut fallback_controllers =
+        let fallback_controllers =
             token.as_ref().map_or(Vec::new(), |token| token.controllers.clone());
         let mut client = self.restore_client(&config, stored, token)?;
-        fallback_controllers.retain(|address| !client.cluster().controllers.contains(address));
         client.set_listen_port(listen.port());
         self.0.stored_names.lock().insert(name.clone());
 
@@ -123,8 +124,15 @@ impl Host {
             exit: None,
         });
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
-        let node = Node::new(client, rand::random(), read_now(), read_clocks().unix_ms);
-        let mut task = Box::new(NodeTask::new(
+        let link = LinkConfig {
+            is_metered: config.is_metered,
+            listen,
+            advertise: config.advertise.clone(),
+            fallback_controllers,
+            seed: rand::random(),
+        };
+        let node = Node::new(client, link, rand::random(), read_now(), read_clocks().unix_ms);
+        let task = Box::new(NodeTask::new(
             node,
             self.0.clone(),
             config,
@@ -132,7 +140,6 @@ impl Host {
             command_receiver,
             state_sender.clone(),
         ));
-        task.set_fallback_controllers(fallback_controllers);
         tokio::spawn(async move {
             let result = task.run().await;
             drop(claim);
@@ -174,7 +181,7 @@ impl Host {
         let client_config = ClientConfig {
             name: config.name.clone(),
             token_secret: token.as_ref().map(|token| token.secret),
-            heartbeat_timeout: ControlLink::get_heartbeat_settings(config.is_metered).timeout,
+            heartbeat_timeout: HeartbeatSettings::new(config.is_metered).timeout,
             defers_empty_acks: config.is_metered,
             seed: rand::random(),
         };

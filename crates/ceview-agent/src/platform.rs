@@ -5,10 +5,9 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
+pub use ceview_proto::StreamStatistics;
 pub use ceview_tunnel::Transmit;
 use futures::future::BoxFuture;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -61,17 +60,6 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
     fn read_statistics(&self) -> io::Result<StreamStatistics>;
 }
 
-/// The kernel's counters of one connection.
-#[derive(Clone, Copy, Debug)]
-pub struct StreamStatistics {
-    pub acked_byte_count: u64,
-    pub received_byte_count: u64,
-    pub sent_segment_count: u64,
-    pub received_segment_count: u64,
-    /// The time since payload last arrived.
-    pub receive_idle_time: Duration,
-}
-
 /// The kernel's sockets and the real disk.
 pub struct OperatingSystem;
 
@@ -116,22 +104,6 @@ impl ByteStream for TcpStream {
     }
 
     fn read_statistics(&self) -> io::Result<StreamStatistics> {
-        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: `tcp_info` holds only integers, so any bytes are valid, and the kernel writes at
-        // most `length` bytes.
-        let (status, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let (descriptor, pointer) = (self.as_raw_fd(), (&raw mut info).cast());
-            let (level, name) = (libc::IPPROTO_TCP, libc::TCP_INFO);
-            (libc::getsockopt(descriptor, level, name, pointer, &mut length), info)
-        };
-        nix::errno::Errno::result(status)?;
-        Ok(StreamStatistics {
-            acked_byte_count: info.tcpi_bytes_acked,
-            received_byte_count: info.tcpi_bytes_received,
-            sent_segment_count: info.tcpi_segs_out.into(),
-            received_segment_count: info.tcpi_segs_in.into(),
-            receive_idle_time: Duration::from_millis(info.tcpi_last_data_recv.into()),
-        })
+        StreamStatistics::read(self)
     }
 }

@@ -20,7 +20,7 @@ use tokio::time::Sleep;
 use self::commands::Lookup;
 use self::packets::DriverDrops;
 use crate::clock::{read_clocks, read_now};
-use crate::control::ControlLink;
+use crate::control::ControlSockets;
 use crate::handle::Command;
 use crate::hooks::NodeEvent;
 use crate::host::HostState;
@@ -83,7 +83,7 @@ pub struct NodeTask {
     config: NodeConfig,
     wakers: Wakers,
     socket: Box<dyn DatagramSocket>,
-    link: ControlLink,
+    control: ControlSockets,
     commands: mpsc::Receiver<Command>,
     port: Option<mpsc::Sender<PortEvent>>,
     state: watch::Sender<NodeState>,
@@ -114,7 +114,7 @@ impl NodeTask {
         let now = Instant::now();
         let published = state.borrow().clone();
         Self {
-            link: ControlLink::new(host.dialer.clone(), &config, now),
+            control: ControlSockets::new(host.dialer.clone(), &config),
             wakers: Wakers::new(host.scheduler.create_slot()),
             node,
             host,
@@ -134,10 +134,6 @@ impl NodeTask {
             shutdown_deadline: None,
             exit: None,
         }
-    }
-
-    pub fn set_fallback_controllers(&mut self, addresses: Vec<String>) {
-        self.link.set_fallback_controllers(addresses);
     }
 
     /// Runs the node until it is stopped or cannot continue, and closes its sockets.
@@ -162,7 +158,7 @@ impl NodeTask {
                 self.poll_write_result(turn.now);
             }
             if Source::Control.is_in(events) || is_timer_due {
-                self.poll_control(turn);
+                self.poll_control(turn, Source::Control.is_in(events));
             }
             if Source::Socket.is_in(events) {
                 self.poll_socket(turn, receive_buffer);
@@ -184,6 +180,7 @@ impl NodeTask {
         // Packets leave before any ack does, because they were filtered under earlier rules (R4).
         self.flush_output(turn);
         self.start_write(turn.now);
+        self.run_link_actions();
         self.send_messages(turn.now);
         self.get_crypto_source().inspect(|&source| self.wakers.mark_ready(source));
         if let Some(deadline) = self.shutdown_deadline {
@@ -215,7 +212,6 @@ impl NodeTask {
     fn arm_timer(&mut self, now: Now) {
         let deadlines = [
             self.node.poll_timeout(now),
-            self.link.poll_timeout(self.node.client(), now.instant),
             self.lookups.first().map(|lookup| lookup.deadline),
             self.shutdown_deadline,
         ];
@@ -230,10 +226,8 @@ impl NodeTask {
     }
 
     fn start_write(&mut self, now: Now) {
-        let client = self.node.client_mut();
-        let Some(write) =
-            client.is_write_due(now.boot_ms).then(|| client.poll_write(read_clocks())).flatten()
-        else {
+        let is_due = self.node.client().is_write_due(now.boot_ms);
+        let Some(write) = is_due.then(|| self.node.poll_write(read_clocks())).flatten() else {
             return;
         };
         let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
@@ -266,7 +260,7 @@ impl NodeTask {
         {
             self.log_problem(cause);
         }
-        self.node.client_mut().handle_write_result(result, now.boot_ms);
+        self.node.handle_write_result(result, now);
         if let Some(head) =
             self.node.client().persisted_head().filter(|&head| previous_head != Some(head))
         {

@@ -7,6 +7,7 @@ mod address_report;
 pub mod control;
 pub mod encoding;
 mod ids;
+mod prompt;
 mod record;
 mod release;
 mod rules;
@@ -16,6 +17,7 @@ pub use address_report::{
     AddressReport, Dependency, DependencyKind, InterfaceReport, Listener, OpenFlow,
 };
 pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
+pub use prompt::Prompt;
 pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{

@@ -159,7 +159,7 @@ impl ControlClient {
 
     /// Returns whether a controller waits for an `Ack` and has not been told of an error. It then
     /// counts the node as offline after `ANSWER_TIMEOUT` of silence.
-    pub fn owes_ack(&self) -> bool {
+    pub fn is_ack_pending(&self) -> bool {
         let is_persisted = |(persisted, view): (Head, &NodeView)| {
             persisted.epoch == view.head.epoch && persisted.generation >= self.last_edit
         };

@@ -1,19 +1,24 @@
 //! The protocol logic of one node, without I/O.
 //!
 //! [`ControlClient`] is the node's side of the control protocol: its view, key ring and lease.
-//! [`Node`] joins it to a data plane.
+//! [`Node`] joins it to a data plane, and keeps it connected to a controller.
 
 mod client;
 mod key_ring;
 mod lease;
+mod link;
 mod node;
 mod outbox;
 mod persistence;
 mod refusal;
+mod underlay;
 
 pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};
 pub use key_ring::{KeyPair, SecretKeys};
 pub use lease::{ClockReading, StoredLease};
+pub use link::{
+    ConnectionInfo, DialFailure, DialRequest, HeartbeatSettings, LinkAction, LinkConfig, LinkExit,
+};
 pub use node::{Node, Now};
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};
 pub use refusal::{FlowRefusal, Refusal, StopReason};

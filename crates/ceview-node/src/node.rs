@@ -1,15 +1,21 @@
 //! Keeps a data plane in step with a control client.
 
+mod control;
+
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use ceview_model::control::{ControllerMessage, PeerTarget};
-use ceview_model::{NodeId, NodeView, ViewChange, WireguardKey};
+use ceview_model::control::PeerTarget;
+use ceview_model::{NodeId, NodeView, Prompt, ViewChange, WireguardKey};
 use ceview_tunnel::{Config, Context, DataPlane, Event, Output, PrivateKey};
 use smol_str::SmolStr;
 
-use crate::{ClientError, ClientEvent, ControlClient, Millis, Refusal, StopReason, to_millis};
+use crate::link::ControlLink;
+use crate::{
+    ClientEvent, ClockReading, ControlClient, KeyPair, LinkConfig, Millis, Refusal, StopReason,
+    Write, to_millis,
+};
 
 /// The longest time for which a handshake's timestamp stays unsaved.
 const TIMESTAMP_SAVE_DELAY: Duration = Duration::from_secs(5);
@@ -26,12 +32,15 @@ pub struct Now {
 /// After each input or batch of inputs, the caller:
 ///
 /// 1. calls [`Self::reconcile`], and sends and delivers what is in the [`Output`];
-/// 2. drives [`Self::client_mut`] as [`ControlClient`] describes, but passes controller messages to
-///    [`Self::handle_message`];
-/// 3. calls [`Self::step_handshake`] while [`Self::has_handshake_work`];
-/// 4. calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
+/// 2. answers [`ControlClient::get_key_request`] with [`Self::add_keys`];
+/// 3. performs [`Self::poll_write`], and reports it with [`Self::handle_write_result`];
+/// 4. performs each [`Self::poll_link_action`], before any further input from the connection;
+/// 5. sends [`Self::poll_message`] until it returns `None`;
+/// 6. calls [`Self::step_handshake`] while [`Self::has_handshake_work`];
+/// 7. calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
 pub struct Node {
     client: ControlClient,
+    link: ControlLink,
     /// Created with the first view.
     data_plane: Option<DataPlane>,
     entropy: [u8; 32],
@@ -41,8 +50,8 @@ pub struct Node {
     installed_keys: Vec<WireguardKey>,
     is_forwarding: bool,
     idle_timeout: Option<Duration>,
-    /// The socket's addresses and the relay, until the data plane has them.
-    pending_network: Option<(Vec<SocketAddr>, Option<SocketAddr>)>,
+    /// The last known addresses of each controller.
+    controller_addresses: Vec<Vec<SocketAddr>>,
     saves_timestamp_at: Option<Instant>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
@@ -50,17 +59,24 @@ pub struct Node {
 
 impl Node {
     /// `entropy` must be fresh for each run. `unix_ms` is the wall clock at `now`.
-    pub fn new(client: ControlClient, entropy: [u8; 32], now: Now, unix_ms: u64) -> Self {
+    pub fn new(
+        client: ControlClient,
+        link: LinkConfig,
+        entropy: [u8; 32],
+        now: Now,
+        unix_ms: u64,
+    ) -> Self {
         let unix_time = Duration::from_millis(unix_ms.max(client.get_handshake_unix_ms()));
         let mut node = Self {
             client,
+            link: ControlLink::new(link, now.instant),
             data_plane: None,
             entropy,
             wall_clock: (now.instant, unix_time),
             installed_keys: Vec::new(),
             is_forwarding: false,
             idle_timeout: None,
-            pending_network: None,
+            controller_addresses: Vec::new(),
             saves_timestamp_at: None,
             peers_by_name: None,
         };
@@ -72,56 +88,33 @@ impl Node {
         &self.client
     }
 
-    pub fn client_mut(&mut self) -> &mut ControlClient {
-        &mut self.client
-    }
-
     pub fn data_plane(&self) -> Option<&DataPlane> {
         self.data_plane.as_ref()
     }
 
-    /// Handles a controller's message. When it returns, the packet path uses the new view.
-    /// `output` must not hold packets from before the call (R4).
-    pub fn handle_message(
-        &mut self,
-        message: ControllerMessage,
-        now: Now,
-        output: &mut Output,
-    ) -> Result<Option<ClientEvent>, ClientError> {
-        self.update_forwarding(now, output);
-        let was_established = self.client.is_established();
-        let result = self.client.handle_message(message);
-        if let Ok(Some(event)) = &result {
-            self.handle_client_event(event, now, output);
-        }
-        if !was_established && self.client.is_established() {
-            self.repeat_reports(now);
-        }
-        self.reconcile(now, output);
-        result
+    /// See [`ControlClient::add_keys`].
+    pub fn add_keys(&mut self, pair: KeyPair) {
+        self.client.add_keys(pair);
     }
 
-    /// Sets the addresses of the node's socket and of its relay. Call it after each `Welcome`.
-    pub fn set_network(&mut self, local_addresses: Vec<SocketAddr>, relay: Option<SocketAddr>) {
-        self.pending_network = Some((local_addresses, relay));
+    /// See [`ControlClient::poll_write`].
+    pub fn poll_write(&mut self, now: ClockReading) -> Option<Write> {
+        self.client.poll_write(now)
     }
 
-    /// See [`DataPlane::set_relays`]. It has no effect before the node has a view.
-    pub fn set_relays(
-        &mut self,
-        relays: Vec<SocketAddr>,
-        is_metered: bool,
-        now: Now,
-        output: &mut Output,
-    ) {
-        self.run_data_plane(now, output, |plane, context| {
-            plane.set_relays(context, relays, is_metered)
-        });
+    /// See [`ControlClient::handle_write_result`].
+    pub fn handle_write_result(&mut self, result: Result<(), SmolStr>, now: Now) {
+        self.client.handle_write_result(result, now.boot_ms);
     }
 
-    /// See [`DataPlane::check_public_address`].
-    pub fn check_public_address(&mut self, now: Now, output: &mut Output) {
-        self.run_data_plane(now, output, DataPlane::check_public_address);
+    /// States that the node's applications are ready for traffic.
+    pub fn set_listeners_bound(&mut self) {
+        self.client.set_has_listeners(true);
+    }
+
+    /// See [`ControlClient::request_peering`].
+    pub fn request_peering(&mut self, target: PeerTarget) {
+        self.client.request_peering(target);
     }
 
     pub fn handle_datagram(
@@ -131,6 +124,9 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) {
+        if Prompt::has_type(bytes) {
+            return self.link.handle_prompt(&self.client, bytes, now.instant);
+        }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_datagram(context, source, bytes)
         });
@@ -165,6 +161,7 @@ impl Node {
 
     /// Runs the timers that are due. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
+        self.link.handle_timeout(&mut self.client, now.instant);
         self.run_data_plane(now, output, DataPlane::handle_timeout);
         if self.saves_timestamp_at.is_some_and(|deadline| deadline <= now.instant) {
             self.save_timestamp();
@@ -176,7 +173,11 @@ impl Node {
             now.instant.checked_add(Duration::from_millis(deadline - now.boot_ms))
         });
         let data_plane_deadline = self.data_plane.as_ref().and_then(DataPlane::poll_timeout);
-        [client_deadline, data_plane_deadline, self.saves_timestamp_at].into_iter().flatten().min()
+        let link_deadline = self.link.poll_timeout(&self.client);
+        [client_deadline, data_plane_deadline, link_deadline, self.saves_timestamp_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Stops forwarding for good. See [`ControlClient::shut_down`].
@@ -199,13 +200,6 @@ impl Node {
             });
         }
         self.update_forwarding(now, output);
-        if self.client.is_established()
-            && let Some((local_addresses, relay)) = self.pending_network.take()
-        {
-            self.run_unchecked(now, output, |plane, context| {
-                plane.set_network(context, &local_addresses, relay)
-            });
-        }
         for event in output.events.extract_if(.., |event| is_for_client(event)) {
             match event {
                 Event::PeeringNeeded(address) => {
@@ -259,6 +253,9 @@ impl Node {
         match *event {
             ClientEvent::Welcomed { peering_idle_timeout, .. } => {
                 self.idle_timeout = Some(peering_idle_timeout)
+            }
+            ClientEvent::Redirected { ref address } => {
+                self.link.handle_redirect(address.clone(), true, now.instant)
             }
             ClientEvent::SnapshotApplied(_) if self.data_plane.is_none() => {
                 self.create_data_plane(now)

@@ -214,12 +214,12 @@ fn ack_is_owed_until_the_write_succeeds_or_fails() {
     for result in [Ok(()), Err("disk full".into())] {
         let mut harness = Harness::start(false);
         harness.send_generation(&[]);
-        assert!(!harness.client.owes_ack());
+        assert!(!harness.client.is_ack_pending());
         harness.send_generation(&[Operation::SetKeyRequest(None)]);
         harness.client.poll_write(harness.clock).unwrap();
-        assert!(harness.client.owes_ack());
+        assert!(harness.client.is_ack_pending());
         harness.client.handle_write_result(result, 0);
-        assert!(!harness.client.owes_ack());
+        assert!(!harness.client.is_ack_pending());
     }
 }
 

@@ -24,7 +24,8 @@ pub use node_tls::{
 };
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{
-    bind_tcp_listener, create_tcp_socket, get_open_file_limit, raise_open_file_limit,
+    StreamStatistics, bind_tcp_listener, create_tcp_socket, get_open_file_limit,
+    raise_open_file_limit,
 };
 pub use tls::HandshakeError;
 pub use token::{EnrollmentToken, TokenError};

@@ -1,11 +1,11 @@
 //! One open control connection.
 
-use std::net::SocketAddr;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_proto::{ChannelBinding, FrameError, NodeSideStream};
+use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage};
+use ceview_node::{ConnectionInfo, KeyPair, Node, Now};
+use ceview_proto::{ChannelBinding, FrameError, IdentityKeyPair, NodeSideStream};
 
 use super::dial::Dialed;
 use crate::ControlCounters;
@@ -13,44 +13,67 @@ use crate::platform::{ByteStream, StreamStatistics};
 
 /// No further message is built while this much is unsent. Reports then coalesce in the client.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
+/// Twice the longest tick of the clock on which the kernel counts a connection's idle time.
+const IDLE_TIME_ERROR: Duration = Duration::from_millis(20);
 
 /// A message, or `None` for the end of the stream.
 type Received = Result<Option<ControllerMessage>, FrameError>;
 
 pub struct Connection {
     stream: NodeSideStream<Box<dyn ByteStream>>,
-    pub binding: ChannelBinding,
-    pub local: SocketAddr,
-    pub remote: SocketAddr,
+    binding: ChannelBinding,
+    last_message_at: Instant,
 }
 
 impl Connection {
-    pub fn new(dialed: Dialed) -> Self {
-        let Dialed { controller, local, remote, .. } = dialed;
-        Self { stream: controller.stream, binding: controller.binding, local, remote }
+    pub fn open(dialed: Dialed, node: &mut Node, now: Now) -> Self {
+        let Dialed { controller, tls_key, local, remote, round_trip_time } = dialed;
+        let binding = controller.binding;
+        let mut connection =
+            Self { stream: controller.stream, binding, last_message_at: now.instant };
+        let min_round_trip_time =
+            connection.read_statistics().map_or(round_trip_time, |it| it.min_round_trip_time);
+        let info = ConnectionInfo { tls_key, local, remote, round_trip_time, min_round_trip_time };
+        connection
+            .stream
+            .queue(&node.handle_connect(info, now, |pair| create_proof(pair, &binding)));
+        connection
     }
 
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<Received> {
-        self.stream.poll_receive(context)
+        let received = std::task::ready!(self.stream.poll_receive(context));
+        self.last_message_at = Instant::now();
+        Poll::Ready(received)
     }
 
-    pub fn has_capacity(&self) -> bool {
-        self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+    /// Sends the messages of `node`, and shows each to `observe` first. `context` is woken when the
+    /// socket accepts more.
+    pub fn send_messages(
+        &mut self,
+        context: &mut Context<'_>,
+        node: &mut Node,
+        now: Now,
+        mut observe: impl FnMut(&NodeMessage),
+    ) {
+        while self.has_capacity()
+            && let Some(message) = node.poll_message(now, |pair| create_proof(pair, &self.binding))
+        {
+            observe(&message);
+            self.stream.queue(&message);
+        }
+        let was_full = !self.has_capacity();
+        if let Poll::Ready(Err(error)) = self.stream.poll_flush(context) {
+            // The receiving side reports the failure, after any rejection that is still unread.
+            tracing::debug!(%error, "cannot write to the control connection");
+        } else if was_full && self.has_capacity() {
+            context.waker().wake_by_ref();
+        }
     }
 
-    pub fn queue_message(&mut self, message: &NodeMessage) {
-        self.stream.queue(message);
-    }
-
-    /// Writes what the socket accepts. `context` is woken when it accepts more.
-    pub fn flush(&mut self, context: &mut Context<'_>) -> std::io::Result<()> {
-        let _is_flushed = self.stream.poll_flush(context)?;
-        Ok(())
-    }
-
-    /// Returns whether bytes arrived within `interval`, as they do during a long message.
-    pub fn has_received_within(&self, interval: Duration) -> bool {
-        self.read_statistics().is_ok_and(|statistics| statistics.receive_idle_time < interval)
+    /// TLS hides an incomplete record, which can take a slow link many seconds.
+    pub fn has_partial_message(&self, interval: Duration) -> bool {
+        let limit = interval.min(self.last_message_at.elapsed().saturating_sub(IDLE_TIME_ERROR));
+        !limit.is_zero() && self.read_statistics().is_ok_and(|it| it.receive_idle_time < limit)
     }
 
     pub fn add_to_counters(&self, counters: &mut ControlCounters) {
@@ -62,7 +85,15 @@ impl Connection {
         counters.received_segment_count += statistics.received_segment_count;
     }
 
+    fn has_capacity(&self) -> bool {
+        self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+    }
+
     fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
         self.stream.get_ref().get_ref().0.read_statistics()
     }
+}
+
+fn create_proof(pair: &KeyPair, binding: &ChannelBinding) -> IdentityProof {
+    IdentityKeyPair::from_seed(pair.secrets.identity).create_proof(binding)
 }

@@ -66,7 +66,7 @@ impl NodeTask {
             Command::ReadView(read) => read(self.node.client().view()),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
             Command::SetListenersBound => {
-                self.node.client_mut().set_has_listeners(true);
+                self.node.set_listeners_bound();
                 self.flush_output(turn);
             }
             Command::HandleRouteChange => self.handle_route_change(turn),
@@ -98,7 +98,7 @@ impl NodeTask {
             Ok(Some(address)) => Ok(address),
             Ok(None) if can_wait => {
                 if !std::mem::replace(&mut lookup.is_requested, true) {
-                    self.node.client_mut().request_peering(lookup.target.clone());
+                    self.node.request_peering(lookup.target.clone());
                 }
                 return self.lookups.push(lookup);
             }

@@ -29,7 +29,7 @@ impl NodeTask {
             && Instant::now() < slice_end
         {
             match self.node.client().get_key_request() {
-                Some(request) => self.node.client_mut().add_keys(generate_keys(request)),
+                Some(request) => self.node.add_keys(generate_keys(request)),
                 None => self.node.step_handshake(turn.now, turn.output),
             }
             // What is ready to send does not wait for more arithmetic.

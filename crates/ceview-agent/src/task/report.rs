@@ -31,8 +31,8 @@ impl NodeTask {
                 .get_lease_expiry(now.boot_ms)
                 .map(|expiry| expiry - now.boot_ms),
             controller: self
-                .link
-                .connection()
+                .node
+                .get_connection()
                 .filter(|_| self.is_connected)
                 .map(|connection| connection.remote),
             error: self.describe_errors(),
@@ -41,7 +41,7 @@ impl NodeTask {
             tunnel_count: peers.iter().filter(|peer| peer.has_session).count(),
             peers,
             drops: self.count_drops(),
-            control: self.link.get_counters(),
+            control: self.control.get_counters(),
         }
     }
 
@@ -66,7 +66,7 @@ impl NodeTask {
         let errors = [
             self.has_cut_off_notice.then_some(CUT_OFF_NOTICE),
             self.node.client().get_error().map(|error| error.as_str()),
-            self.link.error.as_deref(),
+            self.node.get_link_error(),
         ];
         let errors: Vec<_> = errors.into_iter().flatten().collect();
         (!errors.is_empty()).then(|| errors.join("; "))

@@ -1,181 +1,150 @@
-//! Moves messages between an admitted node's stream, its session and the report batcher.
+//! Connects an admitted node's [`Connection`] to its stream, its mailbox and the committer.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
-use anyhow::{bail, ensure};
-use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, NodeMessage};
-use ceview_proto::{AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent};
-use ceview_rollout::{Notice, Report, Session, SessionOutput};
+use anyhow::bail;
+use ceview_model::control::NodeMessage;
+use ceview_proto::{
+    AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent, StreamStatistics,
+};
+use ceview_rollout::{Notice, Report};
+use ceview_session::{Connection, OfflineTimer, ReplicaStatus, SendProgress};
+use futures::future::OptionFuture;
 use tokio::sync::{OwnedSemaphorePermit, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::sleep_until;
 
 use super::Server;
 use crate::mailbox::{Mailbox, MailboxClosed};
 
-/// Each second, one node may commit this many reports. A hub that returns asks for a peering with
-/// thousands of nodes, so this slows a node down and does not refuse it.
-const MAX_REPORTS_PER_SECOND: usize = 4096;
 /// The most that may wait for a node that does not read. An admission's snapshot is exempt.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 
-pub struct Connection {
+pub struct ConnectionTask {
+    connection: Connection,
     stream: ControllerSideStream,
     binding: ChannelBinding,
-    session: Session,
-    output: SessionOutput,
     mailbox: Arc<Mailbox>,
     notices: Vec<Notice>,
-    heartbeat_timeout: Duration,
-    /// When the node counts as offline unless it sends something.
-    offline_at: Instant,
-    /// The start of the current second, and the reports in it.
-    report_window: (Instant, usize),
 }
 
-impl Connection {
-    pub fn new(
-        node: AcceptedNode,
-        session: Session,
-        output: SessionOutput,
-        mailbox: Arc<Mailbox>,
-        heartbeat_timeout: Duration,
-    ) -> Self {
-        let now = Instant::now();
+impl ConnectionTask {
+    pub fn new(node: AcceptedNode, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
         Self {
+            connection,
             stream: node.stream,
             binding: node.binding,
-            session,
-            output,
             mailbox,
             notices: Vec::new(),
-            heartbeat_timeout,
-            offline_at: now + heartbeat_timeout,
-            report_window: (now, 0),
         }
     }
 
     /// Serves the node until the connection ends, and then reports it offline unless it returns.
     pub async fn run(mut self, server: &Server, permit: OwnedSemaphorePermit) {
-        let node_id = self.session.node_id();
+        let node_id = self.connection.node_id();
         let Err(reason) = self.exchange_messages(server).await;
         tracing::debug!(%node_id, %reason, "closed a node connection");
-        let Self { stream, mailbox, heartbeat_timeout, offline_at, .. } = self;
+        let Self { connection, stream, mailbox, .. } = self;
         drop((stream, permit));
         mailbox.close(MailboxClosed::Disconnected);
-        // No update reaches a closed connection, so none would shorten a long heartbeat timeout.
-        let offline_at = offline_at.min(Instant::now() + ANSWER_TIMEOUT);
 
         // A node that reconnects in a loop must not leave a task behind each time.
         tokio::select! {
             biased;
             () = mailbox.wait_until_superseded() => {}
-            Ok(()) = wait_until_offline(server, offline_at, heartbeat_timeout) => {
-                server.batcher.report(node_id, Report::Offline).await;
+            Ok(()) = wait_until_offline(server, connection.close(Instant::now())) => {
+                server.committer.queue_report(node_id, Report::Offline).await;
             }
         }
     }
 
-    async fn exchange_messages(
-        &mut self,
-        server: &Server,
-    ) -> anyhow::Result<std::convert::Infallible> {
-        // The timer is moved when it fires, and not with each message.
-        let mut silence = std::pin::pin!(sleep(self.heartbeat_timeout));
+    async fn exchange_messages(&mut self, server: &Server) -> anyhow::Result<Infallible> {
+        let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
         loop {
             self.dispatch_output(server).await;
-            if self.offline_at < silence.deadline() {
-                silence.as_mut().reset(self.offline_at);
+            // A later deadline takes effect when the timer fires, and not with each message.
+            let deadline = self.connection.poll_timeout().into();
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
             }
-            let can_queue = self.stream.get_queued_bytes() < MAX_QUEUED_BYTES;
             tokio::select! {
                 biased;
-                () = self.mailbox.wait_until_ready(), if can_queue => self.handle_notices()?,
-                event = self.stream.next_event() => match event? {
-                    StreamEvent::Message(message) => self.handle_message(server, message, can_queue)?,
+                () = self.mailbox.wait_until_ready(), if self.can_queue() => self.handle_notices()?,
+                event = self.stream.next_event(), if !self.connection.is_throttled() => match event? {
+                    StreamEvent::Message(message) => self.handle_message(server, message)?,
                     StreamEvent::Flushed => {}
                     StreamEvent::Closed => bail!("the node closed the connection"),
                 },
-                () = &mut silence => {
-                    ensure!(Instant::now() < self.offline_at, "the node has gone silent");
-                    silence.as_mut().reset(self.offline_at);
+                () = &mut timer => {
+                    self.connection.handle_timeout(|| read_send_progress(&self.stream), Instant::now())?;
                 }
             }
         }
     }
 
+    fn can_queue(&self) -> bool {
+        self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+    }
+
     fn handle_notices(&mut self) -> anyhow::Result<()> {
         self.mailbox.take(&mut self.notices)?;
-        for notice in self.notices.drain(..) {
-            let is_delta = matches!(notice, Notice::Delta { .. });
-            self.session.handle_notice(notice, &mut self.output)?;
-            let silence_timeout = self.session.get_silence_timeout(self.heartbeat_timeout);
-            if is_delta && silence_timeout < self.heartbeat_timeout {
-                self.offline_at = self.offline_at.min(Instant::now() + silence_timeout);
-            }
-        }
+        let now = Instant::now();
+        self.notices.drain(..).try_for_each(|notice| self.connection.handle_notice(notice, now))?;
         self.notices.shrink_to(4);
         Ok(())
     }
 
-    fn handle_message(
-        &mut self,
-        server: &Server,
-        message: NodeMessage,
-        can_queue: bool,
-    ) -> anyhow::Result<()> {
-        if let NodeMessage::OfferKeys(offer) = &message {
-            ensure!(self.binding.verify_proof(&offer.identity), "invalid identity proof");
-        }
-        let is_heartbeat = message == NodeMessage::Heartbeat;
-        let received_at = Instant::now();
-        self.offline_at = received_at + self.heartbeat_timeout;
-        if is_heartbeat {
-            ensure!(*server.is_healthy.borrow(), "this controller cannot reach a leader");
-            if !can_queue {
-                return Ok(());
-            }
-        }
-        let head = server.state.head();
-        if can_queue {
+    fn handle_message(&mut self, server: &Server, message: NodeMessage) -> anyhow::Result<()> {
+        let replica =
+            ReplicaStatus { head: server.state.head(), health: server.committer.get_health() };
+        if self.can_queue() {
             self.handle_notices()?;
+        } else if message == NodeMessage::Heartbeat {
+            self.connection.record_heartbeat(Instant::now());
+            return Ok(());
         }
-        self.session.handle_message(message, head, &mut self.output)?;
-        self.offline_at = received_at + self.session.get_silence_timeout(self.heartbeat_timeout);
-        if is_heartbeat && let Some(address) = server.redirects.take() {
-            self.output.messages.push(ControllerMessage::Redirect { address });
-        }
-        Ok(())
+        let verify = |proof: &_| self.binding.verify_proof(proof);
+        let take_redirect = || server.redirects.lock().take_message();
+        Ok(self.connection.handle_message(
+            message,
+            replica,
+            verify,
+            take_redirect,
+            Instant::now(),
+        )?)
     }
 
     async fn dispatch_output(&mut self, server: &Server) {
-        for message in self.output.messages.drain(..) {
+        for message in self.connection.drain_messages() {
             self.stream.queue(&message);
         }
-        for report in self.output.reports.drain(..) {
-            let (started_at, count) = &mut self.report_window;
-            *count += 1;
-            if *count > MAX_REPORTS_PER_SECOND {
-                sleep_until(*started_at + Duration::from_secs(1)).await;
-                self.report_window = (Instant::now(), 0);
-            }
-            server.batcher.report(self.session.node_id(), report).await;
+        let now = Instant::now();
+        while let Some(report) = self.connection.poll_report(now) {
+            server.committer.queue_report(self.connection.node_id(), report).await;
         }
     }
 }
 
-/// A closed connection does not show that the node is offline: it may be moving to another
-/// replica. Nor does silence while this replica turns nodes away. Fails if the server stops.
+fn read_send_progress(stream: &ControllerSideStream) -> Option<SendProgress> {
+    let statistics = StreamStatistics::read(stream.get_ref().get_ref().0).ok()?;
+    statistics.has_unacked_data.then(|| SendProgress {
+        acknowledged_byte_count: statistics.acked_byte_count,
+        acknowledged_at: Instant::now() - statistics.ack_idle_time,
+    })
+}
+
+/// Fails if the server stops.
 async fn wait_until_offline(
     server: &Server,
-    offline_at: Instant,
-    heartbeat_timeout: Duration,
+    timer: OfflineTimer,
 ) -> Result<(), watch::error::RecvError> {
-    let mut is_healthy = server.is_healthy.clone();
-    let mut remaining = offline_at - Instant::now();
-    while timeout(remaining, is_healthy.wait_for(|&is_healthy| !is_healthy)).await.is_ok() {
-        is_healthy.wait_for(|&is_healthy| is_healthy).await?;
-        remaining = heartbeat_timeout;
+    let mut health = server.committer.watch_health();
+    loop {
+        let deadline = timer.get_deadline(*health.borrow_and_update());
+        tokio::select! {
+            Some(()) = OptionFuture::from(deadline.map(|it| sleep_until(it.into()))) => return Ok(()),
+            result = health.changed() => result?,
+        }
     }
-    Ok(())
 }

@@ -1,109 +1,84 @@
-//! Takes a connection from TCP to an admitted session: TLS, `Hello`, and any enrollment or resync.
+//! Takes a connection from TCP to an admitted session: TLS, and then each [`NegotiationStep`].
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
-use anyhow::{Context, bail, ensure};
-use ceview_model::control::{ControllerMessage, Hello, NodeMessage, Rejection};
+use anyhow::Context;
+use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_proto::{AcceptedNode, MAX_NODE_FRAME_BYTES};
-use ceview_rollout::{Admission, AdmissionRequest};
+use ceview_session::{Negotiation, NegotiationStep};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::Server;
-use super::connection::Connection;
+use super::connection::ConnectionTask;
 use crate::mailbox::Mailbox;
 
-/// Limits how long a client that has proven nothing holds a handshake permit.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
-/// An enrollment or a resync takes two rounds, and catching up takes one more.
-const MAX_ROUND_COUNT: usize = 5;
-
-pub async fn admit(
-    server: &Arc<Server>,
+pub async fn admit_node(
+    server: &Server,
     socket: TcpStream,
     permit: OwnedSemaphorePermit,
-) -> anyhow::Result<Connection> {
+) -> anyhow::Result<ConnectionTask> {
     socket.set_nodelay(true)?;
-    let (node, hello) =
-        timeout(HELLO_TIMEOUT, receive_hello(server, socket)).await.context("no Hello")??;
-    timeout(ADMISSION_TIMEOUT, negotiate(server, node, hello, permit))
-        .await
-        .context("admission timed out")?
+    let hello = timeout(Negotiation::HELLO_TIMEOUT, receive_hello(server, socket));
+    let (node, negotiation) = hello.await.context("no Hello")??;
+    let steps = timeout(Negotiation::TIMEOUT, run_negotiation(server, node, negotiation, permit));
+    steps.await.context("admission timed out")?
 }
 
 async fn receive_hello(
     server: &Server,
     socket: TcpStream,
-) -> anyhow::Result<(AcceptedNode, Hello)> {
+) -> anyhow::Result<(AcceptedNode, Negotiation)> {
     let mut node = server.acceptor.accept(socket).await?;
-    let Some(NodeMessage::Hello(hello)) = node.stream.receive().await? else {
-        bail!("the first message is not Hello");
-    };
-    let proof_count = hello.proofs.len();
-    ensure!(proof_count <= Hello::MAX_PROOF_COUNT, "Hello has proof_count={proof_count}");
-    ensure!(
-        hello.proofs.iter().all(|proof| node.binding.verify_proof(proof)),
-        "invalid identity proof"
-    );
-    Ok((node, *hello))
+    let hello = receive_message(&mut node).await?;
+    let negotiation =
+        Negotiation::new(hello, node.identity_key, |it| node.binding.verify_proof(it))?;
+    Ok((node, negotiation))
 }
 
-async fn negotiate(
-    server: &Arc<Server>,
+async fn receive_message(node: &mut AcceptedNode) -> anyhow::Result<NodeMessage> {
+    node.stream.receive().await?.context("the node closed the connection")
+}
+
+async fn run_negotiation(
+    server: &Server,
     mut node: AcceptedNode,
-    hello: Hello,
+    mut negotiation: Negotiation,
     permit: OwnedSemaphorePermit,
-) -> anyhow::Result<Connection> {
-    let mut permit = Some(permit);
-    let heartbeat_timeout = hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT);
-    let mut request = AdmissionRequest::new(hello, node.identity_key);
-    let mailbox = Arc::new(Mailbox::default());
-    let mut is_up_to_date = false;
-    let mut rejection = Rejection::Unavailable;
-    for _ in 0..MAX_ROUND_COUNT {
-        let admission = server.admitter.admit(&request, &mailbox).await?;
-        // Held until the first decision, so that handshakes start no faster than nodes are admitted.
-        drop(permit.take());
-        match admission {
-            Admission::Accept(session, output) => {
-                node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
-                return Ok(Connection::new(node, session, output, mailbox, heartbeat_timeout));
+) -> anyhow::Result<ConnectionTask> {
+    let (mailbox, mut permit) = (Arc::new(Mailbox::default()), Some(permit));
+    let mut step = NegotiationStep::Admit;
+    loop {
+        step = match step {
+            NegotiationStep::Admit => {
+                let admission = server.admitter.admit(negotiation.request(), &mailbox).await?;
+                // Handshakes then start no faster than nodes are admitted.
+                drop(permit.take());
+                negotiation.handle_admission(admission, Instant::now())
             }
-            // A lagging replica must not tell a node that it is unknown or cut off.
-            Admission::Reject(_) | Admission::Resync { .. } if !is_up_to_date => {
+            NegotiationStep::CatchUp => {
                 server.replica.ensure_linearizable().await?;
-                is_up_to_date = true;
+                NegotiationStep::Admit
             }
-            Admission::Reject(reason) => {
-                rejection = reason;
-                break;
+            NegotiationStep::Commit(item) => {
+                negotiation.handle_commit(server.committer.commit_item(item).await)
             }
-            Admission::Enroll(enrollment) => {
-                if let Err(refusal) = server.batcher.enroll(enrollment).await {
-                    rejection = refusal.into();
-                    break;
-                }
-            }
-            Admission::Resync { node_id, incarnation, message } => {
+            NegotiationStep::Request(message) => {
                 node.stream.send(&message).await?;
-                let Some(NodeMessage::Resync(offer)) = node.stream.receive().await? else {
-                    bail!("node_id={node_id} did not answer ResyncRequired");
-                };
-                let is_proven =
-                    offer.as_ref().is_none_or(|offer| node.binding.verify_proof(&offer.identity));
-                ensure!(is_proven, "invalid identity proof");
-                server
-                    .batcher
-                    .report(node_id, request.handle_resync(incarnation, offer.as_deref()))
-                    .await;
-                server.batcher.flush().await;
+                let answer = receive_message(&mut node).await?;
+                negotiation.handle_message(answer, |it| node.binding.verify_proof(it))?
             }
-        }
+            NegotiationStep::Reject(rejection) => {
+                node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
+                node.stream.close().await?;
+                return Err(rejection.into());
+            }
+            NegotiationStep::Accept(connection) => {
+                node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
+                return Ok(ConnectionTask::new(node, *connection, mailbox));
+            }
+        };
     }
-    node.stream.queue(&ControllerMessage::Reject(rejection.clone()));
-    node.stream.close().await?;
-    Err(rejection.into())
 }

@@ -1,24 +1,24 @@
 //! Serves nodes from this replica's applied state: one task for each connection.
 
 mod admitter;
-mod batcher;
+mod committer;
 mod connection;
 mod handshake;
-mod rebalance;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_proto::NodeAcceptor;
 use ceview_rollout::ReplicaId;
+use ceview_session::{Health, Redirects};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 
 use crate::raft::Replica;
 use crate::state::SharedState;
 use admitter::Admitter;
-use batcher::Batcher;
-use rebalance::Redirects;
+use committer::Committer;
 
 /// Admission control (R13): further clients wait in the kernel's accept queue.
 const MAX_HANDSHAKE_COUNT: usize = 512;
@@ -32,11 +32,9 @@ struct Server {
     state: Arc<SharedState>,
     replica: Replica,
     replica_id: ReplicaId,
-    batcher: Batcher,
-    /// Whether this replica's proposals commit. Without that, its nodes are better off elsewhere.
-    is_healthy: watch::Receiver<bool>,
+    committer: Committer,
     admitter: Admitter,
-    redirects: Redirects,
+    redirects: Mutex<Redirects>,
 }
 
 /// Accepts nodes on `listener` until the future is dropped. `advertised_address` is this
@@ -49,24 +47,33 @@ pub async fn serve(
     advertised_address: String,
 ) {
     let replica_id = ReplicaId::new(&advertised_address, rand::random());
-    let (batcher, is_healthy, commit_loop) = Batcher::new(replica.clone(), replica_id);
+    let (committer, commit_loop) = Committer::new(replica.clone(), replica_id);
     let (admitter, admit_loop) = Admitter::new(state.clone(), replica_id);
     let server = Arc::new(Server {
         acceptor,
         state,
         replica,
         replica_id,
-        batcher,
-        is_healthy,
+        committer,
         admitter,
-        redirects: Redirects::default(),
+        redirects: Mutex::default(),
     });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
     tasks.spawn(admit_loop);
-    tasks.spawn(rebalance::watch_loads(server.clone()));
+    tasks.spawn(plan_redirects(server.clone()));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
+}
+
+async fn plan_redirects(server: Arc<Server>) {
+    loop {
+        let (state, replica_id) = (server.state.clone(), server.replica_id);
+        let plan = tokio::task::spawn_blocking(move || Redirects::new(replica_id, &state.read()));
+        let Ok(redirects) = plan.await else { return };
+        *server.redirects.lock() = redirects;
+        tokio::time::sleep(Redirects::INTERVAL).await;
+    }
 }
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
@@ -89,12 +96,12 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
             tracing::debug!(max_connection_count, "refused a node at the open-file limit");
             continue;
         };
-        if !*server.is_healthy.borrow() {
+        if server.committer.get_health() == Health::Stalled {
             continue;
         }
         let server = server.clone();
         tokio::spawn(async move {
-            let admitted = Box::pin(handshake::admit(&server, socket, handshake_permit)).await;
+            let admitted = Box::pin(handshake::admit_node(&server, socket, handshake_permit)).await;
             match admitted {
                 Ok(connection) => connection.run(&server, connection_permit).await,
                 Err(error) => tracing::debug!(%address, %error, "did not admit a node"),

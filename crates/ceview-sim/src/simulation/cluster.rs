@@ -62,7 +62,7 @@ impl Cluster {
     }
 
     pub fn propose(&mut self, environment: &mut Environment, proposal: Proposal) {
-        if environment.flip_coin(self.duplicate_rate) {
+        if environment.sample_bool(self.duplicate_rate) {
             let due_ms = proposal.due_ms + environment.draw(0..=5000);
             self.proposals.push(Proposal { due_ms, proposer: None, ..proposal.clone() });
         }

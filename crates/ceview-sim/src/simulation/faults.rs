@@ -2,11 +2,10 @@
 
 use anyhow::Result;
 use ceview_node::StoredNode;
-use ceview_rollout::{Action, ReplicaId, Reservation, TokenScope};
+use ceview_rollout::{Action, Reservation, TokenScope};
 use rand::RngExt;
 
 use super::cluster::Cluster;
-use super::replica::Replica;
 use super::{Flow, Simulation};
 use crate::operation::get_token_secret;
 use crate::policy::{create_identity, format_name, get_initial_tag};
@@ -21,12 +20,23 @@ impl Simulation {
 
     /// Kills a replica, whose uncommitted reports are lost or not, and restarts it from a snapshot.
     pub fn crash_replica(&mut self, index: usize, duration_ms: u64) -> Result<()> {
-        if self.environment.flip_coin(0.5) {
+        if self.environment.sample_bool(0.5) {
             self.cluster.discard_proposals(self.replicas[index].id);
         }
-        self.last_id += 1;
         let until_ms = self.record_controller_fault(duration_ms);
-        self.replicas[index].crash(ReplicaId(self.last_id), until_ms)
+        self.replicas[index].crash(&mut self.environment, until_ms)
+    }
+
+    pub fn pause_replica(&mut self, index: usize, duration_ms: u64) {
+        self.replicas[index].paused_until_ms = self.record_controller_fault(duration_ms);
+    }
+
+    /// Ends the control connection of `slot` with a TCP reset in both directions.
+    pub fn reset_connection(&mut self, slot: Slot) {
+        self.machines[slot].reset_connection(&mut self.environment);
+        let machine = &mut self.machines[slot];
+        machine.uplink_blocked_until_ms =
+            machine.uplink_blocked_until_ms.max(self.environment.now_ms);
     }
 
     pub fn isolate_replica(&mut self, index: usize, duration_ms: u64) {
@@ -41,8 +51,8 @@ impl Simulation {
         self.has_lost_history = true;
         self.operate(Operation::Other(Action::StartRecoveryEpoch), None)?;
         for replica in &mut self.replicas {
-            self.last_id += 1;
-            *replica = Replica::new(ReplicaId(self.last_id), 0);
+            replica.crash(&mut self.environment, 0)?;
+            (replica.mesh, replica.applied_count) = Default::default();
         }
         self.record_controller_fault(0);
         self.flows

@@ -1,36 +1,32 @@
 //! One machine: the production `Node` with a simulated disk, clocks and sockets.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
+use ceview_model::encoding::Encoding;
 use ceview_model::{Generation, IdentityKey, NodeView};
 use ceview_node::{
-    ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, KeyPair, Node, Now,
-    SecretKeys, StoredNode, Write,
+    ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
+    KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
 };
-use ceview_tunnel::{Output, PrivateKey};
+use ceview_tunnel::{Event, Output, PrivateKey};
 use rand::RngExt;
 
+use super::INITIAL_UNIX_MS;
 use super::cluster::Cluster;
-use super::network::{Datagram, Environment, Stream, get_endpoint};
+use super::control_sockets::ControlSockets;
+use super::network::{Datagram, Environment};
 use super::replica::Replica;
-use super::{HEARTBEAT_TIMEOUT_MS, INITIAL_UNIX_MS};
+use super::underlay::{Attachment, describe_cluster};
 use crate::Slot;
 use crate::operation::{create_proof, get_token_secret};
 use crate::oracle::{RunningNode, check_projection};
 use crate::policy::{format_name, get_initial_tag};
 
-const HEARTBEAT_INTERVAL_MS: u64 = 1000;
-
 struct Process {
     node: Node,
-    stream: Option<Rc<RefCell<Stream>>>,
-    last_heard_ms: u64,
-    /// The time of the next heartbeat, or of the next connection attempt.
-    next_contact_ms: u64,
+    sockets: ControlSockets,
     /// The write in flight, its due time, and the generation that it makes durable.
     write: Option<(Write, u64, Generation)>,
     durable_generation: Generation,
@@ -48,6 +44,13 @@ pub struct Machine {
     pub disk_full_until_ms: u64,
     /// The machine skips its egress check.
     pub is_hostile: bool,
+    /// Takes effect when the process starts.
+    pub is_metered: bool,
+    /// The newest encoding of the agent's release.
+    pub encoding: Encoding,
+    pub attachment: Attachment,
+    pub dial_count: u64,
+    pub warning_count: u64,
     /// The last final answer of a controller, until the node is welcomed again.
     pub rejection: Option<Rejection>,
     /// The generations of each update that the node has applied: its first, and its last.
@@ -67,7 +70,7 @@ pub struct Machine {
     pub(super) output: Output,
     /// The last time at which the node was locked out, which counts as a fault.
     locked_out_at_ms: u64,
-    slot: Slot,
+    pub(super) slot: Slot,
     epoch: Instant,
     process: Option<Process>,
 }
@@ -83,6 +86,11 @@ impl Machine {
             tunnel_ingress_blocked_until_ms: 0,
             disk_full_until_ms: 0,
             is_hostile: false,
+            is_metered: false,
+            encoding: Encoding::default(),
+            attachment: Attachment::default(),
+            dial_count: 0,
+            warning_count: 0,
             rejection: None,
             applied_ranges: Vec::new(),
             snapshot_count: 0,
@@ -150,7 +158,7 @@ impl Machine {
     /// Ends the process. A write in flight is durable or not.
     pub(super) fn crash(&mut self, environment: &mut Environment) {
         if let Some(Process { write: Some((write, ..)), .. }) = self.process.take()
-            && environment.flip_coin(0.5)
+            && environment.sample_bool(0.5)
         {
             self.disk.apply_write(write);
         }
@@ -167,7 +175,7 @@ impl Machine {
         self.clock.unix_ms = self.unix_offset_ms + now_ms * self.clock_rate / 1000;
     }
 
-    fn get_now(&self) -> Now {
+    pub(super) fn get_now(&self) -> Now {
         let boot_ms = self.clock.boot_ms;
         Now { instant: self.epoch + Duration::from_millis(boot_ms), boot_ms }
     }
@@ -186,7 +194,22 @@ impl Machine {
     }
 
     pub(super) fn report_idle(&mut self, peer: ceview_model::NodeId) {
-        self.process.iter_mut().for_each(|process| process.node.client_mut().report_idle(peer));
+        let now = self.get_now();
+        if let Some(process) = &mut self.process {
+            self.output.events.push(Event::PeersIdle(vec![peer]));
+            process.node.reconcile(now, &mut self.output);
+        }
+    }
+
+    pub(super) fn reset_connection(&mut self, environment: &mut Environment) {
+        let streams = self.process.iter().flat_map(|process| &process.sockets.stream);
+        streams.for_each(|stream| stream.borrow_mut().reset(environment));
+    }
+
+    /// Returns the index of the replica to which the node is connected.
+    pub fn get_replica_index(&self) -> Option<usize> {
+        let remote = self.process.as_ref()?.node.get_connection()?.remote;
+        (0..).find(|&index| self.attachment.family.get_controller_address(index) == remote)
     }
 
     /// Runs the data plane, and leaves its datagrams and packets in `output`.
@@ -195,12 +218,7 @@ impl Machine {
         let datagrams = self.inbox.extract_if(.., |datagram| datagram.due_ms <= now_ms);
         let Some(Process { node, .. }) = &mut self.process else { return datagrams.for_each(drop) };
         for datagram in datagrams {
-            node.handle_datagram(
-                get_endpoint(datagram.source),
-                &datagram.bytes,
-                now,
-                &mut self.output,
-            );
+            node.handle_datagram(datagram.source, &datagram.bytes, now, &mut self.output);
         }
         if node.poll_timeout(now).is_some_and(|deadline| deadline <= now.instant) {
             node.handle_timeout(now, &mut self.output);
@@ -217,6 +235,7 @@ impl Machine {
         environment: &mut Environment,
         cluster: &Cluster,
         replicas: &mut [Replica],
+        step_ms: u64,
     ) -> Result<()> {
         let mut process = match self.process.take() {
             Some(process) => process,
@@ -226,12 +245,19 @@ impl Machine {
         if self.is_locked_out() {
             self.locked_out_at_ms = environment.now_ms;
         }
-        if environment.now_ms >= self.downlink_blocked_until_ms {
+        process.sockets.run_actions(environment, self, &mut process.node);
+        if let Some(stream) = &process.sockets.stream
+            && environment.now_ms >= self.downlink_blocked_until_ms
+        {
+            let rate = self.attachment.downlink_bytes_per_second;
+            let max_byte_count = rate.map_or(usize::MAX, |rate| (rate * step_ms / 1000) as usize);
+            stream.borrow_mut().to_node.transmit_bytes(max_byte_count, environment.now_ms);
             self.read_messages(environment, cluster, &mut process)?;
         }
+        process.sockets.run_actions(environment, self, &mut process.node);
         self.advance_disk(environment, &mut process);
         process.node.reconcile(self.get_now(), &mut self.output);
-        self.maintain_connection(environment, replicas, &mut process);
+        process.sockets.advance_dial(environment, self, &mut process.node, replicas);
         self.write_messages(environment, &mut process)?;
         let client = process.node.client();
         let is_stopping =
@@ -250,22 +276,30 @@ impl Machine {
         let config = ClientConfig {
             name: format_name(self.slot),
             token_secret: Some(self.token_secret),
-            heartbeat_timeout: Duration::from_millis(HEARTBEAT_TIMEOUT_MS),
-            defers_empty_acks: environment.flip_coin(0.3),
+            heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
+            defers_empty_acks: self.is_metered,
             seed: environment.random.random(),
         };
-        let client = ControlClient::restore(config, self.disk.clone(), self.clock)?;
+        let mut client = ControlClient::restore(config, self.disk.clone(), self.clock)?;
+        if client.view().is_none() {
+            client.set_cluster(describe_cluster().into());
+        }
         let durable_generation = client.persisted_head().unwrap_or_default().generation;
-        let node =
-            Node::new(client, environment.random.random(), self.get_now(), self.clock.unix_ms);
-        Ok(Process {
-            node,
-            stream: None,
-            last_heard_ms: 0,
-            next_contact_ms: 0,
-            write: None,
-            durable_generation,
-        })
+        let link = LinkConfig {
+            is_metered: self.is_metered,
+            listen: self.attachment.get_listen_address(),
+            advertise: Vec::new(),
+            fallback_controllers: Vec::new(),
+            seed: environment.random.random(),
+        };
+        let node = Node::new(
+            client,
+            link,
+            environment.random.random(),
+            self.get_now(),
+            self.clock.unix_ms,
+        );
+        Ok(Process { node, sockets: ControlSockets::default(), write: None, durable_generation })
     }
 
     fn read_messages(
@@ -274,25 +308,29 @@ impl Machine {
         cluster: &Cluster,
         process: &mut Process,
     ) -> Result<()> {
-        let (slot, now_ms) = (self.slot, environment.now_ms);
+        let slot = self.slot;
         // One update for each step, since the packets of the old view have to leave first (R4).
         while self.output.is_empty()
-            && let Some(message) =
-                process.stream.as_ref().and_then(|it| it.borrow_mut().to_node.receive(now_ms))
+            && let Some(stream) = process.sockets.stream.clone()
         {
-            process.last_heard_ms = now_ms;
+            let Some(message) = stream.borrow_mut().to_node.receive_message()? else {
+                if stream.borrow().to_node.has_partial_frame() {
+                    process.node.handle_receive_progress(self.get_now());
+                }
+                break;
+            };
             let Some(message) = message else {
-                process.disconnect(environment);
+                process.node.handle_disconnect("it closed the connection", self.get_now());
                 break;
             };
             let event = process.node.handle_message(message, self.get_now(), &mut self.output);
+            process.sockets.run_actions(environment, self, &mut process.node);
             if event != Ok(None) {
                 environment.trace(|| format!("n{slot} {event:?}"));
             }
             match event {
                 Ok(Some(ClientEvent::Welcomed { .. })) => {
                     self.rejection = None;
-                    process.node.set_network(vec![get_endpoint(slot)], None);
                     continue;
                 }
                 Ok(Some(ClientEvent::Applied { update, .. })) => {
@@ -302,7 +340,6 @@ impl Machine {
                 Ok(_) => continue,
                 Err(ClientError::Rejected(rejection)) => {
                     self.rejection = Some(rejection).filter(|it| *it != Rejection::Unavailable);
-                    process.disconnect(environment);
                     break;
                 }
                 // A deleted key enrolled again, and a restore has brought its first node back.
@@ -311,7 +348,6 @@ impl Machine {
                         .is_some_and(|view| view.head.epoch < cluster.mesh.head().epoch) =>
                 {
                     self.rejection = Some(Rejection::UnknownKey);
-                    process.disconnect(environment);
                     break;
                 }
                 Err(error) => bail!("P1: n{slot} refused a message: {error}"),
@@ -327,11 +363,11 @@ impl Machine {
     }
 
     fn advance_disk(&mut self, environment: &mut Environment, process: &mut Process) {
-        let client = process.node.client_mut();
-        if let Some(request) = client.get_key_request() {
+        let node = &mut process.node;
+        if let Some(request) = node.client().get_key_request() {
             let secrets = SecretKeys { wireguard: environment.random.random(), identity: [0; 32] };
             let wireguard_key = PrivateKey::from_bytes(secrets.wireguard).public_key();
-            client.add_keys(KeyPair {
+            node.add_keys(KeyPair {
                 request,
                 wireguard_key,
                 identity_key: IdentityKey(wireguard_key.0),
@@ -343,62 +379,25 @@ impl Machine {
         {
             let is_full = environment.now_ms < self.disk_full_until_ms;
             // A write that reports an error can be durable all the same.
-            if !is_full || environment.flip_coin(0.2) {
+            if !is_full || environment.sample_bool(0.2) {
                 self.disk.apply_write(write);
                 process.durable_generation = generation;
             }
-            client.handle_write_result(
+            node.handle_write_result(
                 if is_full { Err("disk full".into()) } else { Ok(()) },
-                self.clock.boot_ms,
+                self.get_now(),
             );
         }
-        if let Some(write) = client.poll_write(self.clock) {
-            let generation = client.view().map_or(Generation(0), |view| view.head.generation);
+        if let Some(write) = node.poll_write(self.clock) {
+            let generation =
+                node.client().view().map_or(Generation(0), |view| view.head.generation);
             process.write = Some((write, environment.draw_due_time(), generation));
         }
     }
 
-    fn maintain_connection(
-        &self,
-        environment: &mut Environment,
-        replicas: &mut [Replica],
-        process: &mut Process,
-    ) {
-        let now_ms = environment.now_ms;
-        let is_silent = now_ms >= process.last_heard_ms + HEARTBEAT_TIMEOUT_MS;
-        if process.stream.is_some() && (is_silent || process.node.client().needs_reconnect()) {
-            process.disconnect(environment);
-        }
-        if now_ms < process.next_contact_ms {
-            return;
-        }
-        let client = process.node.client_mut();
-        if process.stream.is_some() {
-            client.request_heartbeat();
-            process.next_contact_ms = now_ms + HEARTBEAT_INTERVAL_MS;
-            return;
-        }
-        let is_blocked = now_ms < self.uplink_blocked_until_ms.max(self.downlink_blocked_until_ms);
-        let replica = &mut replicas[environment.draw_index(replicas.len())];
-        process.next_contact_ms = now_ms + environment.draw(100..=500);
-        if let Some(tls_key) = client.get_tls_keys().map(|pair| pair.identity_key)
-            && replica.is_healthy(now_ms)
-            && !is_blocked
-        {
-            let stream = Rc::new(RefCell::new(Stream::default()));
-            stream
-                .borrow_mut()
-                .to_controller
-                .send(environment, Some(client.handle_connect(tls_key, create_proof)));
-            replica.accept(self.slot, tls_key, stream.clone(), now_ms);
-            (process.stream, process.last_heard_ms) = (Some(stream), now_ms);
-        }
-    }
-
     fn write_messages(&self, environment: &mut Environment, process: &mut Process) -> Result<()> {
-        while let Some(stream) = &process.stream
-            && let Some(message) =
-                process.node.client_mut().poll_message(self.clock.boot_ms, create_proof)
+        while let Some(stream) = &process.sockets.stream
+            && let Some(message) = process.node.poll_message(self.get_now(), create_proof)
         {
             if let NodeMessage::Ack { generation, .. }
             | NodeMessage::ConfirmKeys { generation, .. } = message
@@ -409,18 +408,8 @@ impl Machine {
                     self.slot
                 );
             }
-            stream.borrow_mut().to_controller.send(environment, Some(message));
+            stream.borrow_mut().to_controller.send_message(environment, &message);
         }
         Ok(())
-    }
-}
-
-impl Process {
-    fn disconnect(&mut self, environment: &mut Environment) {
-        self.node.client_mut().handle_disconnect();
-        if let Some(stream) = self.stream.take() {
-            stream.borrow_mut().to_controller.send(environment, None);
-        }
-        self.next_contact_ms = environment.now_ms + environment.draw(0..=300);
     }
 }

@@ -1,23 +1,27 @@
 //! A deterministic simulation of a small mesh in virtual time.
 //!
-//! The production `Mesh`, `Session` and `Node` run with real WireGuard packets. Raft, sockets, disks
+//! The production state machines and relays run with real WireGuard packets. Raft, sockets, disks
 //! and clocks are simulated. A [`Simulation`] checks the promises at every step; a script or
 //! [`run_seed`] decides what happens in it.
 
 mod cluster;
+mod control_sockets;
 mod faults;
 mod machine;
 mod network;
 mod replica;
+mod routing;
 mod schedule;
+mod stream;
 mod traffic;
+mod underlay;
 
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
-use ceview_rollout::{Change, ChangeKind, Mesh, Node, NodeState, ReplicaId, Reply, Settings};
+use ceview_rollout::{Action, Change, ChangeKind, Mesh, Node, NodeState, Reply, Settings};
 use rand::SeedableRng;
 
 use self::cluster::{Cluster, Proposal};
@@ -26,12 +30,13 @@ use self::network::Environment;
 use self::replica::Replica;
 pub use self::schedule::{Coverage, run_seed};
 pub use self::traffic::Flow;
+pub use self::underlay::{AddressFamily, Attachment};
+use self::underlay::{REPLICA_COUNT, describe_cluster};
 use crate::oracle::RunningNode;
 use crate::policy::format_name;
 use crate::{Operation, Slot};
 
 const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
-const HEARTBEAT_TIMEOUT_MS: u64 = 3000;
 /// How long after its last fault a node or flow has to work again.
 const RECOVERY_TIMEOUT_MS: u64 = 12_000;
 
@@ -59,21 +64,25 @@ pub struct Simulation {
 impl Simulation {
     /// Returns a mesh without a policy, whose nodes enroll in its first steps.
     pub fn new(seed: u64, node_count: usize, settings: &Settings) -> Result<Self> {
-        let random = SeedableRng::seed_from_u64(seed);
+        let mut environment = Environment {
+            now_ms: 0,
+            epoch: Instant::now(),
+            random: SeedableRng::seed_from_u64(seed),
+            max_delay_ms: 0,
+            datagram_loss_rate: 0.0,
+            is_tracing: false,
+        };
+        let create_replica =
+            |index| Replica::new(&mut environment, index, 100 * (index as u64 % 2));
+        let replicas = (0..REPLICA_COUNT).map(create_replica).collect();
         let mut simulation = Self {
             machines: (0..node_count).map(Machine::new).collect(),
             flows: Vec::new(),
             step_ms: 25,
             probe_interval_ms: 200,
-            environment: Environment {
-                now_ms: 0,
-                random,
-                max_delay_ms: 0,
-                datagram_loss_rate: 0.0,
-                is_tracing: false,
-            },
+            environment,
             cluster: Cluster::default(),
-            replicas: vec![Replica::new(ReplicaId(1), 0), Replica::new(ReplicaId(2), 100)],
+            replicas,
             controller_fault_end_ms: 0,
             versions_by_slot: vec![0; node_count],
             checked_state: Vec::new(),
@@ -84,6 +93,7 @@ impl Simulation {
         for operation in Operation::list_setup(settings) {
             simulation.operate(operation, None)?;
         }
+        simulation.operate(Operation::Other(Action::SetCluster(describe_cluster())), None)?;
         Ok(simulation)
     }
 
@@ -242,9 +252,7 @@ impl Simulation {
                 self.commit(proposal)?;
             }
         }
-        for replica in &mut self.replicas {
-            replica.advance(&mut self.environment, &mut self.cluster, &self.machines)?;
-        }
+        self.advance_replicas()?;
         for slot in 0..self.machines.len() {
             if now_ms >= self.machines[slot].paused_until_ms {
                 self.advance_machine(slot)?;
@@ -263,6 +271,7 @@ impl Simulation {
             &mut self.environment,
             &self.cluster,
             &mut self.replicas,
+            self.step_ms,
         )?;
         let generation = self.machines[slot].get_view().map(|view| view.head.generation);
         self.drain_output(slot)?;

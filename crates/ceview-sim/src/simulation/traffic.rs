@@ -5,7 +5,6 @@ use std::net::SocketAddrV4;
 use anyhow::{Result, bail, ensure};
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 
-use super::network::{Datagram, get_endpoint};
 use super::{RECOVERY_TIMEOUT_MS, Simulation};
 use crate::Slot;
 use crate::oracle::is_member;
@@ -159,12 +158,12 @@ impl Simulation {
         while !self.machines[slot].output.is_empty() {
             let mut output = std::mem::take(&mut self.machines[slot].output);
             for transmit in output.iter_transmits() {
-                let Some(target) =
-                    (0..self.machines.len()).find(|&it| get_endpoint(it) == transmit.destination)
-                else {
-                    bail!("n{slot} sent to the unknown endpoint {}", transmit.destination);
-                };
-                transmit.iter_datagrams().for_each(|bytes| self.send_datagram(slot, target, bytes));
+                let (machine, now_ms) = (&mut self.machines[slot], self.environment.now_ms);
+                if now_ms >= machine.tunnel_egress_blocked_until_ms {
+                    machine.attachment.record_sent(transmit.destination, now_ms);
+                    let source = machine.attachment.get_public_address(slot);
+                    self.route_transmit(source, transmit)?;
+                }
             }
             for packet in output.iter_packets() {
                 self.handle_delivery(slot, packet)?;
@@ -179,34 +178,6 @@ impl Simulation {
             }
         }
         Ok(())
-    }
-
-    fn send_datagram(&mut self, source: Slot, target: Slot, bytes: &[u8]) {
-        let environment = &mut self.environment;
-        let (sender, receiver) = (&self.machines[source], &self.machines[target]);
-        let blocked_until_ms =
-            sender.tunnel_egress_blocked_until_ms.max(receiver.tunnel_ingress_blocked_until_ms);
-        let is_lost = environment.now_ms < blocked_until_ms.max(receiver.paused_until_ms)
-            || environment.flip_coin(environment.datagram_loss_rate);
-        environment.trace(|| {
-            format!(
-                "datagram n{source} -> n{target} type={} size={} is_lost={is_lost}",
-                bytes[0],
-                bytes.len()
-            )
-        });
-        let copy_count = if is_lost {
-            0
-        } else {
-            1 + usize::from(environment.flip_coin(environment.datagram_loss_rate))
-        };
-        for _ in 0..copy_count {
-            self.machines[target].inbox.push(Datagram {
-                source,
-                due_ms: environment.draw_due_time(),
-                bytes: bytes.to_vec(),
-            });
-        }
     }
 
     fn handle_delivery(&mut self, slot: Slot, packet: &[u8]) -> Result<()> {

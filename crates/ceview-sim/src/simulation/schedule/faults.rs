@@ -27,12 +27,14 @@ enum Kind {
     StopControllers,
     CrashReplica,
     IsolateReplica,
+    PauseReplica,
+    ResetConnection,
     IdlePeering,
     Replace,
 }
 
 /// Each entry has a bit in `Schedule::fault_mask`.
-const KINDS: [Kind; 19] = [
+const KINDS: [Kind; 21] = [
     Kind::BlockControl,
     Kind::BlockControlOfTwo,
     Kind::BlockUplink,
@@ -50,6 +52,8 @@ const KINDS: [Kind; 19] = [
     Kind::StopControllers,
     Kind::CrashReplica,
     Kind::IsolateReplica,
+    Kind::PauseReplica,
+    Kind::ResetConnection,
     Kind::IdlePeering,
     Kind::Replace,
 ];
@@ -58,6 +62,7 @@ impl Schedule {
     pub(super) fn inject_fault(&mut self) -> Result<()> {
         let index = self.draw_index(KINDS.len());
         let (kind, slot, other) = (KINDS[index], self.draw_slot(), self.draw_slot());
+        let replica_index = self.draw_index(self.simulation.replicas.len());
         let max_ms = self.choose(&[500, 4000, MAX_FAULT_MS * self.time_scale]);
         let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(2 * MAX_CLOCK_STEP_MS));
         if self.fault_mask >> index & 1 == 0 {
@@ -103,8 +108,10 @@ impl Schedule {
                 machine.unix_offset_ms = machine.unix_offset_ms + step_ms - MAX_CLOCK_STEP_MS
             }
             Kind::StopControllers => simulation.stop_controllers(duration_ms),
-            Kind::CrashReplica => simulation.crash_replica(slot % 2, duration_ms)?,
-            Kind::IsolateReplica => simulation.isolate_replica(slot % 2, duration_ms),
+            Kind::CrashReplica => simulation.crash_replica(replica_index, duration_ms)?,
+            Kind::IsolateReplica => simulation.isolate_replica(replica_index, duration_ms),
+            Kind::PauseReplica => simulation.pause_replica(replica_index, duration_ms),
+            Kind::ResetConnection => simulation.reset_connection(slot),
             Kind::IdlePeering if slot != other => {
                 // Half of these faults leave the flows open.
                 let pause_ms = duration_ms.is_multiple_of(2).then_some(duration_ms);

@@ -19,9 +19,9 @@ use crate::oracle::is_member;
 use crate::policy::{TAG_COUNT, format_tag};
 use crate::{Grant, Operation, PORTS, RuleChange, Slot};
 
-const FAULT_PHASE_MS: u64 = 20_000;
+const FAULT_PHASE_MS: u64 = 25_000;
 const MAX_REPLACEMENT_COUNT: usize = 100;
-const MAX_FAULT_MS: u64 = 12_000;
+const MAX_FAULT_MS: u64 = 20_000;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What runs reached, so that a schedule that stops exercising something fails its test.
@@ -110,9 +110,9 @@ impl Schedule {
         simulation.cluster.duplicate_rate = [0.0, 0.02, 0.2][environment.draw_index(3)];
         for machine in &mut simulation.machines {
             machine.clock_rate = environment.draw(995..=1005);
-            machine.is_hostile = environment.flip_coin(0.1);
+            machine.is_hostile = environment.sample_bool(0.1);
         }
-        if environment.flip_coin(0.3) {
+        if environment.sample_bool(0.3) {
             simulation.machines[node_count - 1].down_until_ms =
                 environment.draw(0..=FAULT_PHASE_MS);
         }

@@ -1,0 +1,68 @@
+//! The datagram with which a controller tells a node to check its control connection (R29).
+//!
+//! A prompt is only a hint: at worst it costs the node a heartbeat or a dial. Its tag is keyed with
+//! the node's public identity key, which every controller has and which no peer and no observer of
+//! the network ever sees.
+
+use crate::IdentityKey;
+
+/// Follows the type numbers of WireGuard messages and relay frames. An incompatible version takes
+/// a new number.
+const TYPE: [u8; 4] = 0x90u32.to_le_bytes();
+const BODY_SIZE: usize = 22;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Prompt {
+    /// The recovery epoch and the replicated clock. A node ignores all but the newest prompt.
+    pub time: (u64, u64),
+    /// The index of the sender in [`crate::control::ClusterInfo::controllers`].
+    pub sender_index: u16,
+}
+
+impl Prompt {
+    pub fn has_type(datagram: &[u8]) -> bool {
+        datagram.starts_with(&TYPE)
+    }
+
+    pub fn encode(self, key: IdentityKey) -> Vec<u8> {
+        let (epoch, clock) = (self.time.0.to_le_bytes(), self.time.1.to_le_bytes());
+        let mut datagram = [&TYPE[..], &epoch, &clock, &self.sender_index.to_le_bytes()].concat();
+        datagram.extend(*compute_tag(&datagram, key).as_bytes());
+        datagram
+    }
+
+    pub fn decode(datagram: &[u8], key: IdentityKey) -> Option<Self> {
+        let (body, tag) = datagram.split_at_checked(BODY_SIZE)?;
+        let (epoch, rest) = body.strip_prefix(&TYPE)?.split_first_chunk()?;
+        let (clock, sender_index) = rest.split_first_chunk()?;
+        let prompt = Self {
+            time: (u64::from_le_bytes(*epoch), u64::from_le_bytes(*clock)),
+            sender_index: u16::from_le_bytes(sender_index.try_into().ok()?),
+        };
+        (compute_tag(body, key) == *tag).then_some(prompt)
+    }
+}
+
+/// A `Hash` compares in constant time.
+fn compute_tag(body: &[u8], key: IdentityKey) -> blake3::Hash {
+    blake3::keyed_hash(&key.0, body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unchanged_prompt_for_the_same_key_decodes() {
+        let (prompt, key) = (Prompt { time: (3, 4000), sender_index: 2 }, IdentityKey([7; 32]));
+        let datagram = prompt.encode(key);
+        assert_eq!(Prompt::decode(&datagram, key), Some(prompt));
+        assert_eq!(Prompt::decode(&datagram, IdentityKey([8; 32])), None);
+        for index in 0..datagram.len() {
+            let mut changed = datagram.clone();
+            changed[index] ^= 1;
+            assert_eq!(Prompt::decode(&changed, key), None, "index={index}");
+            assert_eq!(Prompt::decode(&datagram[..index], key), None, "length={index}");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! How soon a node dials again after a failure, and how often it logs one.
+
+use std::time::{Duration, Instant};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(100);
+/// A metered node's limit doubles with each such number of refusals after the first
+/// `FAST_REFUSAL_COUNT`, so that a day without a majority costs it under 1 MB.
+const REFUSALS_PER_DOUBLING: u32 = 16;
+const FAST_REFUSAL_COUNT: u32 = 64;
+const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// What a failed attempt cost, which decides how often it may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FailureKind {
+    /// No packet came back, so the node's own link may be down.
+    Unreachable,
+    /// A controller's machine answered, and a later attempt can succeed.
+    Refused,
+    /// Only an operator can resolve it.
+    Persistent,
+}
+
+/// The failures since the last stable connection.
+#[derive(Default)]
+pub(super) struct Backoff {
+    failure_count: u32,
+    refusal_count: u32,
+    last_warning: Option<Warning>,
+}
+
+struct Warning {
+    most_severe_kind: FailureKind,
+    logged_at: Instant,
+    interval: Duration,
+}
+
+impl Backoff {
+    pub fn has_failures(&self) -> bool {
+        self.failure_count > 0
+    }
+
+    /// Counts a failure, and returns the upper bound of the delay before the next attempt.
+    pub fn record_failure(&mut self, kind: FailureKind, is_metered: bool) -> Duration {
+        self.refusal_count += u32::from(kind == FailureKind::Refused);
+        let doubling_count =
+            self.refusal_count.saturating_sub(FAST_REFUSAL_COUNT) / REFUSALS_PER_DOUBLING;
+        let limit = Duration::from_secs(match (kind, is_metered) {
+            (FailureKind::Persistent, true) => 600,
+            (FailureKind::Persistent, false) => 60,
+            (FailureKind::Refused, true) => 4 << doubling_count.min(5),
+            (FailureKind::Unreachable, true) => 4,
+            (_, false) => 2,
+        });
+        let max_delay = (MIN_BACKOFF * (1 << self.failure_count.min(13))).min(limit);
+        self.failure_count = self.failure_count.saturating_add(1);
+        max_delay
+    }
+
+    /// Returns whether to log a failure: the first of an outage, the first of a more severe kind,
+    /// and then at intervals that grow to an hour.
+    pub fn poll_warning(&mut self, kind: FailureKind, now: Instant) -> bool {
+        let (most_severe_kind, interval) = match &self.last_warning {
+            None => (kind, MIN_WARNING_INTERVAL),
+            Some(last) if kind > last.most_severe_kind => (kind, last.interval),
+            Some(last) if now < last.logged_at + last.interval => return false,
+            Some(last) => (last.most_severe_kind, (last.interval * 4).min(MAX_WARNING_INTERVAL)),
+        };
+        self.last_warning = Some(Warning { most_severe_kind, logged_at: now, interval });
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+
+    #[test]
+    fn an_outage_of_the_link_does_not_lengthen_the_delay_after_a_refusal() {
+        let mut backoff = Backoff::default();
+        (0..10_000).for_each(|_| _ = backoff.record_failure(FailureKind::Unreachable, true));
+        assert_eq!(backoff.record_failure(FailureKind::Refused, true), Duration::from_secs(4));
+    }
+
+    #[test]
+    fn a_day_of_refusals_has_few_dials_and_warnings() {
+        let (mut backoff, start) = (Backoff::default(), Instant::now());
+        let (mut now, mut dial_count, mut warning_count) = (start, 0, 0);
+        while now < start + DAY {
+            warning_count += u32::from(backoff.poll_warning(FailureKind::Refused, now));
+            now += backoff.record_failure(FailureKind::Refused, true);
+            dial_count += 1;
+        }
+        assert!(dial_count < 850, "dial_count={dial_count}");
+        assert_eq!(warning_count, 27);
+    }
+}

@@ -1,0 +1,192 @@
+//! The inputs and outputs of a node's control connection.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage, Rejection};
+use ceview_tunnel::relay::Underlay;
+use ceview_tunnel::{DataPlane, Output};
+
+use super::{Node, Now};
+use crate::link::{FailureKind, MessageKind};
+use crate::underlay::{parse_controllers, select_local_addresses};
+use crate::{ClientError, ClientEvent, ConnectionInfo, DialFailure, KeyPair, LinkAction, LinkExit};
+
+impl Node {
+    /// Returns the next I/O to perform. The caller drains these after each input.
+    pub fn poll_link_action(&mut self) -> Option<LinkAction> {
+        self.link.actions.pop_front()
+    }
+
+    /// Returns why the last connection or dial failed, until a controller serves the node.
+    pub fn get_link_error(&self) -> Option<&str> {
+        self.link.get_error()
+    }
+
+    pub fn get_connection(&self) -> Option<&ConnectionInfo> {
+        self.link.get_connection()
+    }
+
+    /// Reports that the dial in progress succeeded, and returns the first message to send. The
+    /// caller closes its earlier connection, and passes in no more of that connection's messages.
+    ///
+    /// `prove` signs the channel binding of the connection with the identity key of a pair.
+    pub fn handle_connect(
+        &mut self,
+        info: ConnectionInfo,
+        now: Now,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> NodeMessage {
+        self.link.open_connection(info, now.instant);
+        self.client.handle_connect(info.tls_key, prove)
+    }
+
+    pub fn handle_dial_failure(&mut self, failure: DialFailure, cause: &str, now: Now) {
+        self.link.handle_dial_failure(failure, cause, now.instant);
+        if failure == DialFailure::UntrustedCertificate && self.client.view().is_none() {
+            let error = self.link.get_error().unwrap_or(cause).to_owned();
+            self.link.actions.push_back(LinkAction::Exit(LinkExit::UntrustedController(error)));
+        }
+    }
+
+    /// Reports that the open connection ended or failed.
+    pub fn handle_disconnect(&mut self, cause: &str, now: Now) {
+        self.link.close_connection(&mut self.client, FailureKind::Refused, cause, now.instant);
+    }
+
+    /// Reports that bytes of an incomplete message have arrived on the open connection.
+    pub fn handle_receive_progress(&mut self, now: Now) {
+        self.link.record_progress(now.instant);
+    }
+
+    /// Handles a controller's message. When it returns, the packet path uses the new view.
+    /// `output` must not hold packets from before the call (R4). An error closes the connection.
+    pub fn handle_message(
+        &mut self,
+        message: ControllerMessage,
+        now: Now,
+        output: &mut Output,
+    ) -> Result<Option<ClientEvent>, ClientError> {
+        if matches!(message, ControllerMessage::Heartbeat) && !self.link.is_awaiting_reply() {
+            self.run_data_plane(now, output, DataPlane::check_public_address);
+        }
+        let kind = match message {
+            ControllerMessage::Welcome { .. } => MessageKind::Welcome,
+            ControllerMessage::Update(_) | ControllerMessage::Heartbeat => MessageKind::Head,
+            _ => MessageKind::Other,
+        };
+        self.update_forwarding(now, output);
+        let was_established = self.client.is_established();
+        let previous_cluster = Arc::as_ptr(self.client.cluster());
+        let result = self.client.handle_message(message);
+        match &result {
+            Ok(event) => {
+                self.link.record_received(&self.client, kind, now.instant);
+                event.iter().for_each(|event| self.handle_client_event(event, now, output));
+            }
+            Err(error) => self.handle_client_error(error, now),
+        }
+        let has_new_cluster = Arc::as_ptr(self.client.cluster()) != previous_cluster;
+        if self.client.is_established() && (!was_established || has_new_cluster) {
+            // The relay client needs the keys of a new data plane.
+            self.reconcile(now, output);
+            self.resolve_controllers();
+            self.update_underlay(now, output);
+        }
+        if self.client.is_established() && !was_established {
+            self.repeat_reports(now);
+        }
+        self.reconcile(now, output);
+        if self.client.needs_reconnect() {
+            self.handle_disconnect("this node has to resync", now);
+        }
+        result
+    }
+
+    /// Returns the next message for the open connection. See [`Self::handle_connect`] for `prove`.
+    pub fn poll_message(
+        &mut self,
+        now: Now,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> Option<NodeMessage> {
+        if self.link.take_heartbeat() {
+            // The client has no reports to add to it before the view has arrived.
+            if !self.client.is_established() {
+                return Some(NodeMessage::Heartbeat);
+            }
+            self.client.request_heartbeat();
+        }
+        self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
+        self.client.poll_message(now.boot_ms, prove).inspect(|_| self.link.record_sent(now.instant))
+    }
+
+    /// Sends a heartbeat now, and dials another controller if it gets no answer.
+    pub fn request_heartbeat(&mut self, now: Now) {
+        self.link.request_heartbeat(now.instant);
+    }
+
+    /// Reports that the route to the controller no longer has the connection's source address.
+    pub fn handle_address_change(&mut self, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, DataPlane::check_public_address);
+        self.request_heartbeat(now);
+    }
+
+    /// Answers [`LinkAction::ResolveControllers`] with the addresses of each controller.
+    pub fn handle_resolved_controllers(
+        &mut self,
+        mut controllers: Vec<Vec<SocketAddr>>,
+        now: Now,
+        output: &mut Output,
+    ) {
+        controllers.iter_mut().for_each(|addresses| addresses.sort_unstable());
+        if self.controller_addresses != controllers {
+            self.controller_addresses = controllers;
+            self.update_underlay(now, output);
+        }
+    }
+
+    /// Answers [`LinkAction::MeasureRoundTrips`] with the controllers that accepted a connection.
+    pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Now) {
+        self.link.handle_round_trips(round_trips, now.instant);
+    }
+
+    fn resolve_controllers(&mut self) {
+        let cluster = self.client.cluster();
+        match parse_controllers(cluster) {
+            Some(addresses) => self.controller_addresses = addresses,
+            None => self.link.actions.push_back(LinkAction::ResolveControllers(cluster.clone())),
+        }
+    }
+
+    fn update_underlay(&mut self, now: Now, output: &mut Output) {
+        let Some(connection) = self.link.get_connection() else { return };
+        let underlay = Underlay {
+            local_addresses: select_local_addresses(&self.link.config, connection),
+            controller: connection.remote,
+            relays: self.controller_addresses.clone(),
+            is_metered: self.link.config.is_metered,
+        };
+        self.run_unchecked(now, output, |plane, context| plane.set_underlay(context, underlay));
+    }
+
+    fn handle_client_error(&mut self, error: &ClientError, now: Now) {
+        let kind = match error {
+            ClientError::Rejected(Rejection::Unavailable) => FailureKind::Refused,
+            _ => FailureKind::Persistent,
+        };
+        self.link.close_connection(&mut self.client, kind, &error.to_string(), now.instant);
+        let ClientError::Rejected(rejection) = error else { return };
+        let is_fatal = match rejection {
+            Rejection::Enrollment(_) => true,
+            // A node that has a lease keeps using it: the controllers may be the ones at fault.
+            Rejection::UnknownKey => self.client.get_lease_expiry(now.boot_ms).is_none(),
+            // The node stays up, so that its status and its connection errors say why.
+            Rejection::Revoked => return self.link.stop_dialing(),
+            _ => false,
+        };
+        if is_fatal {
+            self.link.actions.push_back(LinkAction::Exit(LinkExit::Rejected(rejection.clone())));
+        }
+    }
+}

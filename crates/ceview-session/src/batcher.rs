@@ -1,0 +1,141 @@
+//! Turns the reports and enrollments of all connections into batches, so that the leader's work
+//! does not grow with the number of connections.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use ceview_model::NodeId;
+use ceview_rollout::{Command, Enrollment, Refusal, ReplicaId, Reply, Report};
+
+/// Caps the log's entry rate during an ack storm, which would otherwise take CPU from fan-out.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// An empty batch at this interval keeps this replica's nodes live.
+pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Longer than an election, so that a failover moves no node that it does not have to.
+const HEALTH_TIMEOUT: Duration = Duration::from_millis(3500);
+
+#[derive(Debug)]
+pub enum BatchItem {
+    Report(NodeId, Report),
+    Enrollment(Box<Enrollment>),
+}
+
+/// Whether a replica's batches commit. A replica whose batches do not commit serves no node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Committing { since: Instant },
+    Stalled,
+}
+
+/// Has one command in flight at a time. `Waiter` identifies a caller that waits for an item.
+///
+/// The caller proposes each [`Self::poll_command`] until it commits, which is safe because a
+/// command can be applied twice, and calls [`Self::handle_commit`] once its replica has applied it.
+/// It polls again after each input, and at [`Self::poll_timeout`].
+pub struct Batcher<Waiter> {
+    replica: ReplicaId,
+    next_sequence: u64,
+    items: Vec<(BatchItem, Option<Waiter>)>,
+    /// The commands of the current batch that are not proposed yet, each with its waiters.
+    commands: VecDeque<(Command, Vec<Option<Waiter>>)>,
+    /// When the command in flight was proposed, and its waiters.
+    in_flight: Option<(Instant, Vec<Option<Waiter>>)>,
+    /// The earliest start of the next batch, and the latest.
+    next_batch_times: (Instant, Instant),
+    health: Health,
+}
+
+impl<Waiter> Batcher<Waiter> {
+    pub const MAX_ITEM_COUNT: usize = 16_384;
+
+    pub fn new(replica: ReplicaId, now: Instant) -> Self {
+        Self {
+            replica,
+            next_sequence: 0,
+            items: Vec::new(),
+            commands: VecDeque::new(),
+            in_flight: None,
+            next_batch_times: (now, now),
+            health: Health::Stalled,
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    /// Returns how many more items the next batch takes.
+    pub fn get_free_capacity(&self) -> usize {
+        Self::MAX_ITEM_COUNT.saturating_sub(self.items.len())
+    }
+
+    /// Queues `item`. Reports commit in the order in which they were queued.
+    pub fn push_item(&mut self, item: BatchItem, waiter: Option<Waiter>) {
+        self.items.push((item, waiter));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match (&self.in_flight, self.health) {
+            (Some(_), Health::Stalled) => None,
+            (Some((proposed_at, _)), _) => Some(*proposed_at + HEALTH_TIMEOUT),
+            (None, _) if self.items.is_empty() => Some(self.next_batch_times.1),
+            (None, _) => Some(self.next_batch_times.0),
+        }
+    }
+
+    /// Runs the timers, and returns the next command to propose.
+    pub fn poll_command(&mut self, now: Instant) -> Option<Command> {
+        let is_due = self.poll_timeout().is_some_and(|time| time <= now);
+        if self.in_flight.is_some() {
+            if is_due {
+                self.health = Health::Stalled;
+            }
+            return None;
+        }
+        if is_due && self.commands.is_empty() {
+            self.start_batch(now);
+        }
+        let (command, waiters) = self.commands.pop_front()?;
+        self.in_flight = Some((now, waiters));
+        Some(command)
+    }
+
+    /// Handles the `reply` to the command in flight, and returns the outcome for each waiter.
+    pub fn handle_commit(
+        &mut self,
+        reply: Reply,
+        now: Instant,
+    ) -> Vec<(Waiter, Result<(), Refusal>)> {
+        if self.health == Health::Stalled {
+            self.health = Health::Committing { since: now };
+        }
+        let (_, waiters) = self.in_flight.take().expect("a command is in flight");
+        let results = if let Reply::Enrolled(results) = reply { results } else { Vec::new() };
+        let outcomes = results.into_iter().map(|it| it.map(drop)).chain(std::iter::repeat(Ok(())));
+        waiters.into_iter().zip(outcomes).filter_map(|(waiter, it)| Some((waiter?, it))).collect()
+    }
+
+    fn start_batch(&mut self, now: Instant) {
+        let (mut reports, mut report_waiters) = (Vec::new(), Vec::new());
+        let (mut enrollments, mut enrollment_waiters) = (Vec::new(), Vec::new());
+        for (item, waiter) in self.items.drain(..) {
+            match item {
+                BatchItem::Report(node_id, report) => {
+                    reports.push((node_id, report));
+                    report_waiters.extend(waiter.map(Some));
+                }
+                BatchItem::Enrollment(enrollment) => {
+                    enrollments.push(*enrollment);
+                    enrollment_waiters.push(waiter);
+                }
+            }
+        }
+        let (replica, sequence) = (self.replica, self.next_sequence);
+        self.commands.push_back((Command::Reports { replica, sequence, reports }, report_waiters));
+        if !enrollments.is_empty() {
+            self.commands.push_back((Command::Enroll(enrollments), enrollment_waiters));
+        }
+        self.next_sequence += 1;
+        self.next_batch_times = (now + MIN_BATCH_INTERVAL, now + MAX_BATCH_INTERVAL);
+    }
+}

@@ -1,0 +1,203 @@
+//! An admitted node's session with its timers and limits.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, IdentityProof, NodeMessage};
+use ceview_model::{Head, NodeId};
+use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
+
+use crate::Health;
+
+/// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
+/// peering with thousands of nodes, so this slows a node down and does not refuse it.
+const MAX_REPORTS_PER_WINDOW: usize = 4096;
+const REPORT_WINDOW: Duration = Duration::from_secs(1);
+/// A node can decline a redirect, and pays for the bytes of each.
+const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Why the caller has to close a connection.
+#[derive(Debug, thiserror::Error)]
+pub enum CloseReason {
+    #[error(transparent)]
+    Session(#[from] SessionEnd),
+    #[error("the node sent another message than {expected}")]
+    UnexpectedMessage { expected: &'static str },
+    #[error("invalid identity proof")]
+    InvalidProof,
+    #[error("the node did not send within its timeout")]
+    Silence,
+    #[error("this controller cannot reach a leader")]
+    Stalled,
+}
+
+/// What a connection has to know about its replica.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaStatus {
+    /// A head up to which the connection has been given every notice.
+    pub head: Head,
+    pub health: Health,
+}
+
+/// A socket that holds bytes which the node's TCP has not acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct SendProgress {
+    pub acknowledged_byte_count: u64,
+    pub acknowledged_at: Instant,
+}
+
+/// After each input the caller sends [`Self::drain_messages`] and commits [`Self::poll_report`].
+/// It calls [`Self::handle_timeout`] at [`Self::poll_timeout`], and [`Self::close`] after an error.
+pub struct Connection {
+    session: Session,
+    output: SessionOutput,
+    /// The reports that wait for the next window.
+    reports: VecDeque<Report>,
+    /// The start of the current window, and the reports in it.
+    report_window: (Instant, usize),
+    heartbeat_timeout: Duration,
+    /// When the node counts as offline unless it sends something.
+    offline_at: Instant,
+    /// The socket's count at the last check for progress.
+    acknowledged_byte_count: u64,
+    redirects_at: Instant,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        session: Session,
+        output: SessionOutput,
+        heartbeat_timeout: Duration,
+        now: Instant,
+    ) -> Self {
+        Self {
+            session,
+            output,
+            reports: VecDeque::new(),
+            report_window: (now, 0),
+            heartbeat_timeout,
+            offline_at: now + heartbeat_timeout,
+            acknowledged_byte_count: 0,
+            redirects_at: now,
+        }
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.session.node_id()
+    }
+
+    /// Returns whether the caller stops reading, because reports wait for the next window.
+    pub fn is_throttled(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    pub fn handle_notice(&mut self, notice: Notice, now: Instant) -> Result<(), CloseReason> {
+        let is_delta = matches!(notice, Notice::Delta { .. });
+        self.session.handle_notice(notice, &mut self.output)?;
+        let silence_timeout = self.session.get_silence_timeout(self.heartbeat_timeout);
+        if is_delta && silence_timeout < self.heartbeat_timeout {
+            self.offline_at = self.offline_at.min(now + silence_timeout);
+        }
+        Ok(())
+    }
+
+    /// `verify` checks a proof against the channel binding of the connection. `take_redirect`
+    /// returns a message of [`crate::Redirects`].
+    pub fn handle_message(
+        &mut self,
+        message: NodeMessage,
+        replica: ReplicaStatus,
+        verify: impl Fn(&IdentityProof) -> bool,
+        take_redirect: impl FnOnce() -> Option<ControllerMessage>,
+        now: Instant,
+    ) -> Result<(), CloseReason> {
+        if matches!(&message, NodeMessage::OfferKeys(offer) if !verify(&offer.identity)) {
+            return Err(CloseReason::InvalidProof);
+        }
+        let is_heartbeat = message == NodeMessage::Heartbeat;
+        self.offline_at = now + self.heartbeat_timeout;
+        if is_heartbeat && replica.health == Health::Stalled {
+            return Err(CloseReason::Stalled);
+        }
+        self.session.handle_message(message, replica.head, &mut self.output)?;
+        self.offline_at = now + self.session.get_silence_timeout(self.heartbeat_timeout);
+        if is_heartbeat
+            && self.redirects_at <= now
+            && let Some(redirect) = take_redirect()
+        {
+            self.redirects_at = now + MIN_REDIRECT_INTERVAL;
+            self.output.messages.push(redirect);
+        }
+        Ok(())
+    }
+
+    /// Handles a heartbeat without answering it, for a caller whose send queue is full.
+    pub fn record_heartbeat(&mut self, now: Instant) {
+        self.offline_at = now + self.session.get_silence_timeout(self.heartbeat_timeout);
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        if self.is_throttled() { self.report_window.0 + REPORT_WINDOW } else { self.offline_at }
+    }
+
+    /// An early call is harmless. `read_progress` returns `None` if everything is acknowledged.
+    pub fn handle_timeout(
+        &mut self,
+        read_progress: impl FnOnce() -> Option<SendProgress>,
+        now: Instant,
+    ) -> Result<(), CloseReason> {
+        if now < self.offline_at || self.is_throttled() {
+            return Ok(());
+        }
+        // The kernel of a paused process answers too, but accepts no bytes once its buffer is full.
+        if let Some(progress) = read_progress()
+            && progress.acknowledged_byte_count > self.acknowledged_byte_count
+        {
+            self.acknowledged_byte_count = progress.acknowledged_byte_count;
+            self.offline_at = self.offline_at.max(progress.acknowledged_at + ANSWER_TIMEOUT);
+        }
+        if now < self.offline_at { Ok(()) } else { Err(CloseReason::Silence) }
+    }
+
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = ControllerMessage> {
+        self.output.messages.drain(..)
+    }
+
+    pub fn poll_report(&mut self, now: Instant) -> Option<Report> {
+        self.reports.extend(self.output.reports.drain(..));
+        if now >= self.report_window.0 + REPORT_WINDOW {
+            self.report_window = (now, 0);
+        }
+        let count = &mut self.report_window.1;
+        self.reports.pop_front_if(|_| *count < MAX_REPORTS_PER_WINDOW).inspect(|_| *count += 1)
+    }
+
+    pub fn close(self, now: Instant) -> OfflineTimer {
+        // No update reaches a closed connection, so none would shorten a long heartbeat timeout.
+        let offline_at = self.offline_at.min(now + ANSWER_TIMEOUT);
+        OfflineTimer { closed_at: now, offline_at, heartbeat_timeout: self.heartbeat_timeout }
+    }
+}
+
+/// When to report the node of a closed connection offline, unless it connects to this replica again.
+///
+/// A closed connection does not show that the node is offline: it may be moving to another
+/// replica. Nor does silence while this replica refuses nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct OfflineTimer {
+    closed_at: Instant,
+    offline_at: Instant,
+    heartbeat_timeout: Duration,
+}
+
+impl OfflineTimer {
+    pub fn get_deadline(&self, health: Health) -> Option<Instant> {
+        match health {
+            Health::Stalled => None,
+            Health::Committing { since } if since > self.closed_at => {
+                Some(since + self.heartbeat_timeout)
+            }
+            Health::Committing { .. } => Some(self.offline_at),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Takes a node from its `Hello` to a connection, through any enrollment or resync.
+
+use std::time::{Duration, Instant};
+
+use ceview_model::IdentityKey;
+use ceview_model::NodeId;
+use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
+use ceview_rollout::{Admission, AdmissionRequest, Refusal};
+
+use crate::{BatchItem, CloseReason, Connection};
+
+/// An enrollment or a resync takes two rounds, and catching up takes one more.
+const MAX_ROUND_COUNT: usize = 5;
+
+/// What the caller does next. A negotiation starts with `Admit`.
+pub enum NegotiationStep {
+    /// Decide on [`Negotiation::request`], and call [`Negotiation::handle_admission`].
+    Admit,
+    /// Wait until the replica has applied everything that is committed, and then `Admit`.
+    CatchUp,
+    /// Commit the item, and call [`Negotiation::handle_commit`].
+    Commit(BatchItem),
+    /// Send the message, and pass the node's answer to [`Negotiation::handle_message`].
+    Request(ControllerMessage),
+    /// Send the rejection, and close the connection.
+    Reject(Rejection),
+    Accept(Box<Connection>),
+}
+
+pub struct Negotiation {
+    request: AdmissionRequest,
+    heartbeat_timeout: Duration,
+    round_count: usize,
+    has_caught_up: bool,
+    /// The node and the incarnation that were asked to resync.
+    resync: Option<(NodeId, u32)>,
+}
+
+impl Negotiation {
+    /// Limits the TLS handshake and the `Hello` of a client that has proven nothing.
+    pub const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+    /// Limits the steps after the `Hello`.
+    pub const TIMEOUT: Duration = Duration::from_secs(15);
+
+    /// Takes the first message of a client that has proven `tls_key`. `verify` checks a proof
+    /// against the channel binding of the connection.
+    pub fn new(
+        message: NodeMessage,
+        tls_key: IdentityKey,
+        verify: impl Fn(&IdentityProof) -> bool,
+    ) -> Result<Self, CloseReason> {
+        let NodeMessage::Hello(hello) = message else {
+            return Err(CloseReason::UnexpectedMessage { expected: "Hello" });
+        };
+        if hello.proofs.len() > Hello::MAX_PROOF_COUNT || !hello.proofs.iter().all(verify) {
+            return Err(CloseReason::InvalidProof);
+        }
+        Ok(Self {
+            heartbeat_timeout: hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT),
+            request: AdmissionRequest::new(*hello, tls_key),
+            round_count: 0,
+            has_caught_up: false,
+            resync: None,
+        })
+    }
+
+    pub fn request(&self) -> &AdmissionRequest {
+        &self.request
+    }
+
+    pub fn handle_admission(&mut self, admission: Admission, now: Instant) -> NegotiationStep {
+        self.round_count += 1;
+        match admission {
+            Admission::Accept(session, output) => {
+                let connection = Connection::new(session, output, self.heartbeat_timeout, now);
+                NegotiationStep::Accept(Box::new(connection))
+            }
+            _ if self.round_count >= MAX_ROUND_COUNT => {
+                NegotiationStep::Reject(Rejection::Unavailable)
+            }
+            // A lagging replica must not tell a node that it is unknown or cut off.
+            Admission::Reject(_) | Admission::Resync { .. } if !self.has_caught_up => {
+                self.has_caught_up = true;
+                NegotiationStep::CatchUp
+            }
+            Admission::Reject(rejection) => NegotiationStep::Reject(rejection),
+            Admission::Enroll(enrollment) => {
+                NegotiationStep::Commit(BatchItem::Enrollment(Box::new(enrollment)))
+            }
+            Admission::Resync { node_id, incarnation, message } => {
+                self.resync = Some((node_id, incarnation));
+                NegotiationStep::Request(message)
+            }
+        }
+    }
+
+    pub fn handle_commit(&mut self, outcome: Result<(), Refusal>) -> NegotiationStep {
+        outcome.map_or_else(|it| NegotiationStep::Reject(it.into()), |()| NegotiationStep::Admit)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        message: NodeMessage,
+        verify: impl Fn(&IdentityProof) -> bool,
+    ) -> Result<NegotiationStep, CloseReason> {
+        let (NodeMessage::Resync(offer), Some((node_id, incarnation))) =
+            (message, self.resync.take())
+        else {
+            return Err(CloseReason::UnexpectedMessage { expected: "Resync" });
+        };
+        if offer.as_ref().is_some_and(|offer| !verify(&offer.identity)) {
+            return Err(CloseReason::InvalidProof);
+        }
+        let report = self.request.handle_resync(incarnation, offer.as_deref());
+        Ok(NegotiationStep::Commit(BatchItem::Report(node_id, report)))
+    }
+}

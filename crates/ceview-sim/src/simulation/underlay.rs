@@ -1,0 +1,97 @@
+//! The addresses of machines and controllers, which never leave the simulation, and NAT.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use ceview_model::control::ClusterInfo;
+
+use crate::Slot;
+
+pub(super) const REPLICA_COUNT: usize = 3;
+const TUNNEL_PORT: u16 = 51_820;
+const CONTROLLER_PORT: u16 = 7400;
+/// The shortest lifetime of a UDP mapping among common NATs.
+const MAPPING_LIFETIME_MS: u64 = 30_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AddressFamily {
+    #[default]
+    Ipv4,
+    Ipv6,
+}
+
+impl AddressFamily {
+    fn build_ip(self, network: [u8; 3], index: usize) -> IpAddr {
+        let ([first, second, third], host) = (network, index as u8 + 1);
+        match self {
+            Self::Ipv4 => Ipv4Addr::new(first, second, third, host).into(),
+            Self::Ipv6 => {
+                Ipv6Addr::new(0x2001, 0xdb8, third.into(), 0, 0, 0, 0, host.into()).into()
+            }
+        }
+    }
+
+    /// Returns the address at which replica `index` serves nodes and relays.
+    pub(super) fn get_controller_address(self, index: usize) -> SocketAddr {
+        (self.build_ip([203, 0, 113], index), CONTROLLER_PORT).into()
+    }
+}
+
+pub(super) fn format_controller_name(index: usize) -> String {
+    format!("controller-{index}.example:{CONTROLLER_PORT}")
+}
+
+pub(super) fn find_replica_index(name: &str) -> usize {
+    (0..REPLICA_COUNT).find(|&index| format_controller_name(index) == name).expect("a known name")
+}
+
+/// Every controller has both families.
+pub(super) fn list_controller_addresses(index: usize) -> Vec<SocketAddr> {
+    [AddressFamily::Ipv4, AddressFamily::Ipv6].map(|it| it.get_controller_address(index)).into()
+}
+
+pub(super) fn describe_cluster() -> ClusterInfo {
+    let controllers = (0..REPLICA_COUNT).map(format_controller_name).collect();
+    ClusterInfo { version: 0, controllers, trust_anchors: vec![Vec::new()] }
+}
+
+/// How one machine is attached to the network.
+#[derive(Clone, Debug, Default)]
+pub struct Attachment {
+    pub family: AddressFamily,
+    /// Only addresses to which the machine has recently sent can reach it.
+    pub is_behind_nat: bool,
+    /// Limits the control connection towards the machine.
+    pub downlink_bytes_per_second: Option<u64>,
+    /// What the machine measures to each controller.
+    pub round_trips_ms: [u64; REPLICA_COUNT],
+    /// When the machine last sent to each address.
+    mappings: BTreeMap<SocketAddr, u64>,
+}
+
+impl Attachment {
+    pub(super) fn get_listen_address(&self) -> SocketAddr {
+        match self.family {
+            AddressFamily::Ipv4 => (Ipv4Addr::UNSPECIFIED, TUNNEL_PORT).into(),
+            AddressFamily::Ipv6 => (Ipv6Addr::UNSPECIFIED, TUNNEL_PORT).into(),
+        }
+    }
+
+    pub(super) fn get_local_address(&self, slot: Slot) -> SocketAddr {
+        let network = if self.is_behind_nat { [198, 51, 100] } else { [192, 0, 2] };
+        (self.family.build_ip(network, slot), TUNNEL_PORT).into()
+    }
+
+    pub(super) fn get_public_address(&self, slot: Slot) -> SocketAddr {
+        (self.family.build_ip([192, 0, 2], slot), TUNNEL_PORT).into()
+    }
+
+    pub(super) fn record_sent(&mut self, destination: SocketAddr, now_ms: u64) {
+        self.mappings.insert(destination, now_ms);
+    }
+
+    pub(super) fn is_reachable_from(&self, source: SocketAddr, now_ms: u64) -> bool {
+        let sent_ms = self.mappings.get(&source);
+        !self.is_behind_nat || sent_ms.is_some_and(|it| now_ms < it + MAPPING_LIFETIME_MS)
+    }
+}
