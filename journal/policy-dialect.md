@@ -12,7 +12,9 @@ its features have no meaning without subnet routes.
 |---|---|---|
 | No `grants` or `acls` | Deny everything, with a warning | Allow everything, as the dialect does. A bad merge would open the mesh. |
 | An empty file | Refused | Deny everything. A failed download or a shell redirection would stop all traffic. |
-| `app`, `via`, postures | Refused | Ignore them. `via` and postures restrict a rule, so ignoring them allows more than was written. |
+| `srcPosture` | Refused | Ignore it. It restricts a rule, so ignoring it allows more than was written. |
+| `app`, `via`, `autogroup:internet`, roles | Allow nothing, with a warning | Refuse them, as 0.1.0 did: that turned away 12 of 21 published policies for constructs that open nothing between nodes. Treating `autogroup:admin` as every member would widen access. |
+| `ipsets` | Evaluated to CIDR blocks when compiled | A selector of its own, which agents of 0.1.0 could not read. |
 | A bare name | A host, or else a node that must exist | Let an unknown name match nothing. A typo would close a flow silently, and whoever enrolled under that name would get the access. |
 | Undeclared tags | Refused only if `tagOwners` is present | Always require it. Ceview does not use owners, so a small policy would carry a section with no effect. |
 | A CIDR with host bits | Refused, naming both readings | Truncate it. `10.10.1.5/24` may have meant one node and would select 256. |
@@ -26,6 +28,16 @@ address literals: the new text is the old one with some ranges replaced, so comm
 cannot change. Deserializing with serde would have lost those ranges. The library's defaults accept
 missing commas and single quotes; all of that is off, so that a file that Ceview accepts is also
 valid for other HuJSON tools.
+
+## Limits
+
+A 30 MiB policy took 1.6 GB, and 700,000 `hosts` ranges 1.9 GB. Bytes are a poor bound: the syntax tree
+takes up to 200 bytes for a two-byte value, and a 30-byte range is up to 62 CIDR blocks. So values are
+counted by a scan before the tree is built, and selectors where they are defined as well as used.
+
+Tests and diffs have no useful bound on their input alone, because their cost depends on how the
+rules' node sets overlap. They count their steps instead, which unlike a timeout gives the same verdict
+on every controller.
 
 ## Evidence
 

@@ -179,6 +179,16 @@ impl Rule {
         self.source.matches(subject) || self.destination.matches(subject)
     }
 
+    /// Estimates the size of this rule in a message.
+    pub fn estimate_encoded_bytes(&self) -> u64 {
+        let count_bytes = |selector: &Selector| match selector {
+            Selector::Tag(text) | Selector::User(text) | Selector::Node(text) => 2 + text.len(),
+            Selector::Network(_) => 6,
+            Selector::Any | Selector::Member | Selector::Tagged | Selector::SameUser => 1,
+        };
+        (count_bytes(&self.source) + count_bytes(&self.destination) + size_of::<Service>()) as u64
+    }
+
     fn get_prefix_length_bits(&self) -> u64 {
         self.source.prefix_length_bit() | self.destination.prefix_length_bit()
     }
@@ -194,6 +204,26 @@ pub struct RuleDelta {
 impl RuleDelta {
     pub fn is_empty(&self) -> bool {
         self.removed.is_empty() && self.added.is_empty()
+    }
+
+    /// Returns the delta that undoes this one.
+    pub fn invert(&self) -> Self {
+        Self { removed: self.added.clone(), added: self.removed.clone() }
+    }
+
+    /// Returns the difference that this delta and then `later` make together.
+    pub fn compose(&self, later: &Self) -> Self {
+        let merge = |first: Vec<Rule>, second| RuleSet::from([first, second].concat()).rules;
+        Self {
+            removed: merge(
+                subtract_sorted(&self.removed, &later.added),
+                subtract_sorted(&later.removed, &self.added),
+            ),
+            added: merge(
+                subtract_sorted(&self.added, &later.removed),
+                subtract_sorted(&later.added, &self.removed),
+            ),
+        }
     }
 }
 

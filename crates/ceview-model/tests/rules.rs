@@ -107,4 +107,15 @@ proptest! {
         set.apply_delta(&delta);
         prop_assert_eq!(set, expected);
     }
+
+    #[test]
+    fn composed_and_inverted_deltas_equal_the_difference(
+        rules in vec((generate_rule(), 0..8_u8), 0..20),
+    ) {
+        let [first, second, third] = [1, 2, 4].map(|bit| {
+            RuleSet::from_iter(rules.iter().filter(|it| it.1 & bit != 0).map(|it| it.0.clone()))
+        });
+        prop_assert_eq!(first.diff(&second).compose(&second.diff(&third)), first.diff(&third));
+        prop_assert_eq!(first.diff(&second).invert(), second.diff(&first));
+    }
 }

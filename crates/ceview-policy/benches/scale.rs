@@ -69,7 +69,7 @@ fn report_duration<T>(name: &str, operation: impl Fn() -> T) {
 fn measure_compilation(inventory: &Inventory) {
     let subjects = inventory.list_subjects();
     let compile = |text: &str| Policy::parse(text).unwrap().check(&subjects).unwrap();
-    for count in [2_000, 20_000, 200_000] {
+    for count in [2_000, 20_000, 80_000] {
         let text = format_policy(list_site_grants(count, 1000), "");
         report_duration(&format!("compile {count} grants"), || compile(&text));
     }

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 
-use crate::node_sets::{Block, NodeSets, SetId};
+use crate::node_sets::{Block, Bounded, NodeSets, SetId};
 
 /// The blocks of one rule set, indexed by either end.
 pub struct BlockIndex<'a> {
@@ -37,32 +37,33 @@ impl<'a> BlockIndex<'a> {
         source: SetId,
         destination: SetId,
         services: &[Service],
-    ) -> Vec<Block> {
+    ) -> Bounded<Vec<Block>> {
         let (sources, destinations) =
-            (self.sets.get_neighbors(source), self.sets.get_neighbors(destination));
+            (self.sets.get_neighbors(source)?, self.sets.get_neighbors(destination)?);
         let (index, near_ends, far_ends) = if sources.len() <= destinations.len() {
             (&self.by_source, sources, destinations)
         } else {
             (&self.by_destination, destinations, sources)
         };
+        self.sets.count_steps(near_ends.len())?;
         let mut blocks = Vec::new();
-        let mut collect = |&(_, block): &(SetId, Block)| {
-            if overlaps(services, block.service) {
-                blocks.push(block);
-            }
-        };
         for entries in near_ends.iter().filter_map(|end| index.get(end)) {
+            self.sets.count_steps(2 * entries.len().min(far_ends.len()))?;
             if entries.len() <= far_ends.len() {
                 let is_far_end = |(end, _): &&(SetId, Block)| far_ends.binary_search(end).is_ok();
-                entries.iter().filter(is_far_end).for_each(&mut collect);
+                blocks.extend(entries.iter().filter(is_far_end).map(|&(_, block)| block));
                 continue;
             }
             for far_end in far_ends {
                 let tail = &entries[entries.partition_point(|(end, _)| end < far_end)..];
-                tail.iter().take_while(|(end, _)| end == far_end).for_each(&mut collect);
+                blocks.extend(
+                    tail.iter().map_while(|(end, block)| (end == far_end).then_some(block)),
+                );
             }
         }
-        blocks
+        self.sets.count_steps(blocks.len())?;
+        blocks.retain(|block| overlaps(services, block.service));
+        Ok(blocks)
     }
 }
 
@@ -86,6 +87,7 @@ pub struct SourceGroup {
 
 /// What some blocks allow between two sets of nodes.
 pub struct Coverage<'a> {
+    sets: &'a NodeSets,
     pub destinations: &'a RoaringBitmap,
     /// By source set: the destinations that each service is allowed to.
     allowed: HashMap<SetId, Vec<(Service, RoaringBitmap)>>,
@@ -99,18 +101,25 @@ impl<'a> Coverage<'a> {
         source: SetId,
         destination: SetId,
         mut blocks: Vec<Block>,
-    ) -> Self {
+    ) -> Bounded<Self> {
         let destinations = sets.get(destination);
         let mut allowed: HashMap<_, Vec<_>> = HashMap::default();
         blocks.sort_unstable_by_key(|block| (block.source, block.service));
         for run in blocks.chunk_by(|a, b| (a.source, a.service) == (b.source, b.service)) {
             let mut union = RoaringBitmap::new();
-            run.iter().for_each(|block| union |= sets.get(block.destination) & destinations);
+            for allowed in run.iter().map(|block| sets.get(block.destination)) {
+                sets.count_set_operations(
+                    2,
+                    std::cmp::min_by_key(allowed, destinations, |set| set.len()),
+                )?;
+                union |= allowed & destinations;
+            }
             allowed.entry(run[0].source).or_default().push((run[0].service, union));
         }
         let mut groups: HashMap<SmallVec<[SetId; 4]>, SourceGroup> = HashMap::default();
         for node in sets.list_representatives(source) {
             let signature = sets.get_signature(node).iter().copied();
+            sets.count_steps(4 + signature.len())?;
             let group = groups.entry(signature.filter(|id| allowed.contains_key(id)).collect());
             let group = group.or_default();
             group.representatives.push(node);
@@ -120,18 +129,26 @@ impl<'a> Coverage<'a> {
             groups.into_iter().map(|(sets, group)| SourceGroup { sets, ..group }).collect();
         // Groups with few blocks come first, because they end a search for a denied flow soonest.
         groups.sort_unstable_by_key(|group| (group.sets.len(), group.representatives[0]));
-        Self { destinations, allowed, groups }
+        Ok(Self { sets, destinations, allowed, groups })
     }
 
     /// Returns the destinations on which `group` may not use `port`.
-    pub fn find_denied(&self, group: &SourceGroup, protocol: u8, port: u16) -> RoaringBitmap {
+    pub fn find_denied(
+        &self,
+        group: &SourceGroup,
+        protocol: u8,
+        port: u16,
+    ) -> Bounded<RoaringBitmap> {
+        self.sets.count_set_operations(1, self.destinations)?;
         let mut denied = self.destinations.clone();
         for (service, destinations) in group.sets.iter().flat_map(|id| &self.allowed[id]) {
+            self.sets.count_steps(1)?;
             if service.contains(protocol, port) {
+                self.sets.count_set_operations(1, &denied)?;
                 denied -= destinations;
             }
         }
-        denied
+        Ok(denied)
     }
 
     /// Cuts `services` into ranges in each of which every port has the same verdicts. The ranges

@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::{BlockIndex, Coverage, SourceGroup};
-use crate::node_sets::{Block, NodeSets, NodeSetsBuilder, SetId};
+use crate::node_sets::{Block, Bounded, NodeSets, NodeSetsBuilder, SetId};
 
 /// Both lists are sorted by descending `pair_count`. A pair of nodes that several rules relate is
 /// counted in the entry of each.
@@ -16,6 +16,8 @@ use crate::node_sets::{Block, NodeSets, NodeSetsBuilder, SetId};
 pub struct FlowDiff {
     pub opened: Vec<FlowChange>,
     pub closed: Vec<FlowChange>,
+    /// The comparison reached its work limit, so the lists may lack entries.
+    pub is_incomplete: bool,
 }
 
 /// The flows whose verdict changes, among those that the rules from `source` to `destination`
@@ -34,18 +36,27 @@ pub struct FlowChange {
 
 /// Compares what `old` and `new` allow. The same index denotes the same node in both subject lists.
 pub fn diff_flows(old: (&RuleSet, &[Subject<'_>]), new: (&RuleSet, &[Subject<'_>])) -> FlowDiff {
+    let mut diff = FlowDiff::default();
+    diff.is_incomplete = fill_diff(&mut diff, old, new).is_err();
+    for changes in [&mut diff.opened, &mut diff.closed] {
+        changes.sort_by_key(|change| std::cmp::Reverse(change.pair_count));
+    }
+    diff
+}
+
+fn fill_diff(
+    diff: &mut FlowDiff,
+    old: (&RuleSet, &[Subject<'_>]),
+    new: (&RuleSet, &[Subject<'_>]),
+) -> Bounded<()> {
     let mut builder = NodeSetsBuilder::default();
-    let [old_blocks, new_blocks] = [
-        builder.evaluate(&Vec::from_iter(old.0.as_slice()), old.1),
-        builder.evaluate(&Vec::from_iter(new.0.as_slice()), new.1),
-    ];
+    let old_blocks = builder.evaluate(&Vec::from_iter(old.0.as_slice()), old.1)?;
+    let new_blocks = builder.evaluate(&Vec::from_iter(new.0.as_slice()), new.1)?;
     let added = list_candidates(&mut builder, &new_blocks, &old_blocks);
     let removed = list_candidates(&mut builder, &old_blocks, &new_blocks);
     let sets = builder.build(old.1.len().max(new.1.len()));
-    FlowDiff {
-        opened: list_changes(&sets, added, &old_blocks),
-        closed: list_changes(&sets, removed, &new_blocks),
-    }
+    append_changes(&mut diff.closed, &sets, removed, &new_blocks)?;
+    append_changes(&mut diff.opened, &sets, added, &old_blocks)
 }
 
 /// Flows that the other side of the change may not allow.
@@ -93,15 +104,15 @@ fn list_candidates<'r>(
     groups.into_iter().map(to_candidate).collect()
 }
 
-fn list_changes(
+fn append_changes(
+    changes: &mut Vec<FlowChange>,
     sets: &NodeSets,
     candidates: Vec<Candidate<'_>>,
     other_blocks: &[(&Rule, Block)],
-) -> Vec<FlowChange> {
+) -> Bounded<()> {
     let index = BlockIndex::new(sets, other_blocks.iter().map(|&(_, block)| block));
-    let mut changes: Vec<FlowChange> = Vec::new();
-    for change in candidates.iter().filter_map(|candidate| measure_change(sets, &index, candidate))
-    {
+    for candidate in candidates {
+        let Some(change) = measure_change(sets, &index, &candidate)? else { continue };
         match changes.last_mut() {
             // A rule with `SameUser` has one candidate for each user, and these are disjoint.
             Some(last)
@@ -115,8 +126,7 @@ fn list_changes(
             _ => changes.push(change),
         }
     }
-    changes.sort_by_key(|change| std::cmp::Reverse(change.pair_count));
-    changes
+    Ok(())
 }
 
 /// Returns the flows of `candidate` that the blocks in `index` deny, if there are any.
@@ -124,10 +134,12 @@ fn measure_change(
     sets: &NodeSets,
     index: &BlockIndex<'_>,
     candidate: &Candidate<'_>,
-) -> Option<FlowChange> {
+) -> Bounded<Option<FlowChange>> {
     let &Candidate { rule, source, destination, .. } = candidate;
     let (sources, destinations) = (sets.get(source), sets.get(destination));
-    let mut blocks = index.find_overlapping(source, destination, &candidate.services);
+    let mut blocks = index.find_overlapping(source, destination, &candidate.services)?;
+    sets.count_set_operations(blocks.len(), sources)?;
+    sets.count_set_operations(blocks.len(), destinations)?;
     let is_total = |block: &mut Block| {
         sources.is_subset(sets.get(block.source))
             && destinations.is_subset(sets.get(block.destination))
@@ -135,7 +147,7 @@ fn measure_change(
     let still_allowed = blocks.extract_if(.., is_total).map(|block| block.service).collect();
     let services = subtract_services(candidate.services.clone(), still_allowed);
     if services.is_empty() || sources.is_empty() || destinations.is_empty() {
-        return None;
+        return Ok(None);
     }
     let change = FlowChange {
         source: rule.source.clone(),
@@ -151,23 +163,33 @@ fn measure_change(
         let source_count = sources.len().min(pair_count);
         FlowChange { source_count, destination_count: destinations.len(), pair_count, ..change }
     } else {
-        count_denied(sets, &Coverage::new(sets, source, destination, blocks), change)
+        count_denied(sets, &Coverage::new(sets, source, destination, blocks)?, change)?
     };
-    (change.pair_count > 0).then_some(change)
+    Ok((change.pair_count > 0).then_some(change))
 }
 
 /// Narrows the services of `change` to those that `coverage` denies, and fills in its counts.
-fn count_denied(sets: &NodeSets, coverage: &Coverage<'_>, mut change: FlowChange) -> FlowChange {
+fn count_denied(
+    sets: &NodeSets,
+    coverage: &Coverage<'_>,
+    mut change: FlowChange,
+) -> Bounded<FlowChange> {
     let find_denied = |group: &SourceGroup, range: &Service| {
-        let mut denied = coverage.find_denied(group, range.protocol, range.first_port);
+        let mut denied = coverage.find_denied(group, range.protocol, range.first_port)?;
         if group.node_count == 1 {
             denied.remove(group.representatives[0]);
         }
-        denied
+        Ok(denied)
     };
-    let mut ranges = coverage.split_services(&change.services);
-    ranges
-        .retain(|range| coverage.groups.iter().any(|group| !find_denied(group, range).is_empty()));
+    let mut ranges = Vec::new();
+    for range in coverage.split_services(&change.services) {
+        for group in &coverage.groups {
+            if !find_denied(group, &range)?.is_empty() {
+                ranges.push(range);
+                break;
+            }
+        }
+    }
 
     let destinations = coverage.destinations;
     let mut changed_destinations = RoaringBitmap::new();
@@ -175,7 +197,7 @@ fn count_denied(sets: &NodeSets, coverage: &Coverage<'_>, mut change: FlowChange
         let is_excluded = group.node_count == 1 && destinations.contains(group.representatives[0]);
         let mut denied = RoaringBitmap::new();
         for range in &ranges {
-            denied |= find_denied(group, range);
+            denied |= find_denied(group, range)?;
             if denied.len() + u64::from(is_excluded) == destinations.len() {
                 break;
             }
@@ -189,7 +211,7 @@ fn count_denied(sets: &NodeSets, coverage: &Coverage<'_>, mut change: FlowChange
         changed_destinations |= denied;
     }
     change.destination_count = changed_destinations.len();
-    FlowChange { services: merge_services(ranges), ..change }
+    Ok(FlowChange { services: merge_services(ranges), ..change })
 }
 
 /// Sorts `services`, and joins those that overlap or are adjacent.

@@ -5,37 +5,44 @@ use jsonc_parser::ast::{StringLit, Value};
 use jsonc_parser::common::Ranged;
 
 use crate::alias::{References, Resolver, Selectors};
-use crate::error::{Diagnostic, Result, quote};
+use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::limits::{Limits, MAX_ASSERTION_COUNT};
 use crate::service::{self, Services};
 use crate::statement::Statement;
-use crate::syntax::{Schema, parse_hujson, read_list, read_string, require_field};
+use crate::syntax::{Schema, parse_hujson, read_list, read_string};
 use crate::test_runner::Assertion;
-use crate::{MAX_ASSERTION_COUNT, MAX_RULE_COUNT};
 
-const POLICY: Schema<9> = Schema {
+const POLICY: Schema<16> = Schema {
     noun: "section",
     keys: [
         "grants",
         "acls",
         "groups",
         "hosts",
+        "ipsets",
         "tagOwners",
         "tests",
         "ssh",
+        "sshTests",
         "autoApprovers",
         "nodeAttrs",
+        "postures",
+        "derpMap",
+        "disableIPv4",
+        "oneCGNATRoute",
+        "randomizeClientPort",
     ],
     synonyms: &[],
-    unsupported: &["postures", "defaultSrcPosture", "ipsets", "sshTests", "derpMap"],
+    unsupported: &["defaultSrcPosture"],
 };
 /// The index in `POLICY.keys` of the first section that has no effect.
-const FIRST_UNUSED_SECTION: usize = 6;
+const FIRST_UNUSED_SECTION: usize = 7;
 
-const GRANT: Schema<3> = Schema {
+const GRANT: Schema<5> = Schema {
     noun: "grant field",
-    keys: ["src", "dst", "ip"],
+    keys: ["src", "dst", "ip", "app", "via"],
     synonyms: &[],
-    unsupported: &["app", "via", "srcPosture"],
+    unsupported: &["srcPosture"],
 };
 
 const ACL: Schema<4> = Schema {
@@ -63,164 +70,135 @@ pub struct Document {
 }
 
 impl Document {
-    pub fn parse(text: &str) -> Result<Self> {
-        let root = parse_hujson(text)?;
-        let sections = POLICY.read(&root)?;
-        let [grants, acls, groups, hosts, tag_owners, tests, ..] = sections;
-        let resolver = Resolver::new(groups, hosts, tag_owners)?;
-        let mut reader = Reader { resolver, document: Self::default(), selector_count: 0 };
-        reader.document.statements.reserve(read_list(grants)?.len() + read_list(acls)?.len());
-        read_list(grants)?.iter().try_for_each(|grant| reader.read_grant(grant))?;
-        read_list(acls)?.iter().try_for_each(|acl| reader.read_acl(acl))?;
-        read_list(tests)?.iter().try_for_each(|test| reader.read_test(test))?;
+    /// Reads as much of `text` as is valid, and returns the errors in the rest.
+    pub fn parse(text: &str, limits: Limits) -> (Self, Diagnostics) {
+        let result = parse_hujson(text, limits).and_then(|root| Self::read(&root, limits));
+        result.unwrap_or_else(|error| (Self::default(), error.into()))
+    }
 
-        let mut document =
-            Self { references: reader.resolver.into_references(), ..reader.document };
+    fn read(root: &Value<'_>, limits: Limits) -> Result<(Self, Diagnostics)> {
+        let mut diagnostics = Diagnostics::default();
+        let sections = POLICY.read(root, &mut diagnostics)?;
         let unused = POLICY.keys.iter().zip(sections).skip(FIRST_UNUSED_SECTION);
-        document.warnings.extend(unused.filter_map(|(key, section)| {
+        for (key, section) in unused.filter_map(|(key, section)| Some((key, section?))) {
             let message =
                 format!("section {key:?} is unused: it cannot affect traffic between nodes");
-            Some(Diagnostic::new(section?.start(), message))
-        }));
-        document.warnings.extend(document.references.ipv6_offset.map(|offset| {
-            Diagnostic::new(offset, "IPv6 addresses select no node, because the overlay is IPv4")
-        }));
-        if document.rule_count == 0 {
-            let message = "the policy has no rules, and denies all traffic";
-            document.warnings.push(Diagnostic::new(root.start(), message));
+            diagnostics.add_warning(section.start(), message);
         }
-        Ok(document)
+        let [grants, acls, groups, hosts, ip_sets, tag_owners, tests, ..] = sections;
+        let definitions = [groups, hosts, ip_sets, tag_owners];
+        let mut resolver = Resolver::new(definitions, limits.selector_count, diagnostics);
+        let mut reader = Reader { document: Self::default(), max_rule_count: limits.rule_count };
+        resolver.read_each(grants, |resolver, grant| reader.read_grant(resolver, grant));
+        resolver.read_each(acls, |resolver, acl| reader.read_acl(resolver, acl));
+        resolver.read_each(tests, |resolver, test| reader.read_test(resolver, test));
+
+        let (references, mut diagnostics) = resolver.finish();
+        if reader.document.rule_count == 0 {
+            diagnostics
+                .add_warning(root.start(), "the policy has no rules, and denies all traffic");
+        }
+        let warnings = std::mem::take(&mut diagnostics.warnings);
+        Ok((Self { references, warnings, ..reader.document }, diagnostics))
     }
 }
 
 struct Reader {
-    resolver: Resolver,
     document: Document,
-    /// The selectors resolved so far, which bounds the work for entries that yield no rule.
-    selector_count: usize,
+    max_rule_count: usize,
 }
 
 impl Reader {
-    fn read_grant(&mut self, grant: &Value<'_>) -> Result<()> {
-        let [sources, destinations, capabilities] = GRANT.read(grant)?;
-        let sources = self.read_aliases(require_field(sources, "src", grant)?)?;
-        let destinations = self.read_aliases(require_field(destinations, "dst", grant)?)?;
-        let capabilities = require_field(capabilities, "ip", grant)
-            .map_err(|error| error.with_help("for every port, write \"ip\": [\"*\"]"))?;
+    fn read_grant(&mut self, resolver: &mut Resolver, grant: &Value<'_>) -> Result<()> {
+        let [sources, destinations, capabilities, application, routers] =
+            read_entry(&GRANT, &[&["src"], &["dst"], &["ip", "app"]], grant, resolver)?;
+        let sources = read_aliases(resolver, sources);
+        let destinations = read_aliases(resolver, destinations);
         let mut services = Services::new();
-        for capability in read_list(Some(capabilities))? {
+        resolver.read_each(capabilities, |_, capability| {
             let string = read_string(capability)?;
             service::append_capability(&string.value, &mut services)
-                .map_err(|message| Diagnostic::new(string.start(), message))?;
+                .map_err(|message| Diagnostic::new(string.start(), message))
+        });
+        if let Some(application) = application {
+            let message = "grant field \"app\" is unused: it cannot affect traffic between nodes";
+            resolver.diagnostics.add_warning(application.start(), message);
+        }
+        if let Some(router) = read_list(routers)?.first() {
+            let message = "a grant with \"via\" allows nothing, because nodes route no subnets";
+            resolver.diagnostics.add_warning(router.start(), message);
+            return Ok(());
         }
         self.add_statement(Statement { offset: grant.start(), sources, destinations, services })
     }
 
-    fn read_acl(&mut self, acl: &Value<'_>) -> Result<()> {
-        let [action, sources, targets, protocol] = ACL.read(acl)?;
-        let action = read_string(require_field(action, "action", acl)?)?;
-        if !action.value.eq_ignore_ascii_case("accept") {
-            let message = format!("invalid action {}: expected \"accept\"", quote(&action.value));
-            return Err(Diagnostic::new(action.start(), message)
-                .with_help("whatever no rule accepts is denied"));
-        }
-        let protocol = read_protocol(protocol)?;
-        let sources = self.read_aliases(require_field(sources, "src", acl)?)?;
-        for target in read_list(Some(require_field(targets, "dst", acl)?))? {
+    fn read_acl(&mut self, resolver: &mut Resolver, acl: &Value<'_>) -> Result<()> {
+        let [action, sources, targets, protocol] =
+            read_entry(&ACL, &[&["action"], &["src"], &["dst"]], acl, resolver)?;
+        resolver.diagnostics.record(action.map_or(Ok(()), validate_action));
+        let protocol = resolver.diagnostics.record(read_protocol(protocol)).flatten();
+        let sources = read_aliases(resolver, sources);
+        resolver.read_each(targets, |resolver, target| {
             let string = read_string(target)?;
             let (alias, ports) = split_target(string)?;
-            let (mut destinations, mut services) = (Selectors::new(), Services::new());
+            let mut services = Services::new();
             service::append_port_list(protocol, ports, &mut services)
                 .map_err(|message| describe_invalid_target(string, message))?;
-            self.resolve(alias, string, &mut destinations)?;
-            if !destinations.is_empty() {
-                let sources = sources.clone();
-                self.add_statement(Statement {
-                    offset: acl.start(),
-                    sources,
-                    destinations,
-                    services,
-                })?;
+            let destinations = resolver.resolve(alias, string)?;
+            if destinations.is_empty() {
+                return Ok(());
             }
-        }
+            let sources = sources.clone();
+            self.add_statement(Statement { offset: acl.start(), sources, destinations, services })
+        });
         Ok(())
     }
 
-    fn read_test(&mut self, test: &Value<'_>) -> Result<()> {
-        let [source, protocol, accepted, denied] = TEST.read(test)?;
-        let source = read_string(require_field(source, "src", test)?)?;
-        let sources = self.resolve_test_alias(&source.value, source)?;
-        let protocol = read_protocol(protocol)?;
+    fn read_test(&mut self, resolver: &mut Resolver, test: &Value<'_>) -> Result<()> {
+        let error_count = resolver.diagnostics.get_error_count();
+        let [source, protocol, accepted, denied] = read_entry(&TEST, &[&["src"]], test, resolver)?;
+        let sources = source.map_or(Ok(Selectors::new()), |source| {
+            read_string(source)
+                .and_then(|string| resolve_test_alias(resolver, &string.value, string))
+        });
+        let sources = resolver.diagnostics.record(sources).unwrap_or_default();
+        let protocol = resolver.diagnostics.record(read_protocol(protocol)).flatten();
         let protocols = protocol.map_or([TCP, UDP].into(), |protocol| vec![protocol]);
-        let (accepted, denied) = (read_list(accepted)?, read_list(denied)?);
-        if accepted.is_empty() && denied.is_empty() {
+        let assertions = &mut self.document.assertions;
+        let assertion_count = assertions.len();
+        for (targets, is_allowed) in [(accepted, true), (denied, false)] {
+            resolver.read_each(targets, |resolver, target| {
+                let string = read_string(target)?;
+                let (alias, port) = split_target(string)?;
+                let port = service::parse_port(port)
+                    .map_err(|message| describe_invalid_target(string, message))?;
+                let destinations = resolve_test_alias(resolver, alias, string)?;
+                if assertions.len() + sources.len() * destinations.len() > MAX_ASSERTION_COUNT {
+                    let message =
+                        format!("the tests expand to over {MAX_ASSERTION_COUNT} assertions");
+                    let error = Diagnostic::new(string.start(), message);
+                    return Err(error.with_help("test fewer users").into_fatal());
+                }
+                for source in &sources {
+                    assertions.extend(destinations.iter().map(|destination| Assertion {
+                        offset: string.start(),
+                        source: source.clone(),
+                        destination: destination.clone(),
+                        protocols: protocols.as_slice().into(),
+                        port: if protocol.is_none_or(service::has_ports) { port } else { 0 },
+                        is_allowed,
+                    }));
+                }
+                Ok(())
+            });
+        }
+        if (assertions.len(), resolver.diagnostics.get_error_count())
+            == (assertion_count, error_count)
+        {
             return Err(Diagnostic::new(test.start(), "the test asserts nothing")
                 .with_help("list destinations under \"accept\" or \"deny\""));
         }
-        for (index, target) in accepted.iter().chain(denied).enumerate() {
-            let string = read_string(target)?;
-            let (alias, port) = split_target(string)?;
-            let port = service::parse_port(port)
-                .map_err(|message| describe_invalid_target(string, message))?;
-            let destinations = self.resolve_test_alias(alias, string)?;
-            let assertions = &mut self.document.assertions;
-            if assertions.len() + sources.len() * destinations.len() > MAX_ASSERTION_COUNT {
-                let message = format!("the tests expand to over {MAX_ASSERTION_COUNT} assertions");
-                return Err(Diagnostic::new(string.start(), message).with_help("test fewer users"));
-            }
-            for source in &sources {
-                assertions.extend(destinations.iter().map(|destination| Assertion {
-                    offset: string.start(),
-                    source: source.clone(),
-                    destination: destination.clone(),
-                    protocols: protocols.as_slice().into(),
-                    port: if protocol.is_none_or(service::has_ports) { port } else { 0 },
-                    is_allowed: index < accepted.len(),
-                }));
-            }
-        }
         Ok(())
-    }
-
-    fn read_aliases(&mut self, list: &Value<'_>) -> Result<Selectors> {
-        let mut selectors = Selectors::new();
-        for alias in read_list(Some(list))? {
-            let string = read_string(alias)?;
-            self.resolve(&string.value, string, &mut selectors)?;
-        }
-        Ok(selectors)
-    }
-
-    fn resolve(
-        &mut self,
-        alias: &str,
-        string: &StringLit<'_>,
-        output: &mut Selectors,
-    ) -> Result<()> {
-        let previous_length = output.len();
-        self.resolver.resolve(alias, string, output)?;
-        self.selector_count += output.len() - previous_length;
-        if self.selector_count > 2 * (MAX_RULE_COUNT + MAX_ASSERTION_COUNT) {
-            return Err(describe_expansion_limit(string.start()));
-        }
-        Ok(())
-    }
-
-    fn resolve_test_alias(&mut self, alias: &str, string: &StringLit<'_>) -> Result<Selectors> {
-        let mut selectors = Selectors::new();
-        self.resolve(alias, string, &mut selectors)?;
-        let is_testable = |selector: &Selector| match selector {
-            Selector::Tag(_) | Selector::User(_) | Selector::Node(_) => true,
-            Selector::Network(network) => network.prefix_len() == 32,
-            _ => false,
-        };
-        if selectors.is_empty() || !selectors.iter().all(is_testable) {
-            return Err(Diagnostic::new(string.start(), format!("cannot test {}", quote(alias)))
-                .with_help(
-                    "name a tag, a user, a group with members, a node or one IPv4 address",
-                ));
-        }
-        Ok(selectors)
     }
 
     fn add_statement(&mut self, mut statement: Statement) -> Result<()> {
@@ -230,8 +208,13 @@ impl Reader {
         let pair_count = sources.len() * destinations.len();
         let rule_count = pair_count.saturating_mul(services.len());
         self.document.rule_count = self.document.rule_count.saturating_add(rule_count);
-        if self.document.rule_count > MAX_RULE_COUNT {
-            return Err(describe_expansion_limit(*offset));
+        if self.document.rule_count > self.max_rule_count {
+            let message = format!("the policy expands to over {} rules", self.max_rule_count);
+            return Err(Diagnostic::new(*offset, message)
+                .with_help(
+                    "each source, destination and port is one rule; use tags and port ranges",
+                )
+                .into_fatal());
         }
         validate_self_references(&statement)?;
         if rule_count > 0 {
@@ -239,6 +222,70 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Reads the fields of `entry`, which must have one key of each list in `required_keys`.
+fn read_entry<'a, 't, const N: usize>(
+    schema: &Schema<N>,
+    required_keys: &[&[&str]],
+    entry: &'a Value<'t>,
+    resolver: &mut Resolver,
+) -> Result<[Option<&'a Value<'t>>; N]> {
+    let diagnostics = &mut resolver.diagnostics;
+    let error_count = diagnostics.get_error_count();
+    let values = schema.read(entry, diagnostics)?;
+    // A misspelled key is not reported a second time as a missing one.
+    if diagnostics.get_error_count() > error_count {
+        return Ok(values);
+    }
+    for keys in required_keys {
+        if !schema.keys.iter().zip(values).any(|(key, value)| value.is_some() && keys.contains(key))
+        {
+            let error = Diagnostic::new(entry.start(), format!("missing field {:?}", keys[0]));
+            diagnostics.add_error(match keys[0] {
+                "ip" => error.with_help("for every port, write \"ip\": [\"*\"]"),
+                _ => error,
+            });
+        }
+    }
+    Ok(values)
+}
+
+fn read_aliases(resolver: &mut Resolver, list: Option<&Value<'_>>) -> Selectors {
+    let mut selectors = Selectors::new();
+    resolver.read_each(list, |resolver, alias| {
+        let string = read_string(alias)?;
+        selectors.extend(resolver.resolve(&string.value, string)?);
+        Ok(())
+    });
+    selectors
+}
+
+fn resolve_test_alias(
+    resolver: &mut Resolver,
+    alias: &str,
+    string: &StringLit<'_>,
+) -> Result<Selectors> {
+    let selectors = resolver.resolve(alias, string)?;
+    let is_testable = |selector: &Selector| match selector {
+        Selector::Tag(_) | Selector::User(_) | Selector::Node(_) => true,
+        Selector::Network(network) => network.prefix_len() == 32,
+        _ => false,
+    };
+    if selectors.is_empty() || !selectors.iter().all(is_testable) {
+        return Err(Diagnostic::new(string.start(), format!("cannot test {}", quote(alias)))
+            .with_help("name a tag, a user, a group with members, a node or one IPv4 address"));
+    }
+    Ok(selectors)
+}
+
+fn validate_action(action: &Value<'_>) -> Result<()> {
+    let action = read_string(action)?;
+    if action.value.eq_ignore_ascii_case("accept") {
+        return Ok(());
+    }
+    let message = format!("invalid action {}: expected \"accept\"", quote(&action.value));
+    Err(Diagnostic::new(action.start(), message).with_help("whatever no rule accepts is denied"))
 }
 
 fn validate_self_references(statement: &Statement) -> Result<()> {
@@ -276,9 +323,4 @@ fn split_target<'a>(string: &'a StringLit<'_>) -> Result<(&'a str, &'a str)> {
 fn describe_invalid_target(string: &StringLit<'_>, message: String) -> Diagnostic {
     Diagnostic::new(string.start(), format!("destination {}: {message}", quote(&string.value)))
         .with_help("a destination ends with a colon and its port, as in \"tag:server:443\"")
-}
-
-fn describe_expansion_limit(offset: usize) -> Diagnostic {
-    Diagnostic::new(offset, format!("the policy expands to over {MAX_RULE_COUNT} rules"))
-        .with_help("each source, destination and port is one rule; use tags and port ranges")
 }

@@ -48,19 +48,106 @@ impl fmt::Display for PolicyError {
 
 impl std::error::Error for PolicyError {}
 
+/// The problems in a policy, in text order. `Display` prints one on each line.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PolicyErrors {
+    pub errors: Vec<PolicyError>,
+    /// Whether the search stopped at [`Self::MAX_COUNT`] errors.
+    pub is_truncated: bool,
+}
+
+impl PolicyErrors {
+    pub const MAX_COUNT: usize = 50;
+}
+
+impl fmt::Display for PolicyErrors {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (&self.errors[..], self.is_truncated) {
+            ([error], _) => return error.fmt(formatter),
+            (errors, false) => write!(formatter, "{} errors:", errors.len())?,
+            (errors, true) => write!(formatter, "stopped after {} errors:", errors.len())?,
+        }
+        self.errors.iter().try_for_each(|error| write!(formatter, "\n  {error}"))
+    }
+}
+
+impl std::error::Error for PolicyErrors {}
+
+/// Collects the errors and warnings of one pass over a policy.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Diagnostics {
+    errors: Vec<Diagnostic>,
+    pub warnings: Vec<Diagnostic>,
+}
+
+impl Diagnostics {
+    pub fn get_error_count(&self) -> usize {
+        self.errors.len()
+    }
+
+    /// Returns whether the pass has to end, because of an exceeded limit or the number of errors.
+    pub fn is_stopped(&self) -> bool {
+        self.errors.len() == PolicyErrors::MAX_COUNT
+            || self.errors.last().is_some_and(|error| error.is_fatal)
+    }
+
+    pub fn add_error(&mut self, error: Diagnostic) {
+        if !self.is_stopped() && self.errors.last() != Some(&error) {
+            self.errors.push(error);
+        }
+    }
+
+    /// Adds the error of `result`, or returns its value.
+    pub fn record<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.add_error(error)).ok()
+    }
+
+    /// Adds a warning, unless an earlier one has the same `message`.
+    pub fn add_warning(&mut self, offset: usize, message: impl Into<String>) {
+        let message = message.into();
+        if self.warnings.iter().all(|warning| warning.message != message) {
+            self.warnings.push(Diagnostic::new(offset, message));
+        }
+    }
+
+    pub fn into_errors(mut self, text: &str) -> PolicyErrors {
+        self.errors.sort_by_key(|error| error.offset);
+        PolicyErrors {
+            is_truncated: self.errors.len() == PolicyErrors::MAX_COUNT,
+            errors: self.errors.into_iter().map(|error| error.locate(text)).collect(),
+        }
+    }
+
+    pub fn into_result(self, text: &str) -> std::result::Result<(), PolicyErrors> {
+        if self.errors.is_empty() { Ok(()) } else { Err(self.into_errors(text)) }
+    }
+}
+
+impl From<Diagnostic> for Diagnostics {
+    fn from(error: Diagnostic) -> Self {
+        Self { errors: vec![error], warnings: Vec::new() }
+    }
+}
+
 /// A [`PolicyError`] at a byte offset. Counting lines is deferred until it is reported.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Diagnostic {
     offset: usize,
     message: String,
     help: Option<String>,
+    is_fatal: bool,
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Diagnostic>;
 
 impl Diagnostic {
     pub fn new(offset: usize, message: impl Into<String>) -> Self {
-        Self { offset, message: message.into(), help: None }
+        Self { offset, message: message.into(), help: None, is_fatal: false }
+    }
+
+    /// Makes this the last error of its pass.
+    pub fn into_fatal(self) -> Self {
+        Self { is_fatal: true, ..self }
     }
 
     pub fn with_help(self, help: impl Into<String>) -> Self {

@@ -6,6 +6,8 @@ use crate::error::quote;
 
 const MAX_LABEL_BYTES: usize = 63;
 const MAX_USER_BYTES: usize = 254;
+/// Bounds the search for a similar name, in cells of the edit distance matrices.
+const MAX_COMPARISON_COST: usize = 4_000_000;
 
 /// Accepts a lowercase DNS label.
 pub fn validate_name(name: &str) -> Result<(), String> {
@@ -79,6 +81,7 @@ pub fn find_similar<'a>(
     candidates
         .into_iter()
         .filter(|candidate| candidate.len().abs_diff(value.len()) <= max_distance)
+        .take(MAX_COMPARISON_COST / value.len().max(8).pow(2))
         .map(|candidate| (strsim::osa_distance(value, candidate), candidate))
         .filter(|&(distance, _)| distance <= max_distance)
         .min()

@@ -1,6 +1,6 @@
 //! Evaluates selectors to sets of nodes, and groups the nodes that no set tells apart.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::hash::BuildHasher;
 
 use ceview_model::{Rule, Selector, Service, Subject};
@@ -11,6 +11,17 @@ use smallvec::SmallVec;
 
 /// Identifies a set of nodes. Sets with the same members have the same ID.
 pub type SetId = usize;
+
+/// The steps after which a comparison or a test run gives up. A step takes about 10 ns.
+const MAX_STEP_COUNT: u64 = 50_000_000;
+/// Only rules with `SameUser` can yield more blocks than a policy has rules.
+const MAX_BLOCK_COUNT: usize = 1_000_000;
+
+/// The evaluation needs more than `MAX_STEP_COUNT` steps or `MAX_BLOCK_COUNT` blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkLimitExceeded;
+
+pub type Bounded<T> = Result<T, WorkLimitExceeded>;
 
 /// Lists the indexes of the `subjects` that each of `selectors` matches.
 pub fn select_members<'a>(
@@ -63,7 +74,7 @@ impl NodeSetsBuilder {
         &mut self,
         rules: &[&'r Rule],
         subjects: &[Subject<'_>],
-    ) -> Vec<(&'r Rule, Block)> {
+    ) -> Bounded<Vec<(&'r Rule, Block)>> {
         let selectors = rules.iter().flat_map(|rule| [&rule.source, &rule.destination]);
         let ids: HashMap<_, _> = select_members(selectors, subjects)
             .into_iter()
@@ -87,8 +98,11 @@ impl NodeSetsBuilder {
             blocks.extend(pairs.iter().map(|&(source, destination)| {
                 (rule, Block { source, destination, service: rule.service })
             }));
+            if blocks.len() > MAX_BLOCK_COUNT {
+                return Err(WorkLimitExceeded);
+            }
         }
-        blocks
+        Ok(blocks)
     }
 
     /// Returns, for each user with nodes in `source`, those nodes and all nodes of the user.
@@ -123,6 +137,7 @@ impl NodeSetsBuilder {
             sets: self.sets,
             signatures,
             class_sizes,
+            step_count: Cell::new(0),
         }
     }
 }
@@ -137,9 +152,22 @@ pub struct NodeSets {
     class_sizes: Vec<u64>,
     representatives: RoaringBitmap,
     neighbors: Vec<OnceCell<Vec<SetId>>>,
+    step_count: Cell<u64>,
 }
 
 impl NodeSets {
+    pub fn count_steps(&self, step_count: usize) -> Bounded<()> {
+        self.step_count.set(self.step_count.get() + step_count as u64);
+        if self.step_count.get() > MAX_STEP_COUNT { Err(WorkLimitExceeded) } else { Ok(()) }
+    }
+
+    /// Counts the steps of `operation_count` unions, intersections or differences with `set`.
+    pub fn count_set_operations(&self, operation_count: usize, set: &RoaringBitmap) -> Bounded<()> {
+        // A container is a sorted array up to 4,096 members, and a faster bitmap beyond.
+        let step_count = if set.len() > 4096 { 64 } else { 4 + set.len() as usize / 16 };
+        self.count_steps(operation_count * step_count)
+    }
+
     pub fn get(&self, id: SetId) -> &RoaringBitmap {
         &self.sets[id]
     }
@@ -157,14 +185,17 @@ impl NodeSets {
     }
 
     /// Returns the sets that intersect set `id`, in ascending order.
-    pub fn get_neighbors(&self, id: SetId) -> &[SetId] {
-        self.neighbors[id].get_or_init(|| {
-            let representatives = self.list_representatives(id).into_iter();
-            let mut neighbors: Vec<_> =
-                representatives.flat_map(|node| self.get_signature(node)).copied().collect();
-            neighbors.sort_unstable();
-            neighbors.dedup();
-            neighbors
-        })
+    pub fn get_neighbors(&self, id: SetId) -> Bounded<&[SetId]> {
+        if let Some(neighbors) = self.neighbors[id].get() {
+            return Ok(neighbors);
+        }
+        let representatives = self.list_representatives(id).into_iter();
+        let mut neighbors: Vec<_> =
+            representatives.flat_map(|node| self.get_signature(node)).copied().collect();
+        self.count_steps(2 * neighbors.len())?;
+        neighbors.sort_unstable();
+        neighbors.dedup();
+        neighbors.shrink_to_fit();
+        Ok(self.neighbors[id].get_or_init(|| neighbors))
     }
 }

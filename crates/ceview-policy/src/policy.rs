@@ -2,11 +2,14 @@
 
 use ceview_model::{Rule, RuleSet, Selector, Subject};
 use foldhash::HashSet;
+use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::document::Document;
-use crate::error::{Diagnostic, Location, PolicyError, quote};
+use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors, quote};
+use crate::limits::Limits;
+use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
 use crate::test_runner::run_assertions;
 
@@ -42,11 +45,42 @@ pub enum Explanation {
 }
 
 impl Policy {
-    pub fn parse(text: &str) -> Result<Self, PolicyError> {
-        let document = Document::parse(text).map_err(|error| error.locate(text))?;
+    pub fn parse(text: &str) -> Result<Self, PolicyErrors> {
+        Self::parse_within(text, Limits::DEFAULT)
+    }
+
+    /// Parses and checks `text`, and reports unknown node names together with the other errors.
+    /// `list_subjects` is not called for a valid policy without tests and node names.
+    pub fn parse_and_check<'a>(
+        text: &str,
+        list_subjects: impl FnOnce() -> Vec<Subject<'a>>,
+    ) -> Result<Self, PolicyErrors> {
+        let (document, mut diagnostics) = Document::parse(text, Limits::DEFAULT);
+        if diagnostics.get_error_count() > 0 {
+            validate_node_names(&document, &list_subjects(), &mut diagnostics);
+            return Err(diagnostics.into_errors(text));
+        }
+        let policy = Self::from_document(text, document);
+        if policy.needs_subjects() {
+            policy.check(&list_subjects())?;
+        }
+        Ok(policy)
+    }
+
+    pub(crate) fn parse_within(text: &str, limits: Limits) -> Result<Self, PolicyErrors> {
+        let (document, diagnostics) = Document::parse(text, limits);
+        diagnostics.into_result(text)?;
+        Ok(Self::from_document(text, document))
+    }
+
+    fn from_document(text: &str, document: Document) -> Self {
         let mut rules = Vec::with_capacity(document.rule_count);
         document.statements.iter().flat_map(Statement::expand).for_each(|rule| rules.push(rule));
-        Ok(Self { text: text.into(), document, rules: rules.into() })
+        Self { text: text.into(), document, rules: rules.into() }
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
     }
 
     pub fn rules(&self) -> &RuleSet {
@@ -68,15 +102,30 @@ impl Policy {
     }
 
     /// Verifies that each node name in the policy is one of `subjects`, then runs the `tests`.
-    pub fn check(&self, subjects: &[Subject<'_>]) -> Result<CheckReport, PolicyError> {
+    pub fn check(&self, subjects: &[Subject<'_>]) -> Result<CheckReport, PolicyErrors> {
         let assertions = &self.document.assertions;
-        self.validate_node_names(subjects)
-            .and_then(|()| run_assertions(assertions, &self.rules, subjects))
-            .map_err(|error| error.locate(&self.text))?;
+        let mut diagnostics = Diagnostics::default();
+        validate_node_names(&self.document, subjects, &mut diagnostics);
+        if diagnostics.get_error_count() == 0 {
+            run_assertions(assertions, &self.rules, subjects, &mut diagnostics);
+        }
+        diagnostics.into_result(&self.text)?;
         Ok(CheckReport {
             rule_count: self.rules.as_slice().len(),
             assertion_count: assertions.len(),
         })
+    }
+
+    /// Returns the text with each address, CIDR and address range replaced by its translation, or
+    /// `None` if none changes. All other bytes are kept.
+    ///
+    /// `translate` receives an address as a /32, and a range as each of its CIDR blocks. Its error
+    /// becomes the message of a [`PolicyError`] at the literal.
+    pub fn rewrite_networks(
+        &self,
+        translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
+    ) -> Result<Option<String>, PolicyErrors> {
+        rewrite_literals(&self.text, &self.document.references.literals, translate)
     }
 
     /// Explains the verdict on a flow from `source` to `port` on `destination`.
@@ -111,29 +160,36 @@ impl Policy {
             ),
         }
     }
+}
 
-    fn validate_node_names(&self, subjects: &[Subject<'_>]) -> Result<(), Diagnostic> {
-        let references = &self.document.references;
-        if references.node_names.is_empty() {
-            return Ok(());
+/// Reports the first use of each node name that is not one of `subjects`.
+fn validate_node_names(
+    document: &Document,
+    subjects: &[Subject<'_>],
+    diagnostics: &mut Diagnostics,
+) {
+    let references = &document.references;
+    if references.node_names.is_empty() {
+        return;
+    }
+    let known_names = subjects.iter().map(|subject| subject.identity.name.as_str());
+    let mut missing: HashSet<&str> =
+        references.node_names.iter().map(|(name, _)| name.as_str()).collect();
+    known_names.clone().for_each(|name| _ = missing.remove(name));
+    for (name, offset) in &references.node_names {
+        if diagnostics.is_stopped() || !missing.remove(name.as_str()) {
+            continue;
         }
-        let known_names = subjects.iter().map(|subject| subject.identity.name.as_str());
-        let mut missing: HashSet<&str> =
-            references.node_names.iter().map(|(name, _)| name.as_str()).collect();
-        known_names.clone().for_each(|name| _ = missing.remove(name));
-        let unknown =
-            references.node_names.iter().find(|(name, _)| missing.contains(name.as_str()));
-        let Some((name, offset)) = unknown else { return Ok(()) };
-
         let error =
             Diagnostic::new(*offset, format!("{} is neither a node nor a host", quote(name)));
-        let tag = format!("tag:{name}");
-        if subjects.iter().any(|subject| subject.identity.tags.iter().any(|known| *known == tag)) {
-            return Err(error.with_help(format!("did you mean {tag:?}?")));
+        let tag = SmolStr::from(format!("tag:{name}"));
+        if subjects.iter().any(|subject| subject.identity.tags.contains(&tag)) {
+            diagnostics.add_error(error.with_help(format!("did you mean {tag:?}?")));
+            continue;
         }
         let host_names = references.host_names.iter().map(SmolStr::as_str);
-        Err(error
-            .with_help("enroll or import the node first, or define the name in \"hosts\"")
-            .with_suggestion(name, known_names.chain(host_names)))
+        let error =
+            error.with_help("enroll or import the node first, or define the name in \"hosts\"");
+        diagnostics.add_error(error.with_suggestion(name, host_names.chain(known_names.clone())));
     }
 }

@@ -2,36 +2,40 @@
 
 use ipnet::Ipv4Net;
 
-use crate::alias::Literal;
-use crate::document::Document;
-use crate::error::{Diagnostic, PolicyError};
+use crate::address::Literal;
+use crate::error::{Diagnostic, Diagnostics, PolicyErrors};
 
-/// Replaces each address, CIDR and address range in `grants`, `acls`, `hosts` and `tests` by its
-/// translation. All other bytes are kept.
-///
-/// `translate` receives an address as a /32, and a range as each of its CIDR blocks. Its error
-/// becomes the message of a [`PolicyError`] at the literal.
+/// Parses `text`, and rewrites it with [`Policy::rewrite_networks`](crate::Policy::rewrite_networks).
 pub fn rewrite_networks(
     text: &str,
+    translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
+) -> Result<String, PolicyErrors> {
+    Ok(crate::Policy::parse(text)?.rewrite_networks(translate)?.unwrap_or_else(|| text.into()))
+}
+
+/// Replaces each of `literals` in `text` by its translation. Returns `None` if none changes.
+pub fn rewrite_literals(
+    text: &str,
+    literals: &[Literal],
     mut translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
-) -> Result<String, PolicyError> {
-    let document = Document::parse(text).map_err(|error| error.locate(text))?;
-    let mut literals = document.references.literals;
-    literals.sort_unstable_by_key(|literal| literal.span.start);
-    let mut output = String::with_capacity(text.len());
-    let mut copied_length = 0;
-    for literal in &literals {
+) -> Result<Option<String>, PolicyErrors> {
+    let (mut output, mut copied_length) = (String::new(), 0);
+    let mut diagnostics = Diagnostics::default();
+    for literal in literals {
+        if diagnostics.is_stopped() {
+            break;
+        }
         let original = &text[literal.span.clone()];
         let replacement = translate_literal(literal, original.contains('/'), &mut translate)
-            .map_err(|message| Diagnostic::new(literal.span.start, message).locate(text))?;
-        if let Some(replacement) = replacement {
+            .map_err(|message| Diagnostic::new(literal.span.start, message));
+        if let Some(replacement) = diagnostics.record(replacement).flatten() {
             output.push_str(&text[copied_length..literal.span.start]);
-            output.extend(["\"", &replacement, &literal.suffix, "\""]);
+            output.extend(["\"", literal.prefix, &replacement, &literal.suffix, "\""]);
             copied_length = literal.span.end;
         }
     }
-    output.push_str(&text[copied_length..]);
-    Ok(output)
+    diagnostics.into_result(text)?;
+    Ok((copied_length > 0).then(|| output + &text[copied_length..]))
 }
 
 /// Returns the new text of `literal`, or `None` if it is unchanged.

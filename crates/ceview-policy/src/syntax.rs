@@ -2,10 +2,11 @@
 
 use jsonc_parser::ast::{ObjectProp, StringLit, Value};
 use jsonc_parser::common::Ranged;
-use jsonc_parser::{CollectOptions, ParseOptions};
+use jsonc_parser::tokens::Token;
+use jsonc_parser::{CollectOptions, ParseOptions, Scanner, ScannerOptions};
 
-use crate::MAX_POLICY_BYTES;
-use crate::error::{Diagnostic, Result, quote};
+use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::limits::Limits;
 
 /// HuJSON adds only comments and trailing commas to JSON.
 const HUJSON: ParseOptions = ParseOptions {
@@ -21,11 +22,18 @@ const HUJSON: ParseOptions = ParseOptions {
     allow_extended_string_escapes: false,
 };
 
-pub fn parse_hujson(text: &str) -> Result<Value<'_>> {
-    if text.len() > MAX_POLICY_BYTES {
-        let message =
-            format!("the policy has {} bytes, over the limit of {MAX_POLICY_BYTES}", text.len());
-        return Err(Diagnostic::new(0, message).with_help("select nodes by tag, not by name"));
+pub fn parse_hujson(text: &str, limits: Limits) -> Result<Value<'_>> {
+    let Limits { byte_count, value_count, .. } = limits;
+    let refuse =
+        |message| Err(Diagnostic::new(0, message).with_help("select nodes by tag, not by name"));
+    if text.len() > byte_count {
+        return refuse(format!(
+            "the policy has {} bytes, over the limit of {byte_count}",
+            text.len()
+        ));
+    }
+    if text.len() > value_count && count_values(text) > value_count {
+        return refuse(format!("the policy has over {value_count} JSON keys and values"));
     }
     let result = jsonc_parser::parse_to_ast(text, &CollectOptions::default(), &HUJSON);
     let parsed = result.map_err(|error| {
@@ -35,6 +43,16 @@ pub fn parse_hujson(text: &str) -> Result<Value<'_>> {
     parsed.value.ok_or_else(|| {
         Diagnostic::new(0, "the policy is empty").with_help("to deny all traffic, write {}")
     })
+}
+
+/// Counts the keys and values up to the first invalid token, without building a tree.
+fn count_values(text: &str) -> usize {
+    let mut scanner = Scanner::new(text, &ScannerOptions::default());
+    let is_value = |token: &Token<'_>| {
+        !matches!(token, Token::CloseBrace | Token::CloseBracket | Token::Comma | Token::Colon)
+            && !matches!(token, Token::CommentLine(_) | Token::CommentBlock(_))
+    };
+    std::iter::from_fn(|| scanner.scan().ok()?).filter(is_value).count()
 }
 
 /// The keys that one kind of object may have. Keys are compared without regard to letter case.
@@ -49,18 +67,26 @@ pub struct Schema<const N: usize> {
 }
 
 impl<const N: usize> Schema<N> {
-    /// Returns the value of each of `keys` in `object`.
-    pub fn read<'a, 't>(&self, object: &'a Value<'t>) -> Result<[Option<&'a Value<'t>>; N]> {
+    /// Returns the value of each of `keys` in `object`. Other keys are reported to `diagnostics`.
+    pub fn read<'a, 't>(
+        &self,
+        object: &'a Value<'t>,
+        diagnostics: &mut Diagnostics,
+    ) -> Result<[Option<&'a Value<'t>>; N]> {
         let mut values = [None; N];
         for property in read_object(object)? {
             let (key, offset) = (property.name.as_str(), property.start());
             let synonym = self.synonyms.iter().find(|(old, _)| old.eq_ignore_ascii_case(key));
             let key = synonym.map_or(key, |(_, current)| current);
-            let index = self.keys.iter().position(|known| known.eq_ignore_ascii_case(key));
-            let index = index.ok_or_else(|| self.describe_unknown_key(key, offset))?;
-            if values[index].replace(&property.value).is_some() {
-                let message = format!("duplicate {} {}", self.noun, quote(key));
-                return Err(Diagnostic::new(offset, message).with_help("merge the two values"));
+            match self.keys.iter().position(|known| known.eq_ignore_ascii_case(key)) {
+                _ if diagnostics.is_stopped() => break,
+                None => diagnostics.add_error(self.describe_unknown_key(key, offset)),
+                Some(index) if values[index].is_some() => {
+                    let message = format!("duplicate {} {}", self.noun, quote(key));
+                    let error = Diagnostic::new(offset, message);
+                    diagnostics.add_error(error.with_help("merge the two values"));
+                }
+                Some(index) => values[index] = Some(&property.value),
             }
         }
         Ok(values)
@@ -75,15 +101,6 @@ impl<const N: usize> Schema<N> {
             .with_help(format!("expected one of {}", self.keys.join(", ")))
             .with_suggestion(key, self.keys)
     }
-}
-
-/// Returns `value`, which is the field `key` of `object`.
-pub fn require_field<'a, 't>(
-    value: Option<&'a Value<'t>>,
-    key: &str,
-    object: &Value<'_>,
-) -> Result<&'a Value<'t>> {
-    value.ok_or_else(|| Diagnostic::new(object.start(), format!("missing field {key:?}")))
 }
 
 fn read_object<'a, 't>(value: &'a Value<'t>) -> Result<&'a [ObjectProp<'t>]> {

@@ -9,8 +9,8 @@ use ipnet::Ipv4Net;
 use smallvec::SmallVec;
 
 use crate::coverage::{BlockIndex, Coverage};
-use crate::error::{Diagnostic, Result};
-use crate::node_sets::{NodeSets, NodeSetsBuilder, SetId, select_members};
+use crate::error::{Diagnostic, Diagnostics};
+use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, SetId, select_members};
 
 /// Expects one verdict for every node of `source` and every node of `destination`.
 #[derive(Clone, Debug)]
@@ -32,15 +32,32 @@ impl Assertion {
     }
 }
 
-/// Reports the first assertion that fails, and the number of others.
+/// Reports each assertion that fails.
 pub fn run_assertions(
     assertions: &[Assertion],
     rules: &RuleSet,
     subjects: &[Subject<'_>],
-) -> Result<()> {
-    if assertions.is_empty() {
-        return Ok(());
+    diagnostics: &mut Diagnostics,
+) {
+    let Some(first) = assertions.first() else { return };
+    if report_failures(assertions, rules, subjects, diagnostics).is_err() {
+        let message = format!(
+            "{} assertions on {} rules and {} nodes exceed the work limit for tests",
+            assertions.len(),
+            rules.as_slice().len(),
+            subjects.len()
+        );
+        let help = "write fewer tests, or select nodes by tag in the rules";
+        diagnostics.add_error(Diagnostic::new(first.offset, message).with_help(help));
     }
+}
+
+fn report_failures(
+    assertions: &[Assertion],
+    rules: &RuleSet,
+    subjects: &[Subject<'_>],
+    diagnostics: &mut Diagnostics,
+) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
     let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
     let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends), subjects);
@@ -57,16 +74,26 @@ pub fn run_assertions(
     let mut builder = NodeSetsBuilder::default();
     let ids: HashMap<_, _> =
         members.iter().map(|(selector, nodes)| (*selector, builder.intern(nodes))).collect();
-    let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects);
+    let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects)?;
     let sets = builder.build(subjects.len());
     let index = BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block));
-    let mut failures = assertions.iter().filter_map(|assertion| {
-        let ends = (ids[&assertion.source], ids[&assertion.destination]);
-        Some((assertion, find_counterexample(&sets, &index, assertion, ends)?))
-    });
-    let Some((assertion, (source, destination))) = failures.next() else { return Ok(()) };
-    let pair = [source, destination].map(|node| subjects[node as usize]);
-    Err(describe_failure(assertion, pair, rules, failures.count()))
+    // A destination in the text yields an assertion for each user of a group, and one error.
+    for entry in assertions.chunk_by(|first, second| first.offset == second.offset) {
+        if diagnostics.is_stopped() {
+            break;
+        }
+        for assertion in entry {
+            let ends = (ids[&assertion.source], ids[&assertion.destination]);
+            if let Some((source, destination)) =
+                find_counterexample(&sets, &index, assertion, ends)?
+            {
+                let pair = [source, destination].map(|node| subjects[node as usize]);
+                diagnostics.add_error(describe_failure(assertion, pair, rules));
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Drops each subject that has the tags and user of an earlier one, unless one of `selectors`
@@ -115,29 +142,33 @@ fn find_counterexample(
     index: &BlockIndex<'_>,
     assertion: &Assertion,
     (source, destination): (SetId, SetId),
-) -> Option<(u32, u32)> {
-    let blocks = index.find_overlapping(source, destination, &assertion.list_services());
+) -> Bounded<Option<(u32, u32)>> {
+    let blocks = index.find_overlapping(source, destination, &assertion.list_services())?;
     if !assertion.is_allowed {
+        sets.count_set_operations(blocks.len(), sets.get(source))?;
         let find_common = |first, second| (sets.get(first) & sets.get(second)).min();
         let pairs = blocks.iter().filter_map(|block| {
             find_common(source, block.source).zip(find_common(destination, block.destination))
         });
-        return pairs.min();
+        return Ok(pairs.min());
     }
-    let coverage = Coverage::new(sets, source, destination, blocks);
-    coverage.groups.iter().find_map(|group| {
-        let by_protocol = assertion.protocols.iter();
-        let denied =
-            by_protocol.map(|&protocol| coverage.find_denied(group, protocol, assertion.port));
-        Some((group.representatives[0], denied.reduce(|first, second| first & second)?.min()?))
-    })
+    let coverage = Coverage::new(sets, source, destination, blocks)?;
+    for group in &coverage.groups {
+        let mut denied = coverage.destinations.clone();
+        for &protocol in &assertion.protocols {
+            denied &= coverage.find_denied(group, protocol, assertion.port)?;
+        }
+        if let Some(destination) = denied.min() {
+            return Ok(Some((group.representatives[0], destination)));
+        }
+    }
+    Ok(None)
 }
 
 fn describe_failure(
     assertion: &Assertion,
     [source, destination]: [Subject<'_>; 2],
     rules: &RuleSet,
-    other_failure_count: usize,
 ) -> Diagnostic {
     let describe_node = |subject: Subject<'_>, selector: &Selector| match &subject.identity.name {
         name if name.is_empty() || matches!(selector, Selector::Node(_)) => selector.to_string(),
@@ -164,8 +195,5 @@ fn describe_failure(
         is_match
     });
     message += &cause;
-    if other_failure_count > 0 {
-        message += &format!(" ({other_failure_count} more failed)");
-    }
     Diagnostic::new(assertion.offset, message).with_help("correct the rules, or update the test")
 }

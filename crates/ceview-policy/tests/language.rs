@@ -3,6 +3,7 @@
 use ceview_model::{TCP, UDP};
 use ceview_policy::{
     Explanation, MAX_POLICY_BYTES, Policy, parse_probe, read_inventory, rewrite_networks,
+    translate_as_previous_release,
 };
 use ipnet::Ipv4Net;
 
@@ -102,7 +103,7 @@ fn errors_name_the_location_and_a_correction() {
         ("[\"group:operations\"]", "[\"group:operation\"]", "did you mean \"group:operations\"?"),
         ("[\"autogroup:member\"]", "[\"tag:central\"]", "tag:central names no user"),
         ("[\"autogroup:member\"]", "[\"autogroup:self\"]", "cannot be a source"),
-        ("[\"autogroup:member\"]", "[\"autogroup:admin\"]", "unsupported autogroup"),
+        ("[\"autogroup:member\"]", "[\"autogroup:admins\"]", "unknown autogroup"),
         ("10.10.0.0/24", "10.10.0.1/24", "write 10.10.0.0/24 for the network"),
         ("10.10.1.40", "10.10.1.400", "invalid address \"10.10.1.400\""),
         ("\"icmp:*\"", "\"icmp\"", "write \"icmp:*\""),
@@ -110,7 +111,7 @@ fn errors_name_the_location_and_a_correction() {
         ("\"tcp:22\"", "22", "write \"22\""),
         ("\"tcp:22\"", "\"tcp:65536\"", "invalid port \"65536\""),
         ("\"tcp:22\"", "\"tcp:30-20\"", "write 20-30"),
-        ("\"ip\": [\"*\"]", "\"via\": []", "unsupported grant field \"via\""),
+        ("\"ip\": [\"*\"]", "\"srcPosture\": []", "unsupported grant field \"srcPosture\""),
         (", \"ip\": [\"*\"]", "", "missing field \"ip\""),
         ("\"ip\": [\"*\"]", "\"ip\": [\"*\"], \"IP\": []", "duplicate grant field \"IP\""),
         ("\"tag:gateway\": []", "\"tag:Central\": []", "\"tag:central\" is defined twice"),
@@ -126,6 +127,72 @@ fn errors_name_the_location_and_a_correction() {
         let error = check_policy(&POLICY.replacen(original, replacement, 1)).unwrap_err();
         assert!(error.contains(expected), "replacement={replacement}: {error}");
     }
+}
+
+#[test]
+fn constructs_without_a_counterpart_allow_nothing_and_are_reported() {
+    let format_fields =
+        |fields| format!(r#"{{"grants": [{{"src": ["*"], "dst": ["*"], {fields}}}]}}"#);
+    let test_cases = [
+        (format_grant("*", "autogroup:internet", "*"), "no exit nodes"),
+        (format_grant("autogroup:admin", "*", "*"), "users have no roles"),
+        (format_grant("autogroup:shared", "autogroup:self", "*"), "not shared"),
+        (format_fields(r#""app": {"example.com/cap/a": [{}]}"#), "\"app\" is unused"),
+        (format_fields(r#""ip": ["*"], "via": ["tag:router"]"#), "\"via\" allows nothing"),
+        (r#"{"derpMap": {"Regions": {}}}"#.into(), "\"derpMap\" is unused"),
+    ];
+    for (text, expected) in test_cases {
+        let policy = Policy::parse(&text).unwrap();
+        assert_eq!(policy.rules().as_slice(), [], "text={text}");
+        assert!(policy.warnings()[0].message.contains(expected), "text={text}");
+        assert!(translate_as_previous_release(&text, Ok).is_err(), "text={text}");
+    }
+    assert_eq!(list_rules(&format_fields(r#""ip": ["tcp:1"], "app": {}"#)), ["* * tcp:1"]);
+    assert_eq!(translate_as_previous_release(POLICY, Ok), Ok(None));
+}
+
+const IP_SETS: &str = r#"{
+    "hosts": {"printer": "10.10.0.2"},
+    "ipsets": {
+        "ipset:office": ["add ipset:floor", "remove host:printer", "Remove  10.10.0.4/30"],
+        "ipset:floor": ["10.10.0.0/29", "add autogroup:internet", "add fd7a::/64"],
+    },
+    "acls": [{"action": "accept", "proto": "tcp", "src": ["host:printer"], "dst": ["ipset:office:80"]}],
+}"#;
+
+#[test]
+fn ip_sets_add_and_remove_in_order_and_follow_a_renumber() {
+    let expected = ["10.10.0.2/32 10.10.0.0/31 tcp:80", "10.10.0.2/32 10.10.0.3/32 tcp:80"];
+    assert_eq!(list_rules(IP_SETS), expected);
+    let translated = rewrite_networks(IP_SETS, translate_network).unwrap();
+    assert_eq!(list_rules(&translated), expected.map(|rule| rule.replace("10.10.", "100.64.")));
+    for (entry, expected) in [
+        ("ipset:office", "\"ipset:office\" includes itself"),
+        ("ipset:flor", "did you mean \"ipset:floor\"?"),
+        ("add tag:server", "invalid ipset entry"),
+    ] {
+        let error = check_policy(&IP_SETS.replace("10.10.0.0/29", entry)).unwrap_err();
+        assert!(error.contains(expected), "entry={entry}: {error}");
+    }
+}
+
+#[test]
+fn one_run_reports_each_error_once() {
+    let inventory = read_inventory(INVENTORY).unwrap();
+    let list_lines = |text: &str| {
+        let errors = Policy::parse_and_check(text, || inventory.list_subjects()).unwrap_err();
+        Vec::from_iter(errors.errors.iter().map(|error| error.location.line))
+    };
+    let text = r#"{"grants": [
+        {"src": ["group:none", "tags:a"], "dst": ["printer"], "ip": ["tcp:99999"]},
+        {"scr": ["*"], "dst": ["no-such-node"], "ip": ["*"]}],
+        "hosts": {"printer": "10.10.0.256"},
+        "test": []}"#;
+    assert_eq!(list_lines(text), [2, 2, 2, 3, 3, 4, 5]);
+    let failing_test = "{\"src\": \"tag:a\", \"accept\": [\"tag:b:1\"]},\n";
+    let format_tests = |count| format!("{{\"tests\": [{}]}}", failing_test.repeat(count));
+    assert_eq!(list_lines(&format_tests(3)), [1, 2, 3]);
+    assert!(check_policy(&format_tests(500)).unwrap_err().starts_with("stopped after 50 errors"));
 }
 
 #[test]
@@ -158,8 +225,13 @@ fn tests_do_not_pass_for_lack_of_nodes() {
 fn input_over_a_limit_is_refused() {
     let names: Vec<_> = (0..1001).map(|index| format!("n{index}")).collect();
     let names = names.join("\", \"");
+    let hosts = (0..20_000).map(|index| format!(r#""h{index}": "0.0.0.1-255.255.255.254","#));
+    let ip_sets = (0..40).map(|index| format!(r#""ipset:s{index}": ["ipset:s{}"],"#, index + 1));
     let test_cases = [
-        (format_grant(&names, &names, "tcp:1"), "expands to over 1000000 rules"),
+        (format_grant(&names, &names, "tcp:1"), "expands to over 250000 rules"),
+        (format!(r#"{{"hosts": {{{}}}}}"#, String::from_iter(hosts)), "over 1000000 selectors"),
+        (format!(r#"{{"ipsets": {{{}}}}}"#, String::from_iter(ip_sets)), "nested over 32 deep"),
+        (format!(r#"{{"ssh": [{}]}}"#, "0,".repeat(1_000_000)), "over 1000000 JSON keys"),
         (" ".repeat(MAX_POLICY_BYTES + 1), "over the limit"),
         (format!("{{\"ssh\": {}", "[".repeat(100_000)), "nesting depth"),
     ];
