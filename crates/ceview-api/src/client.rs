@@ -7,6 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use hyper::Method;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,13 +23,17 @@ const POLL_DURATION: Duration = Duration::from_millis(500);
 /// A body gets time to upload at this rate before a second controller is sent a copy.
 const UPLOAD_BYTES_PER_MS: u64 = 4000;
 
-/// A client of one cluster. Clones share connections, and the choice of controller.
+/// A client of one cluster. Clones share connections, the choice of controller and the
+/// [`KnownPolicy`].
 #[derive(Clone, Debug)]
 pub struct Client {
     transport: Arc<Transport>,
     failover: Arc<Failover>,
     timeout: Duration,
     is_stale_allowed: bool,
+    message: Option<String>,
+    is_forced: bool,
+    known_policy: Arc<Mutex<KnownPolicy>>,
 }
 
 impl Client {
@@ -37,7 +42,15 @@ impl Client {
     /// Connects on first use, to the first of `config.controllers` that answers.
     pub fn new(config: &Config) -> Result<Self, ConfigError> {
         let (transport, failover) = (Arc::new(Transport::new(config)?), Arc::default());
-        Ok(Self { transport, failover, timeout: Self::DEFAULT_TIMEOUT, is_stale_allowed: false })
+        Ok(Self {
+            transport,
+            failover,
+            timeout: Self::DEFAULT_TIMEOUT,
+            is_stale_allowed: false,
+            message: None,
+            is_forced: false,
+            known_policy: Arc::default(),
+        })
     }
 
     /// Sets how long each call keeps trying to reach the cluster.
@@ -50,10 +63,32 @@ impl Client {
         Self { is_stale_allowed, ..self }
     }
 
+    /// Sets the reason that is recorded with each submitted operation.
+    pub fn with_message(self, message: Option<String>) -> Self {
+        Self { message, ..self }
+    }
+
+    /// Lets a policy overwrite other operators' changes that this one has not read.
+    pub fn with_force(self, is_forced: bool) -> Self {
+        Self { is_forced, ..self }
+    }
+
+    pub fn get_known_policy(&self) -> KnownPolicy {
+        self.known_policy.lock().clone()
+    }
+
+    /// Continues from what an earlier client of the same operator knew.
+    pub fn set_known_policy(&self, policy: KnownPolicy) {
+        *self.known_policy.lock() = policy;
+    }
+
     /// Returns once `operation` is saved. It takes effect at most once, however often it is retried.
     pub async fn submit(&self, operation: &Operation) -> Result<Outcome, ClientError> {
-        let (path, body) = operation.to_path_and_body();
-        parse_json(&self.post_bytes(path, body, Some(rand::random())).await?)
+        let outcome = self.send_operation(operation, false).await?;
+        if let Operation::ApplyPolicy(request) = operation {
+            self.known_policy.lock().text = request.text.as_str().into();
+        }
+        Ok(outcome)
     }
 
     /// Submits an operation that creates or affects a change, and returns that change.
@@ -64,8 +99,39 @@ impl Client {
 
     /// Returns what `operation` would do, in [`Outcome::preview`].
     pub async fn preview(&self, operation: &Operation) -> Result<Outcome, ClientError> {
-        let (path, body) = operation.to_path_and_body();
-        parse_json(&self.post_bytes(path + "?dry_run=true", body, None).await?)
+        self.send_operation(operation, true).await
+    }
+
+    async fn send_operation(
+        &self,
+        operation: &Operation,
+        dry_run: bool,
+    ) -> Result<Outcome, ClientError> {
+        let query = &WriteQuery { dry_run, message: self.message.clone(), ..WriteQuery::default() };
+        let Operation::ApplyPolicy(request) = operation else {
+            return self.send_write(operation.to_path_and_body(), query).await;
+        };
+        let known = self.get_known_policy();
+        let query =
+            &WriteQuery { last_read: known.last_read, force: self.is_forced, ..query.clone() };
+        if let Some(patch) = known.to_patch(request) {
+            match self.send_write(("/v1/policy/patch".into(), to_json(&patch)), query).await {
+                Err(ClientError::Refused(Problem { code: ProblemCode::NotFound, .. })) => {}
+                result => return result,
+            }
+        }
+        self.send_write(operation.to_path_and_body(), query).await
+    }
+
+    async fn send_write(
+        &self,
+        (path, body): (String, Vec<u8>),
+        query: &WriteQuery,
+    ) -> Result<Outcome, ClientError> {
+        let idempotency_key = (!query.dry_run).then(rand::random);
+        parse_json(
+            &self.post_bytes(format!("{path}?{}", to_query(query)), body, idempotency_key).await?,
+        )
     }
 
     /// Returns change `id` as soon as its state is `until`, a later one or a final one.
@@ -120,9 +186,13 @@ impl Client {
         self.get(&path, &DetailQuery { limit: Some(limit) }).await
     }
 
-    /// Returns the newest saved policy.
+    /// Returns the newest saved policy, which later submissions then count as read.
     pub async fn get_policy(&self) -> Result<PolicyText, ClientError> {
-        self.get("/v1/policy", &()).await
+        let policy: PolicyText = self.get("/v1/policy", &()).await?;
+        // A controller that omits the state would refuse a request with `last_read`.
+        let last_read = policy.state.map(|_| policy.id);
+        self.set_known_policy(KnownPolicy { last_read, text: policy.text.as_str().into() });
+        Ok(policy)
     }
 
     pub async fn get_policy_version(&self, id: u64) -> Result<PolicyText, ClientError> {

@@ -16,6 +16,7 @@ mod client;
 mod config;
 pub mod controllers;
 mod failover;
+mod known_policy;
 mod operation;
 mod transport;
 mod types;
@@ -23,6 +24,7 @@ mod types;
 pub use client::Client;
 pub use config::{Config, ConfigError, format_operator_token};
 pub use failover::ClientError;
+pub use known_policy::KnownPolicy;
 pub use operation::Operation;
 pub use types::*;
 

@@ -152,7 +152,7 @@ impl NewCluster {
             monotonic_ms: 0,
             unix_ms: to_unix_ms(SystemTime::now()),
         };
-        let request = Request { idempotency_key: rand::random(), actor: actor.into(), action };
+        let request = Request::new(rand::random(), actor, action);
         match self.state.apply(&Entry { stamp, command: Command::Operate(request.into()) }) {
             Reply::Operated(Err(refusal)) => Err(refusal.into()),
             _ => Ok(()),

@@ -101,6 +101,12 @@ impl Policy {
         !self.document.assertions.is_empty() || !self.document.references.node_names.is_empty()
     }
 
+    /// Returns whether `subject` is a source or destination of one of the `tests`.
+    pub fn has_test_for(&self, subject: Subject<'_>) -> bool {
+        let mut assertions = self.document.assertions.iter();
+        assertions.any(|it| it.source.matches(subject) || it.destination.matches(subject))
+    }
+
     /// Verifies that each node name in the policy is one of `subjects`, then runs the `tests`.
     pub fn check(&self, subjects: &[Subject<'_>]) -> Result<CheckReport, PolicyErrors> {
         let assertions = &self.document.assertions;

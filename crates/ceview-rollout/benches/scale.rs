@@ -61,9 +61,8 @@ impl Bench {
     }
 
     fn operate(&mut self, label: &str, action: Action) {
-        let request =
-            Request { idempotency_key: self.now_ms.into(), actor: "bench".into(), action };
-        self.apply(label, Command::Operate(Box::new(request)));
+        let request = Request::new(self.now_ms.into(), "bench", action);
+        self.apply(label, Command::Operate(Box::new(self.mesh.prepare_request(request).unwrap())));
     }
 
     fn report(&mut self, label: &str, make_report: impl Fn(&Mesh, u32) -> Report) {

@@ -129,6 +129,24 @@ impl AddressPlan {
         shift_host(new, self.new_range, self.old_range)
     }
 
+    /// Returns the old address of the node at `new`. A node that joined after the renumber gets
+    /// the one at the same offset, unless another node had that.
+    pub(crate) fn trace_back(&self, new: Ipv4Addr) -> Ipv4Addr {
+        let find_unused = || {
+            let old = self.new_range.contains(&new).then(|| self.find_counterpart(new))??;
+            self.get_new(old).is_none().then_some(old)
+        };
+        self.old_by_new.get(&new).copied().or_else(find_unused).unwrap_or(new)
+    }
+
+    /// Returns [`Self::translate_exactly`] with a cache of its results.
+    pub(crate) fn build_exact_translator(&self) -> impl FnMut(Ipv4Net) -> Result<Ipv4Net, String> {
+        let mut results = foldhash::HashMap::default();
+        move |network| {
+            results.entry(network).or_insert_with(|| self.translate_exactly(network)).clone()
+        }
+    }
+
     /// Translates a literal of a policy that was written before the renumber, and verifies that
     /// it selects the same nodes afterwards.
     pub(crate) fn translate_exactly(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {

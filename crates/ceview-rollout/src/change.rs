@@ -68,6 +68,9 @@ pub struct Change {
     /// Later than `ended_unix_ms` on a rule change that completed past a silent node (R8).
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
+    /// The reason that the operator gave.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub message: Option<SmolStr>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -97,6 +100,10 @@ impl ChangeLog {
         &self.all[&id]
     }
 
+    pub fn get_next_id(&self) -> ChangeId {
+        ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1))
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Change> {
         self.all.values().map(Arc::as_ref)
     }
@@ -114,7 +121,7 @@ impl ChangeLog {
         deadline: ClusterTime,
         unix_ms: u64,
     ) -> ChangeId {
-        let id = ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1));
+        let id = self.get_next_id();
         let change = Change {
             id,
             kind,
@@ -131,6 +138,7 @@ impl ChangeLog {
             started_unix_ms: None,
             enforced_unix_ms: None,
             ended_unix_ms: None,
+            message: None,
         };
         self.all.insert(id, Arc::new(change));
         self.open.insert(id);
@@ -171,6 +179,13 @@ impl ChangeLog {
         change.is_cut_off_held = false;
         change.state =
             if change.is_aborting { ChangeState::Aborted } else { ChangeState::Complete };
+    }
+
+    /// Sets the message of every change from `first_id` on.
+    pub fn set_message_from(&mut self, first_id: ChangeId, message: &SmolStr) {
+        for id in Vec::from_iter(self.all.range(first_id..).map(|(&id, _)| id)) {
+            self.get_mut(id).message = Some(message.clone());
+        }
     }
 
     pub fn mark_aborting(&mut self, id: ChangeId) {

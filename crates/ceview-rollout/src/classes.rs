@@ -1,7 +1,7 @@
 //! Groups nodes that a list of rules cannot tell apart, so that rules are evaluated once for each
 //! class and not once for each node (R3).
 
-use ceview_model::{Rule, Selector, Subject};
+use ceview_model::{NodeId, Rule, Selector, Subject};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
@@ -24,8 +24,12 @@ impl<'a> Classifier<'a> {
     const MAX_LINEAR_SELECTOR_COUNT: usize = 12;
 
     pub fn new(rules: impl IntoIterator<Item = &'a Rule>) -> Self {
+        Self::from_selectors(rules.into_iter().flat_map(|rule| [&rule.source, &rule.destination]))
+    }
+
+    pub fn from_selectors(selectors: impl Iterator<Item = &'a Selector>) -> Self {
         let mut classifier = Self::default();
-        for selector in rules.into_iter().flat_map(|rule| [&rule.source, &rule.destination]) {
+        for selector in selectors {
             classifier.selector_indexes.entry(selector).or_insert_with(|| {
                 classifier.prefix_lengths |= selector.prefix_length_bit();
                 classifier.compares_users |= *selector == Selector::SameUser;
@@ -59,8 +63,22 @@ impl<'a> Classifier<'a> {
         })
     }
 
+    /// Lists the `node_ids` of each class. `subjects` are those nodes, in the same order.
+    pub fn group_by_class(
+        &mut self,
+        node_ids: Vec<NodeId>,
+        subjects: &[Subject<'_>],
+    ) -> Vec<Vec<NodeId>> {
+        let classes = self.classify_all(subjects);
+        let mut members = vec![Vec::new(); self.signatures.len()];
+        for (node_id, class) in node_ids.into_iter().zip(classes) {
+            members[class as usize].push(node_id);
+        }
+        members
+    }
+
     /// Returns what [`Self::classify`] returns for each of `subjects`, in order.
-    pub fn classify_all(&mut self, subjects: &[Subject<'_>]) -> Vec<u32> {
+    fn classify_all(&mut self, subjects: &[Subject<'_>]) -> Vec<u32> {
         if self.selectors.len() > Self::MAX_LINEAR_SELECTOR_COUNT || self.compares_users {
             return subjects.iter().map(|&subject| self.classify(subject)).collect();
         }
@@ -82,31 +100,5 @@ impl<'a> Classifier<'a> {
     /// Iterates over the selectors that match the nodes of `class`.
     pub fn iter_selectors(&self, class: u32) -> impl Iterator<Item = &'a Selector> {
         self.signatures[class as usize].0.iter().map(|&index| self.selectors[index as usize])
-    }
-}
-
-/// Finds the rules that involve a class without scanning all of them.
-pub(crate) struct RuleIndex<'a> {
-    rules: &'a [Rule],
-    by_selector: HashMap<&'a Selector, Vec<usize>>,
-}
-
-impl<'a> RuleIndex<'a> {
-    pub fn new(rules: &'a [Rule]) -> Self {
-        let mut by_selector: HashMap<_, Vec<_>> = HashMap::default();
-        for (index, rule) in rules.iter().enumerate() {
-            by_selector.entry(&rule.source).or_default().push(index);
-            by_selector.entry(&rule.destination).or_default().push(index);
-        }
-        Self { rules, by_selector }
-    }
-
-    /// Returns the rules that name any of `selectors`, in their original order.
-    pub fn list_rules(&self, selectors: impl Iterator<Item = &'a Selector>) -> Vec<Rule> {
-        let lists = selectors.filter_map(|selector| self.by_selector.get(selector));
-        let mut indexes: Vec<usize> = lists.flatten().copied().collect();
-        indexes.sort_unstable();
-        indexes.dedup();
-        indexes.into_iter().map(|index| self.rules[index].clone()).collect()
     }
 }

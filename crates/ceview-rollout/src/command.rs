@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleSet, WireguardKey,
+    ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleDelta, RuleSet,
+    WireguardKey,
 };
+use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -136,6 +138,18 @@ pub struct Request {
     /// Who asked, for the audit log.
     pub actor: SmolStr,
     pub action: Action,
+    /// The reason that the operator gave.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub message: Option<SmolStr>,
+    /// Set by `Mesh::prepare_request` for a renumber and for its abort.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub translation: Option<PolicyTranslation>,
+}
+
+impl Request {
+    pub fn new(idempotency_key: u128, actor: &str, action: Action) -> Self {
+        Self { idempotency_key, actor: actor.into(), action, message: None, translation: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +207,7 @@ pub enum Action {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyRequest {
     /// From `Mesh::compile_policy`. `None` keeps the rules, for a change that only retags.
+    /// `Mesh::prepare_request` replaces it with `edit`.
     pub policy: Option<CompiledPolicy>,
     /// New tags and users by node name, which take effect in the same generation as the rules.
     pub retags: Vec<Identity>,
@@ -201,6 +216,38 @@ pub struct PolicyRequest {
     /// Start without waiting for earlier rule changes (R9).
     pub is_overlapping: bool,
     pub deadline: Option<Duration>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub edit: Option<PolicyEdit>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub basis: Option<PolicyBasis>,
+    /// The version that a rollback restores, for the description.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub restored_id: Option<ChangeId>,
+}
+
+/// The state of the policy store on which a request was prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyBasis {
+    pub(crate) revision: u64,
+    /// A later rule change outdates the request only if it retags one of the same nodes.
+    pub(crate) newest_id: ChangeId,
+}
+
+/// A policy, as its difference from an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyEdit {
+    /// A patch of the text that the store received last, even if that change was aborted.
+    pub(crate) text: TextPatch,
+    pub(crate) rules: Arc<RuleDelta>,
+}
+
+/// The policy in force and the queued ones, with their address literals translated (R10).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyTranslation {
+    pub(crate) revision: u64,
+    /// Each literal and its translation. Nodes that join meanwhile can change the address plan.
+    pub(crate) networks: BTreeMap<Ipv4Net, Ipv4Net>,
+    pub(crate) edits: Vec<PolicyEdit>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

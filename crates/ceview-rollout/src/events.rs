@@ -75,6 +75,18 @@ impl EventLog {
         }
         push_bounded(&mut self.all, event, MAX_EVENT_COUNT);
     }
+
+    /// Appends the operator's `reason` to the newest audit entry, if that is after `sequence`.
+    pub fn append_reason(&mut self, sequence: u64, reason: &str) {
+        let Some(event) = self.audit.back_mut().filter(|event| event.sequence > sequence) else {
+            return;
+        };
+        Arc::make_mut(event).message += &format!(" ({reason:?})");
+        let newer_count = (self.last_sequence - event.sequence) as usize;
+        if let Some(index) = self.all.len().checked_sub(newer_count + 1) {
+            self.all[index] = event.clone();
+        }
+    }
 }
 
 /// Returns `1 node` or `2 nodes`.

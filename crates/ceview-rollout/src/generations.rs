@@ -1,11 +1,12 @@
 //! Builds generations, and keeps each one until its whole audience has acknowledged it (R3, R4).
 
 mod draft;
+mod shared_edits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, LazyLock};
 
-use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, Update};
+use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, RuleDelta, Update};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +53,7 @@ impl History {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GenerationLog {
+    #[serde(with = "shared_edits")]
     history: History,
     backlogs: NodeMap<Backlog>,
 }
@@ -108,6 +110,14 @@ impl GenerationLog {
     /// Returns when `generation` was emitted, if it is still pending.
     pub fn get_emitted_at(&self, generation: Generation) -> Option<ClusterTime> {
         self.history.pending.get(&generation).map(|pending| pending.emitted_at)
+    }
+
+    /// Lists the distinct rule edits that the pending generations hold.
+    pub fn list_rule_edits(&self) -> Vec<&RuleDelta> {
+        let deltas = self.history.pending.values().flat_map(|it| &it.deltas).flatten();
+        let edits = deltas.flat_map(|(delta, _)| shared_edits::split_rule_edits(delta).1);
+        let mut addresses = foldhash::HashSet::default();
+        edits.filter(|edit| addresses.insert(Arc::as_ptr(edit))).map(Arc::as_ref).collect()
     }
 
     pub fn forget_hashes_before(&mut self, generation: Generation) {

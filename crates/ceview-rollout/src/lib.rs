@@ -41,8 +41,12 @@ pub use events::{Event, EventKind};
 pub use gates::Gate;
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
-pub use mesh::{Admission, AdmissionRequest, DecodeError, FormatVersion, Mesh};
+pub use mesh::{
+    Admission, AdmissionRequest, DecodeError, FormatVersion, Mesh, PolicySnapshot,
+    validate_tag_count,
+};
 pub use observer::{Notice, Observer};
+pub use policy_store::{PolicyVersion, VersionEntry, VersionState};
 pub use progress::{Hold, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};
 pub use session::{Session, SessionEnd, SessionOutput};

@@ -13,6 +13,8 @@ mod format;
 mod invariants;
 mod peerings;
 mod policies;
+mod policy_history;
+mod preparation;
 mod progress;
 mod renumbers;
 mod reports;
@@ -30,7 +32,9 @@ use ceview_model::{Head, NodeId, NodeView};
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::{Admission, AdmissionRequest};
+pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
+pub use self::policy_history::PolicySnapshot;
 use crate::address_pool::AddressPool;
 use crate::change::{ChangeLog, Enforcements};
 use crate::common::Common;
@@ -57,6 +61,8 @@ pub struct Mesh {
     token_cleanup: TokenCleanup,
     addresses: AddressPool,
     policies: PolicyStore,
+    #[serde(skip)]
+    text_history_v2: upgrade::TextHistoryV2,
     prepeering: Prepeering,
 
     changes: ChangeLog,

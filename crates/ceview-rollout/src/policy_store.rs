@@ -1,25 +1,33 @@
-//! The policy in force, the queue behind it, and the texts of earlier ones.
+//! The policy in force, the queue behind it, and its history. The queue and the history hold only
+//! differences, and nothing here parses a policy (R23, `journal/policy-store.md`).
+
+mod history;
+mod texts;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId};
-use ceview_policy::Policy;
-use ipnet::Ipv4Net;
+use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta};
 use serde::{Deserialize, Serialize};
 
+use self::history::Retag;
+pub use self::history::{PolicyVersion, VersionEntry, VersionState};
+pub(crate) use self::texts::{TextId, TextLog};
 use crate::invariant::ensure;
-use crate::{CompiledPolicy, InvariantError, Mesh, Refusal};
+use crate::membership::Members;
+use crate::{CompiledPolicy, InvariantError, PolicyEdit, Refusal};
 
-/// Earlier texts are kept for rollback until they exceed this size in all.
-const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// The text of a mesh that has no policy yet, which denies everything.
+pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct QueuedRuleChange {
     pub id: ChangeId,
-    pub policy: Option<CompiledPolicy>,
+    /// The difference from the rules that the changes before it leave. `None` keeps their policy.
+    pub rules: Option<Arc<RuleDelta>>,
     pub retags: Arc<[(NodeId, Arc<Identity>)]>,
     pub is_overlapping: bool,
+    pub version: Arc<PolicyVersion>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,86 +35,202 @@ pub(crate) struct PolicyStore {
     current: CompiledPolicy,
     /// The newest rule change that has started.
     current_id: ChangeId,
+    current_text: TextId,
     queue: VecDeque<QueuedRuleChange>,
-    history: imbl::OrdMap<ChangeId, Arc<str>>,
-    history_bytes: usize,
+    /// The policy that the queue leaves, if a change in it has rules.
+    saved: Option<CompiledPolicy>,
+    /// Increases with each event that outdates a prepared [`PolicyEdit`].
+    revision: u64,
+    texts: TextLog,
+    /// The versions that have left the queue, in that order.
+    history: imbl::Vector<Arc<PolicyVersion>>,
+    /// The number of versions that `history` has forgotten.
+    first_position: u64,
+    version_bytes: usize,
+    /// For each node that replaced another, the first node of that line.
+    origins: imbl::OrdMap<NodeId, NodeId>,
 }
 
 impl Default for PolicyStore {
     fn default() -> Self {
-        Self {
-            current: CompiledPolicy {
-                text: Mesh::INITIAL_POLICY_TEXT.into(),
-                ..CompiledPolicy::default()
-            },
-            current_id: ChangeId(0),
-            queue: VecDeque::new(),
-            history: imbl::OrdMap::new(),
-            history_bytes: 0,
-        }
+        let text = Arc::<str>::from(INITIAL_POLICY_TEXT);
+        let current = CompiledPolicy { text: text.clone(), ..CompiledPolicy::default() };
+        Self::from_parts(current, ChangeId(0), TextLog::new(text), 0, Vec::new())
     }
 }
 
 impl PolicyStore {
+    /// Returns a store with an empty queue. The text of `current` is the newest of `texts`.
+    pub fn from_parts(
+        current: CompiledPolicy,
+        current_id: ChangeId,
+        texts: TextLog,
+        first_position: u64,
+        history: Vec<PolicyVersion>,
+    ) -> Self {
+        let mut store = Self {
+            current,
+            current_id,
+            current_text: texts.get_newest_id(),
+            queue: VecDeque::new(),
+            saved: None,
+            revision: 0,
+            texts,
+            history: history.into_iter().map(Arc::new).collect(),
+            first_position,
+            version_bytes: 0,
+            origins: imbl::OrdMap::new(),
+        };
+        store.version_bytes = store.count_version_bytes();
+        store
+    }
+
     pub fn current(&self) -> &CompiledPolicy {
         &self.current
+    }
+
+    pub fn current_id(&self) -> ChangeId {
+        self.current_id
     }
 
     pub fn queue(&self) -> &VecDeque<QueuedRuleChange> {
         &self.queue
     }
 
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn texts(&self) -> &TextLog {
+        &self.texts
+    }
+
     /// Returns the newest saved policy, and the ID of the newest saved rule change.
     pub fn get_saved(&self) -> (ChangeId, &CompiledPolicy) {
-        let policy = self.queue.iter().rev().find_map(|queued| queued.policy.as_ref());
-        (self.queue.back().map_or(self.current_id, |it| it.id), policy.unwrap_or(&self.current))
+        let id = self.queue.back().map_or(self.current_id, |queued| queued.id);
+        (id, self.saved.as_ref().unwrap_or(&self.current))
     }
 
-    pub fn iter_history(&self) -> impl DoubleEndedIterator<Item = (ChangeId, &Arc<str>)> {
-        self.history.iter().map(|(&id, text)| (id, text))
+    /// Iterates over the rules that are in force or that a queued change adds.
+    pub fn iter_saved_rules(&self) -> impl Iterator<Item = &Rule> {
+        let added = self.iter_queued_deltas().flat_map(|delta| &delta.added);
+        self.current.rules.as_slice().iter().chain(added)
     }
 
-    pub fn enqueue(&mut self, queued: QueuedRuleChange) {
-        if let Some(policy) = &queued.policy {
-            self.remember_text(queued.id, policy.text.clone());
+    pub fn iter_queued_deltas(&self) -> impl Iterator<Item = &RuleDelta> {
+        self.queue.iter().filter_map(|queued| queued.rules.as_deref())
+    }
+
+    /// Iterates over the text in force and that of each queued change with rules.
+    pub fn iter_saved_texts(&self) -> impl Iterator<Item = (ChangeId, Arc<str>)> {
+        let queued = self.queue.iter().filter(|queued| queued.rules.is_some());
+        let queued = queued.map(|queued| (queued.id, self.texts.build_text(queued.version.text)));
+        std::iter::once((self.current_id, self.current.text.clone())).chain(queued)
+    }
+
+    /// Returns the ID by which the history knows `node_id`, which a replacement keeps.
+    pub fn get_origin(&self, node_id: NodeId) -> NodeId {
+        self.origins.get(&node_id).copied().unwrap_or(node_id)
+    }
+
+    /// Returns the texts with that of `edit` appended, for [`Self::enqueue`].
+    pub fn patch_texts(&self, edit: Option<&PolicyEdit>) -> Result<TextLog, Refusal> {
+        let mut texts = self.texts.clone();
+        edit.map(|edit| append_text(&mut texts, edit)).transpose()?;
+        Ok(texts)
+    }
+
+    /// Appends `queued`. If it has rules, its text is the newest of `texts`.
+    pub fn enqueue(&mut self, mut queued: QueuedRuleChange, texts: TextLog) {
+        self.texts = texts;
+        if let Some(delta) = &queued.rules {
+            self.saved = Some(self.get_saved().1.apply_edit(self.texts.newest().clone(), delta));
+            self.revision += 1;
         }
+        let version = Arc::make_mut(&mut queued.version);
+        version.text = self.texts.get_newest_id();
+        version.byte_count = self.texts.newest().len() as u64;
         self.queue.push_back(queued);
+        self.link_queued_texts(self.queue.len() - 1);
     }
 
-    /// Returns whether change `id` was queued.
-    pub fn remove_queued(&mut self, id: ChangeId) -> bool {
-        let index = self.queue.iter().position(|queued| queued.id == id);
-        index.and_then(|index| self.queue.remove(index)).is_some()
-    }
-
-    /// Dequeues the oldest change, and makes its policy the current one.
-    pub fn start_next(&mut self) -> Option<QueuedRuleChange> {
-        let queued = self.queue.pop_front()?;
-        self.current_id = queued.id;
-        if let Some(policy) = &queued.policy {
-            self.current = policy.clone();
+    /// Aborts change `id`, and returns whether it was queued. Later changes keep their policies.
+    pub fn abort_queued(&mut self, id: ChangeId, members: &Members) -> bool {
+        let Some(index) = self.queue.iter().position(|queued| queued.id == id) else {
+            return false;
+        };
+        let aborted = self.queue.remove(index).expect("the index was just found");
+        self.link_queued_texts(index);
+        let successor = self.queue.range_mut(index..).find_map(|queued| queued.rules.as_mut());
+        match (&aborted.rules, successor) {
+            (None, _) => {}
+            (Some(delta), Some(successor)) => *successor = Arc::new(delta.compose(successor)),
+            (Some(delta), None) => {
+                let text = self.texts.build_text(aborted.version.previous_text);
+                let saved =
+                    self.saved.take().filter(|_| self.iter_queued_deltas().next().is_some());
+                self.saved = saved.map(|saved| saved.apply_edit(text, &delta.invert()));
+            }
         }
+        self.revision += 1;
+        self.append_version(PolicyVersion {
+            is_aborted: true,
+            ..self.to_version(&aborted, members)
+        });
+        true
+    }
+
+    /// Dequeues the oldest change, and makes its policy the current one. `members` still have the
+    /// identities that it replaces.
+    pub fn start_next(&mut self, members: &Members) -> Option<QueuedRuleChange> {
+        let queued = self.queue.pop_front()?;
+        (self.current_id, self.current_text) = (queued.id, queued.version.text);
+        if let Some(delta) = &queued.rules {
+            let is_last = self.iter_queued_deltas().next().is_none();
+            self.current = self.saved.take_if(|_| is_last).unwrap_or_else(|| {
+                self.current.apply_edit(self.texts.build_text(self.current_text), delta)
+            });
+            self.revision += 1;
+        }
+        self.append_version(self.to_version(&queued, members));
         Some(queued)
     }
 
-    pub fn check_invariants(&self) -> Result<(), InvariantError> {
-        let expected: usize = self.history.values().map(|text| text.len()).sum();
-        ensure!(self.history_bytes == expected, "history_bytes is not {expected}");
-        Ok(())
-    }
-
-    fn remember_text(&mut self, id: ChangeId, text: Arc<str>) {
-        self.history_bytes += text.len();
-        self.history.insert(id, text);
-        while self.history_bytes > MAX_HISTORY_BYTES && self.history.len() > 2 {
-            let (oldest, text) = self.history.get_min().expect("history is not empty").clone();
-            self.history_bytes -= text.len();
-            self.history.remove(&oldest);
+    /// Returns this store with the literals of the current and queued policies translated (R10).
+    /// `edits` is empty, or has one entry for each of [`Self::iter_saved_texts`].
+    pub fn translate(&self, edits: &[PolicyEdit], version: PolicyVersion) -> Result<Self, Refusal> {
+        let mut store = self.clone();
+        if let [first, others @ ..] = edits {
+            store.current_text = append_text(&mut store.texts, first)?;
+            store.current = self.current.apply_edit(store.texts.newest().clone(), &first.rules);
+            let mut saved = store.current.clone();
+            let queue = store.queue.iter_mut().filter(|queued| queued.rules.is_some());
+            for (queued, edit) in queue.zip(others) {
+                let version = Arc::make_mut(&mut queued.version);
+                version.text = append_text(&mut store.texts, edit)?;
+                version.byte_count = store.texts.newest().len() as u64;
+                queued.rules = Some(edit.rules.clone());
+                Arc::make_mut(&mut saved.rules).apply_delta(&edit.rules);
+            }
+            saved.text = store.texts.newest().clone();
+            store.saved = (!others.is_empty()).then_some(saved);
+            store.link_queued_texts(0);
         }
+        store.saved.iter_mut().chain([&mut store.current]).for_each(|it| it.address_version += 1);
+        store.revision += 1;
+        store.append_version(PolicyVersion {
+            previous_text: self.current_text,
+            text: store.current_text,
+            byte_count: store.current.text.len() as u64,
+            ..version
+        });
+        Ok(store)
     }
 
-    /// Makes queued retags of a replaced node apply to its `successor`.
+    /// Makes the queued and past retags of a replaced node apply to its `successor`.
     pub fn redirect_retags(&mut self, replaced: NodeId, successor: NodeId) {
+        let origin = self.origins.remove(&replaced).unwrap_or(replaced);
+        self.origins.insert(successor, origin);
         for retag in self.queue.iter_mut().flat_map(|queued| Arc::make_mut(&mut queued.retags)) {
             if retag.0 == replaced {
                 retag.0 = successor;
@@ -114,27 +238,62 @@ impl PolicyStore {
         }
     }
 
-    /// Returns this store with the literals of the current and queued policies translated, or the
-    /// first literal that cannot be (R10).
-    pub fn translate(
-        &self,
-        mut translate_network: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
-    ) -> Result<Self, Refusal> {
-        let mut store = self.clone();
-        let queued = store.queue.iter_mut().filter_map(|it| Some((it.id, it.policy.as_mut()?)));
-        for (id, policy) in queued.chain([(self.current_id, &mut store.current)]) {
-            let to_refusal = |error| {
-                Refusal::conflict(format!("cannot translate the policy of change {id}: {error}"))
-                    .with_help("name those nodes by tag, or remove the literal, and try again")
-            };
-            let text = ceview_policy::rewrite_networks(&policy.text, &mut translate_network);
-            let text = text.map_err(to_refusal)?;
-            if text != *policy.text {
-                policy.rules = Arc::new(Policy::parse(&text).map_err(to_refusal)?.into_rules());
-                policy.text = text.into();
-            }
-            policy.address_version += 1;
+    pub fn delete_node(&mut self, node_id: NodeId) {
+        self.origins.remove(&node_id);
+    }
+
+    pub fn check_invariants(&self) -> Result<(), InvariantError> {
+        ensure!(self.texts.patch_bytes() == self.texts.count_patch_bytes(), "patch_bytes is wrong");
+        ensure!(self.version_bytes == self.count_version_bytes(), "version_bytes is wrong");
+        let text = self.texts.build_text(self.current_text);
+        ensure!(text == self.current.text, "{:?} is not the text in force", self.current_text);
+        let mut expected = None;
+        for ((_, text), delta) in self.iter_saved_texts().skip(1).zip(self.iter_queued_deltas()) {
+            expected = Some(expected.as_ref().unwrap_or(&self.current).apply_edit(text, delta));
         }
-        Ok(store)
+        ensure!(self.saved == expected, "the saved policy is not the one that the queue leaves");
+        Ok(())
+    }
+
+    /// Makes each queued version from `start_index` on continue from the text before it.
+    fn link_queued_texts(&mut self, start_index: usize) {
+        let previous = start_index.checked_sub(1).map(|index| &self.queue[index].version);
+        let (mut text, mut byte_count) = previous
+            .map_or((self.current_text, self.current.text.len() as u64), |it| {
+                (it.text, it.byte_count)
+            });
+        for queued in self.queue.range_mut(start_index..) {
+            let version = Arc::make_mut(&mut queued.version);
+            version.previous_text = text;
+            match queued.rules {
+                Some(_) => (text, byte_count) = (version.text, version.byte_count),
+                None => (version.text, version.byte_count) = (text, byte_count),
+            }
+        }
+    }
+
+    fn to_version(&self, queued: &QueuedRuleChange, members: &Members) -> PolicyVersion {
+        let retags = queued.retags.iter().map(|(node_id, identity)| Retag {
+            origin: self.get_origin(*node_id),
+            previous: members[*node_id].record.identity.clone(),
+            identity: identity.clone(),
+        });
+        PolicyVersion { retags: retags.collect(), ..PolicyVersion::clone(&queued.version) }
+    }
+}
+
+fn append_text(texts: &mut TextLog, edit: &PolicyEdit) -> Result<TextId, Refusal> {
+    texts
+        .append(&edit.text)
+        .ok_or_else(|| Refusal::invalid("the patch does not fit the newest policy text"))
+}
+
+impl CompiledPolicy {
+    pub(crate) fn apply_edit(&self, text: Arc<str>, delta: &RuleDelta) -> Self {
+        let mut rules = self.rules.clone();
+        if !delta.is_empty() {
+            Arc::make_mut(&mut rules).apply_delta(delta);
+        }
+        Self { text, rules, address_version: self.address_version }
     }
 }

@@ -1,7 +1,9 @@
 //! Holds each rule change open while a removed flow can pass (R6-R9).
 
 mod drafts;
+mod merged_edits;
 mod open_flows;
+mod rule_edits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::drafts::draft_reclassified_rules;
 use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
+pub(crate) use self::rule_edits::list_holders;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
@@ -85,7 +88,13 @@ impl RuleChanges {
                 let previous = common.members[node_id].record.as_subject();
                 (node_id, previous, Subject { identity, ..previous })
             });
-            draft_reclassified_rules(&mut draft, &previous_rules, rules, subjects);
+            draft_reclassified_rules(
+                &mut draft,
+                common.version,
+                [&previous_rules, rules],
+                &delta,
+                subjects,
+            );
         }
         let affects_peerings =
             !identities.is_empty() || changes_relations(&delta, &previous_rules, rules);

@@ -92,9 +92,9 @@ impl Operation {
                 Action::ApplyPolicy(PolicyRequest {
                     policy,
                     retags,
-                    if_match: None,
                     is_overlapping,
                     deadline,
+                    ..PolicyRequest::default()
                 })
             }
             Self::Renumber(range) => renumber(*range, [].into()),
@@ -113,10 +113,7 @@ impl Operation {
             Self::ConfirmDown(slot) => Action::ConfirmDown(format_name(*slot)),
             Self::Other(action) => action.clone(),
         };
-        Some(Command::Operate(Box::new(Request {
-            idempotency_key,
-            actor: "operator".into(),
-            action,
-        })))
+        let request = mesh.prepare_request(Request::new(idempotency_key, "operator", action));
+        Some(Command::Operate(Box::new(request.ok()?)))
     }
 }

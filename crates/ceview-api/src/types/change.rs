@@ -43,6 +43,8 @@ pub struct Change {
     /// The name of the token that submitted the change.
     pub actor: String,
     pub description: String,
+    /// The reason that the operator gave.
+    pub message: Option<String>,
     /// The generation that started the change.
     pub generation: Option<u64>,
     /// How many nodes that generation affected, offline ones included.

@@ -74,13 +74,21 @@ pub struct ReadQuery {
     pub stale: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct WriteQuery {
     /// Change nothing, and return a `preview`. A read-only token is enough.
     #[serde(default)]
     pub dry_run: bool,
+    /// The reason, in up to 1,000 bytes. It is kept with the change and in the audit log.
+    pub message: Option<String>,
+    /// The `id` from the caller's last `GET /v1/policy`. Unless `force` or `if_match` is set, a
+    /// policy is refused if another operator has changed it since then and since the caller did.
+    pub last_read: Option<u64>,
+    /// Overwrite changes to the policy that the caller has not read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
 }
 
 /// The response to a write.

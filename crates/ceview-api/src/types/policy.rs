@@ -31,10 +31,33 @@ pub struct PolicyRequest {
     pub options: RuleChangeOptions,
 }
 
+/// A `PolicyRequest` whose text is the newest saved one with some bytes replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyPatchRequest {
+    /// The hexadecimal SHA-256 digest of the saved text. Any other gives `not_found`.
+    pub base_sha256: String,
+    /// In ascending order.
+    pub splices: Vec<TextSplice>,
+    #[serde(default)]
+    pub inventory: Vec<InventoryRow>,
+    #[serde(default)]
+    pub options: RuleChangeOptions,
+}
+
+/// Replaces `removed_length` bytes at byte `offset` of the base text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TextSplice {
+    pub offset: u32,
+    pub removed_length: u32,
+    pub inserted: String,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RollbackRequest {
-    /// The rule change whose text is submitted again.
+    /// The version whose text and tags are restored.
     pub id: u64,
     #[serde(default)]
     pub options: RuleChangeOptions,
@@ -44,12 +67,39 @@ pub struct RollbackRequest {
 pub struct PolicyText {
     /// The rule change; 0 before the first one. That of the newest policy is the `if_match` value.
     pub id: u64,
+    /// Controllers of release 0.1.0 omit it.
+    pub state: Option<PolicyState>,
     pub text: String,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum PolicyState {
+    #[display("queued")]
+    Queued,
+    /// The newest version that has started.
+    #[display("in force")]
+    InForce,
+    #[display("superseded")]
+    Superseded,
+    /// Aborted while it was queued, so never in force.
+    #[display("aborted")]
+    Aborted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PolicyVersion {
+    /// The change that made the version.
     pub id: u64,
+    /// `policy`, or `renumber` for the rewrite of address literals.
+    pub kind: crate::ChangeKind,
+    pub state: PolicyState,
+    pub actor: String,
+    pub description: String,
+    pub message: Option<String>,
+    pub saved_unix_ms: u64,
     pub byte_count: u64,
     /// Null if the change is no longer retained.
     pub change: Option<crate::Change>,
@@ -58,9 +108,9 @@ pub struct PolicyVersion {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DiffQuery {
-    /// The older rule change; by default the one before `to`.
+    /// The older version; by default the one that `to` replaced.
     pub from: Option<u64>,
-    /// The newer rule change; by default the newest.
+    /// The newer version; by default the newest.
     pub to: Option<u64>,
 }
 

@@ -32,6 +32,9 @@ pub struct FlowDiff {
     pub closed: Vec<FlowChange>,
     pub opened_count: u64,
     pub closed_count: u64,
+    /// The comparison reached its work limit, so more flows may open or close.
+    #[serde(default)]
+    pub is_incomplete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

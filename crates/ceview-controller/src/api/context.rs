@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use axum::Json;
 use ceview_rollout::Mesh;
 use parking_lot::RwLockReadGuard;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 use utoipa_axum::router::OpenApiRouter;
 
 use super::error::ApiError;
@@ -27,6 +27,8 @@ pub struct Api {
     pub scan_permits: Arc<Semaphore>,
     /// Writes validate under permits of their own, so that they never queue behind reads.
     pub prepare_permits: Arc<Semaphore>,
+    /// Shared by retags of single nodes, and exclusive for other changes of the policy.
+    pub policy_lock: Arc<RwLock<()>>,
     pub metrics: RequestMetrics,
 }
 
@@ -34,7 +36,14 @@ impl Api {
     pub fn new(state: Arc<SharedState>, replica: Replica) -> Self {
         let [scan_permits, prepare_permits] =
             [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONCURRENT_SCAN_COUNT)));
-        Self { state, replica, scan_permits, prepare_permits, metrics: RequestMetrics::default() }
+        Self {
+            state,
+            replica,
+            scan_permits,
+            prepare_permits,
+            policy_lock: Arc::default(),
+            metrics: RequestMetrics::default(),
+        }
     }
 
     /// An entry can hold the lock for hundreds of milliseconds. Other requests then move to another

@@ -69,11 +69,8 @@ impl AdminRequest {
 
     /// A retry of the request adds no second entry with the same `message`.
     async fn write_audit_entry(&self, message: String) -> Result<(), AdminError> {
-        let request = Request {
-            idempotency_key: derive_idempotency_key(&self.caller, &self.parts, message.as_bytes()),
-            actor: self.caller.name.clone(),
-            action: Action::Audit(message),
-        };
+        let key = derive_idempotency_key(&self.caller, &self.parts, message.as_bytes());
+        let request = Request::new(key, &self.caller.name, Action::Audit(message));
         let result = self.api.replica.propose(Command::Operate(request.into())).await;
         result.map(drop).map_err(|error| AdminError::NotSaved(error.to_string()))
     }

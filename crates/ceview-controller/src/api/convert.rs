@@ -66,6 +66,7 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         state: to_change_state(change.state),
         actor: change.actor.to_string(),
         description: change.description.clone(),
+        message: change.message.as_deref().map(String::from),
         generation: change.generation.map(|generation| generation.0),
         audience_count: change.audience_count,
         is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,

@@ -21,6 +21,7 @@ mod openapi;
 mod paging;
 mod policy;
 mod policy_queries;
+mod policy_versions;
 mod preview;
 mod progress;
 mod reader;
@@ -63,6 +64,7 @@ fn build_router(api: Api) -> Router {
         .merge(nodes::build_routes())
         .merge(policy::build_routes())
         .merge(policy_queries::build_routes())
+        .merge(policy_versions::build_routes())
         .merge(settings::build_routes())
         .merge(tokens::build_routes())
         .merge(transitions::build_routes());

@@ -1,23 +1,28 @@
 //! Submits rule changes: a new policy, an earlier one again, or a node's tags.
 
 use ceview_api::{
-    InventoryRow, Outcome, PolicyRequest, RollbackRequest, RuleChangeOptions, TagRequest,
-    WriteQuery,
+    InventoryRow, Outcome, PolicyPatchRequest, PolicyRequest, RollbackRequest, RuleChangeOptions,
+    TagRequest, WriteQuery,
 };
-use ceview_model::{ChangeId, Identity};
+use ceview_model::{ChangeId, Identity, Subject};
 use ceview_policy::Policy;
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal};
+use ceview_rollout::{self as rollout, Action, FormatVersion, Mesh, Refusal, VersionEntry};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{qualify_tag, to_identity};
 use super::extract::Path;
-use super::policy_queries::find_policy_text;
-use super::submission::{BulkSubmission, Proposal, Submission};
+use super::policy_queries::diff_texts;
+use super::submission::{BulkSubmission, Proposal, Submission, Writer};
+
+const MAX_LISTED_COUNT: usize = 5;
+const MAX_DIFF_LINE_COUNT: usize = 60;
+const MAX_DIFF_LINE_BYTES: usize = 300;
 
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(apply_policy))
+        .routes(routes!(patch_policy))
         .routes(routes!(roll_back_policy))
         .routes(routes!(tag_node))
 }
@@ -26,25 +31,53 @@ pub fn build_routes() -> Routes {
 #[utoipa::path(post, path = "/v1/policy", tag = "policy", params(WriteQuery), request_body = PolicyRequest,
     responses((status = OK, body = Outcome)))]
 async fn apply_policy(submission: BulkSubmission) -> JsonResult<Outcome> {
-    let PolicyRequest { text, inventory, options } = submission.parse_body()?;
+    let request: PolicyRequest = submission.parse_body()?;
+    let writer = submission.get_writer();
+    submission.submit(move |mesh| prepare_policy(mesh, &writer, &request)).await
+}
+
+/// Submit a policy as a patch of the newest saved one
+#[utoipa::path(post, path = "/v1/policy/patch", tag = "policy", params(WriteQuery), request_body = PolicyPatchRequest,
+    responses((status = OK, body = Outcome)))]
+async fn patch_policy(submission: BulkSubmission) -> JsonResult<Outcome> {
+    let patch: PolicyPatchRequest = submission.parse_body()?;
+    let writer = submission.get_writer();
     let prepare = move |mesh: &Mesh| {
-        let mut request = build_request(mesh, options, !inventory.is_empty())?;
-        request.retags = list_retags(mesh, &inventory)?;
-        attach_policy(mesh, request, &text)
+        let base = &mesh.get_saved_policy().1.text;
+        if !patch.has_base(base) {
+            return Err(Refusal::not_found(
+                "base_sha256 is not the digest of the newest saved text",
+            )
+            .with_help("send the whole text to /v1/policy"));
+        }
+        let text = patch.apply_splices(base).ok_or_else(|| {
+            Refusal::invalid("the splices overlap, split a character or exceed the base text")
+        })?;
+
+        let inventory = patch.inventory.clone();
+        prepare_policy(mesh, &writer, &PolicyRequest { text, inventory, options: patch.options })
     };
     submission.submit(prepare).await
 }
 
-/// Submit an earlier policy again, with its literals translated to today's addresses
+/// Restore the text and tags of an earlier version
 ///
-/// Tags are not rolled back.
+/// Its address literals follow the nodes that they selected. If they cannot, it is refused.
 #[utoipa::path(post, path = "/v1/policy/rollback", tag = "policy", params(WriteQuery), request_body = RollbackRequest,
     responses((status = OK, body = Outcome)))]
 async fn roll_back_policy(submission: Submission) -> JsonResult<Outcome> {
     let RollbackRequest { id, options } = submission.parse_body()?;
     let prepare = move |mesh: &Mesh| {
-        let text = mesh.translate_retired_literals(find_policy_text(mesh, ChangeId(id))?)?;
-        attach_policy(mesh, build_request(mesh, options, false)?, &text)
+        let (plan, mut warnings) = mesh.plan_rollback(ChangeId(id))?;
+        warnings.extend(describe_restored_tags(&plan.retags));
+        let rollout::PolicyRequest { policy, retags, restored_id, .. } = plan;
+        let request = rollout::PolicyRequest {
+            policy,
+            retags,
+            restored_id,
+            ..build_request(mesh, options, true)?
+        };
+        Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
     };
     submission.submit(prepare).await
 }
@@ -57,19 +90,23 @@ async fn roll_back_policy(submission: Submission) -> JsonResult<Outcome> {
 async fn tag_node(Path(name): Path<String>, submission: Submission) -> JsonResult<Outcome> {
     let edit: TagRequest = submission.parse_body()?;
     let prepare = move |mesh: &Mesh| {
-        let mut request = build_request(mesh, edit.options, true)?;
-        let node = mesh.find_node(&name)?;
         let queued = mesh.list_future_identities(&[])?;
-        request.retags =
-            vec![edit_identity(queued.get(&node.id()).unwrap_or(&node.record.identity), &edit)?];
-        check_tests_after_retag(mesh, &request.retags)?;
+        let subject = mesh.find_node(&name)?.to_subject(&queued);
+        let retags = vec![edit_identity(subject.identity, &edit)?];
+        // Version 2 cannot make an entry conditional on the tags of one node.
+        let depends_on_tags = check_tests_after_retag(mesh, subject, &retags[0])?
+            || mesh.format_version() < FormatVersion::V3;
+        let request = rollout::PolicyRequest {
+            retags,
+            ..build_request(mesh, edit.options, depends_on_tags)?
+        };
         Ok(Action::ApplyPolicy(request).into())
     };
     submission.submit(prepare).await
 }
 
-/// A request that `depends_on_tags` is conditional on the saved policy even without `if_match`, so
-/// that a concurrent retag is never overwritten with what was read before it.
+/// A request that `depends_on_tags` of nodes that it does not retag is conditional on the newest
+/// rule change even without `if_match`.
 fn build_request(
     mesh: &Mesh,
     options: RuleChangeOptions,
@@ -85,17 +122,65 @@ fn build_request(
     })
 }
 
-fn attach_policy(
-    mesh: &Mesh,
-    mut request: rollout::PolicyRequest,
-    text: &str,
-) -> Result<Proposal, Refusal> {
+fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<Proposal, Refusal> {
+    let PolicyRequest { text, inventory, options } = body;
+    let mut request = build_request(mesh, *options, !inventory.is_empty())?;
+    request.retags = list_retags(mesh, inventory)?;
     let (policy, mut warnings) = mesh.compile_policy_with_warnings(text, &request.retags)?;
-    if *policy.text != *text {
+    if *policy.text != **text {
         warnings.push("literals were translated to the addresses of the open renumber; `ceview policy get` prints the saved text".into());
+    }
+    let is_change = policy.text != mesh.get_saved_policy().1.text || !request.retags.is_empty();
+    if is_change && !writer.query.force && options.if_match.is_none() {
+        // A later ID than the newest was read before a restore.
+        let last_read_id = writer
+            .query
+            .last_read
+            .map(ChangeId)
+            .filter(|&id| id <= mesh.get_saved_policy().0)
+            .unwrap_or_default();
+        let unseen = mesh.list_unseen_versions(&writer.name, last_read_id, &request.retags);
+        match describe_unseen_versions(mesh, &unseen) {
+            Some(refusal) if writer.query.dry_run => warnings.push(refusal.message),
+            Some(refusal) => return Err(refusal),
+            None => {}
+        }
     }
     request.policy = Some(policy);
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
+}
+
+fn describe_unseen_versions(mesh: &Mesh, unseen: &[VersionEntry<'_>]) -> Option<Refusal> {
+    let (newest_id, saved) = mesh.get_saved_policy();
+    let diff = diff_texts(&mesh.get_policy_before(*unseen.last()?).text, &saved.text);
+    let mut message =
+        "another operator has changed the policy since you last read or applied it:".to_owned();
+    for VersionEntry { version, .. } in unseen.iter().take(MAX_LISTED_COUNT) {
+        message +=
+            &format!("\n  change {} by {}: {}", version.id, version.actor, version.description);
+        message.extend(version.message.as_ref().map(|reason| format!(" ({reason:?})")));
+    }
+    if unseen.len() > MAX_LISTED_COUNT {
+        message += &format!("\n  and {} earlier", unseen.len() - MAX_LISTED_COUNT);
+    }
+    let mut help = format!(
+        "merge it from `ceview policy get`, give --if-match {newest_id} if your file has it, or overwrite it with --force"
+    );
+    for (index, line) in diff.lines().take(MAX_DIFF_LINE_COUNT + 1).enumerate() {
+        let line = if index == MAX_DIFF_LINE_COUNT { "..." } else { line };
+        help.extend(["\n", &line[..line.floor_char_boundary(MAX_DIFF_LINE_BYTES)]]);
+    }
+    Some(Refusal::conflict(message).with_help(help))
+}
+
+fn describe_restored_tags(retags: &[Identity]) -> Option<String> {
+    let listed = retags.iter().take(MAX_LISTED_COUNT);
+    let mut nodes = Vec::from_iter(listed.map(|it| format!("{} [{}]", it.name, it.tags.join(" "))));
+    nodes.extend(
+        (retags.len() > MAX_LISTED_COUNT)
+            .then(|| format!("and {} more", retags.len() - MAX_LISTED_COUNT)),
+    );
+    (!nodes.is_empty()).then(|| format!("the rollback also restores tags: {}", nodes.join(", ")))
 }
 
 /// Lists the identities in `inventory` that differ from those that the queued changes leave.
@@ -119,6 +204,9 @@ fn list_retags(mesh: &Mesh, inventory: &[InventoryRow]) -> Result<Vec<Identity>,
 }
 
 fn edit_identity(current: &Identity, edit: &TagRequest) -> Result<Identity, Refusal> {
+    [edit.set.as_deref().unwrap_or_default(), &edit.add, &edit.remove]
+        .iter()
+        .try_for_each(|tags| rollout::validate_tag_count(tags.len()))?;
     let mut identity = current.clone();
     if let Some(tags) = &edit.set {
         identity.tags = tags.iter().map(|tag| qualify_tag(tag)).collect();
@@ -142,17 +230,27 @@ fn edit_identity(current: &Identity, edit: &TagRequest) -> Result<Identity, Refu
     Ok(identity)
 }
 
-/// A policy that fails already, for example because a node that it names was removed, blocks no retag.
-fn check_tests_after_retag(mesh: &Mesh, retags: &[Identity]) -> Result<(), Refusal> {
-    let Ok(policy) = Policy::parse(&mesh.get_saved_policy().1.text) else { return Ok(()) };
+/// Returns whether a test concerns the node `previous` that gets `identity`. A policy that fails
+/// already, for example because a node that it names was removed, blocks no retag.
+fn check_tests_after_retag(
+    mesh: &Mesh,
+    previous: Subject<'_>,
+    identity: &Identity,
+) -> Result<bool, Refusal> {
+    let is_tested = |policy: &Policy| {
+        policy.has_test_for(previous) || policy.has_test_for(Subject { identity, ..previous })
+    };
+    let Some(policy) = Policy::parse(&mesh.get_saved_policy().1.text).ok().filter(is_tested) else {
+        return Ok(false);
+    };
     let check = |retags| -> Result<_, Refusal> {
         Ok(policy.check(&mesh.list_subjects(&mesh.list_future_identities(retags)?)))
     };
-    match check(retags)? {
+    match check(std::slice::from_ref(identity))? {
         Err(error) if check(&[])?.is_ok() => {
             Err(Refusal::invalid(format!("the policy's tests would fail: {error}"))
                 .with_help("change both at once with `ceview policy apply FILE --inventory CSV`"))
         }
-        _ => Ok(()),
+        _ => Ok(true),
     }
 }

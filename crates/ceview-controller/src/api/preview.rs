@@ -13,17 +13,27 @@ use ceview_rollout::{
 use super::context::get_unix_ms;
 use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
 use super::paging::resolve_limit;
-use super::policy_queries::{diff_flows, diff_texts};
+use super::policy_queries::{diff_flows, diff_texts, iter_unrevoked_nodes};
 use super::progress::{describe_progress, get_known_node};
 
-pub fn preview_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
-    let Action::ApplyPolicy(request) = &action else { return simulate_action(before, action) };
-    let (_, saved) = before.get_saved_policy();
-    let rules = &request.policy.as_ref().unwrap_or(saved).rules;
-    let (flows, preview) = run_in_parallel(
-        || diff_flows(before, &saved.rules, rules, &request.retags),
-        || simulate_action(before, action.clone()),
-    );
+/// Previews `request`, which `before` has prepared.
+pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
+    let Action::ApplyPolicy(change) = &request.action else {
+        return simulate_request(before, request);
+    };
+    let compare = || -> Result<_, Refusal> {
+        let identities =
+            [before.list_future_identities(&[])?, before.list_future_identities(&change.retags)?];
+        let [old_subjects, new_subjects] = identities.each_ref().map(|identities| {
+            Vec::from_iter(iter_unrevoked_nodes(before).map(|node| node.to_subject(identities)))
+        });
+        let old_rules = &before.get_saved_policy().1.rules;
+        Ok(diff_flows(
+            (old_rules, &old_subjects),
+            (&before.build_rules_after(change), &new_subjects),
+        ))
+    };
+    let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
     Ok(Preview { flows: Some(flows?), ..preview? })
 }
 
@@ -37,9 +47,9 @@ fn run_in_parallel<First: Send, Second>(
     })
 }
 
-fn simulate_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
+fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refusal> {
     let mut preview = Preview::default();
-    let (mut after, change_id) = apply_to_copy(before, action.clone())?;
+    let (mut after, change_id) = apply_to_copy(before, request.clone())?;
     let mut events = after.iter_events_after(before.last_event_sequence());
     preview.description = events.next().map_or("change nothing".into(), |it| it.message.clone());
     drop(events);
@@ -48,14 +58,18 @@ fn simulate_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
     preview.text_diff = (old_text != new_text).then(|| diff_texts(old_text, new_text));
     let Some(id) = change_id else { return Ok(preview) };
 
-    if let (Action::ApplyPolicy(mut request), ChangeState::Queued) =
-        (action, after.get_change(id)?.state)
+    if let (Action::ApplyPolicy(change), ChangeState::Queued) =
+        (&mut request.action, after.get_change(id)?.state)
     {
         if let Some(Hold::EarlierChange(earlier)) = after.get_progress(id).hold {
             preview.queued_behind = Some(earlier.0);
         }
-        request.is_overlapping = true;
-        (after, _) = apply_to_copy(before, Action::ApplyPolicy(request))?;
+        change.is_overlapping = true;
+        (after, _) = apply_to_copy(before, request)?;
+        // One entry starts only a part of a long queue.
+        while after.get_change(id)?.state == ChangeState::Queued {
+            apply_command(&mut after, Command::Tick);
+        }
     }
     let change = after.get_change(id)?;
     let (address_map, detail) = run_in_parallel(
@@ -79,11 +93,15 @@ fn simulate_action(before: &Mesh, action: Action) -> Result<Preview, Refusal> {
     })
 }
 
-fn apply_to_copy(mesh: &Mesh, action: Action) -> Result<(Mesh, Option<ChangeId>), Refusal> {
-    let request = Request { idempotency_key: rand::random(), actor: "dry run".into(), action };
+fn apply_command(mesh: &mut Mesh, command: Command) -> Reply {
     let stamp = Stamp { clock_id: rand::random(), monotonic_ms: 0, unix_ms: get_unix_ms() };
+    mesh.apply(&Entry { stamp, command }, &mut ())
+}
+
+fn apply_to_copy(mesh: &Mesh, request: Request) -> Result<(Mesh, Option<ChangeId>), Refusal> {
+    let request = Request { idempotency_key: rand::random(), message: None, ..request };
     let mut copy = mesh.clone();
-    match copy.apply(&Entry { stamp, command: Command::Operate(Box::new(request)) }, &mut ()) {
+    match apply_command(&mut copy, Command::Operate(Box::new(request))) {
         Reply::Operated(outcome) => Ok((copy, outcome?)),
         Reply::Applied | Reply::Enrolled(_) => Ok((copy, None)),
     }

@@ -11,7 +11,9 @@ use ceview_api::{
     ProblemCode, WriteQuery,
 };
 use ceview_model::ChangeId;
-use ceview_rollout::{Action, Command, Mesh, Refusal, RefusalKind, Reply, Request, Settings};
+use ceview_rollout::{
+    Action, Command, Mesh, PolicyBasis, Refusal, RefusalKind, Reply, Request, Settings,
+};
 use serde::de::DeserializeOwned;
 
 use super::auth::Caller;
@@ -20,7 +22,7 @@ use super::context::{Api, JsonResult};
 use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
-use super::preview::preview_action;
+use super::preview::preview_request;
 use super::reader::Reader;
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
@@ -38,19 +40,22 @@ impl From<Action> for Proposal {
     }
 }
 
+/// Who submits a request, and how.
+pub struct Writer {
+    pub name: String,
+    pub query: WriteQuery,
+}
+
 /// The parts of the state that an action can be conditional on.
 #[derive(PartialEq)]
 struct Basis {
-    policy_id: ChangeId,
-    address_version: u64,
+    policy: PolicyBasis,
     settings: Settings,
 }
 
 impl Basis {
     fn from_mesh(mesh: &Mesh) -> Self {
-        let (policy_id, policy) = mesh.get_saved_policy();
-        let address_version = policy.address_version;
-        Self { policy_id, address_version, settings: mesh.settings().clone() }
+        Self { policy: mesh.get_policy_basis(), settings: mesh.settings().clone() }
     }
 }
 
@@ -58,7 +63,19 @@ struct Prepared {
     /// Every entry that can change the result of validation logs an event.
     event_sequence: u64,
     basis: Basis,
-    result: Result<Proposal, Refusal>,
+    result: Result<(Request, Vec<String>), Refusal>,
+}
+
+/// Orders one controller's writes that would outdate each other, so that each takes one log entry.
+async fn lock_policy<'a>(api: &'a Api, request: &Request) -> Option<Box<dyn Send + 'a>> {
+    match &request.action {
+        Action::ApplyPolicy(change) if change.edit.is_none() && change.if_match.is_none() => {
+            Some(Box::new(api.policy_lock.read().await))
+        }
+        Action::ApplyPolicy(_) => Some(Box::new(api.policy_lock.write().await)),
+        _ if request.translation.is_some() => Some(Box::new(api.policy_lock.write().await)),
+        _ => None,
+    }
 }
 
 /// A [`Submission`] to a route whose body grows with the policy or the fleet.
@@ -70,7 +87,7 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     caller: Caller,
     idempotency_key: u128,
     is_final_attempt: bool,
-    is_dry_run: bool,
+    query: WriteQuery,
     body: RequestBody,
 }
 
@@ -80,23 +97,16 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
     async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let caller = Caller::from_request_parts(&mut parts, api).await?;
-        let Query(WriteQuery { dry_run }) = Query::from_request_parts(&mut parts, api).await?;
+        let Query::<WriteQuery>(query) = Query::from_request_parts(&mut parts, api).await?;
         let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
         // The body is read first, because a client that is still sending misses the refusal.
         let request = axum::extract::Request::from_parts(parts.clone(), body);
         let body = RequestBody::read(request, MAX_BYTES).await?;
-        if !dry_run {
+        if !query.dry_run {
             caller.require_admin()?;
         }
         let idempotency_key = derive_idempotency_key(&caller, &parts, body.as_bytes());
-        Ok(Self {
-            api: api.clone(),
-            caller,
-            idempotency_key,
-            is_final_attempt,
-            is_dry_run: dry_run,
-            body,
-        })
+        Ok(Self { api: api.clone(), caller, idempotency_key, is_final_attempt, query, body })
     }
 }
 
@@ -114,7 +124,11 @@ pub fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u1
 
 impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     pub fn is_dry_run(&self) -> bool {
-        self.is_dry_run
+        self.query.dry_run
+    }
+
+    pub fn get_writer(&self) -> Writer {
+        Writer { name: self.caller.name.to_string(), query: self.query.clone() }
     }
 
     pub fn parse_body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
@@ -140,13 +154,25 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         self,
         prepare: impl Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync + 'static,
     ) -> JsonResult<Outcome> {
-        if self.is_dry_run {
+        let (key, actor) = (self.idempotency_key, self.caller.name.clone());
+        let message =
+            self.query.message.as_deref().filter(|it| !it.trim().is_empty()).map(Into::into);
+        let prepare = move |mesh: &Mesh| {
+            let Proposal { action, warnings } = prepare(mesh)?;
+            let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
+            Ok((mesh.prepare_request(request)?, warnings))
+        };
+        if self.query.dry_run {
             self.api.replica.ensure_linearizable().await?;
             let reader = Reader::open(&self.api).await;
             self.caller.revalidate(&reader.mesh)?;
             let preview = move |mesh: &Mesh| {
-                let Proposal { action, warnings } = prepare(mesh)?;
-                Ok(Outcome { change: None, preview: Some(preview_action(mesh, action)?), warnings })
+                let (request, warnings) = prepare(mesh)?;
+                Ok(Outcome {
+                    change: None,
+                    preview: Some(preview_request(mesh, request)?),
+                    warnings,
+                })
             };
             return reader.scan_to_json(preview).await;
         }
@@ -163,6 +189,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         // Validation overlaps the round trip to the majority, and is repeated if it was stale.
         let linearize = async { Ok(self.api.replica.ensure_linearizable().await?) };
         let (mut prepared, ()) = tokio::try_join!(self.run_prepare(&prepare), linearize)?;
+        let _guard = match &prepared.result {
+            Ok((request, _)) => lock_policy(&self.api, request).await,
+            Err(_) => None,
+        };
         let (outcome, event_sequence) = {
             let mesh = self.api.read_state();
             self.caller.revalidate(&mesh)?;
@@ -176,11 +206,11 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         }
         let mut attempt_count = 1;
         let refusal = loop {
-            let Proposal { action, warnings } = match prepared.result {
+            let (request, warnings) = match prepared.result {
                 Ok(proposal) => proposal,
                 Err(refusal) => break refusal,
             };
-            let refusal = match self.propose(action).await? {
+            let refusal = match self.propose(request).await? {
                 Ok(change_id) => return Ok((change_id, warnings)),
                 Err(refusal) => refusal,
             };
@@ -192,8 +222,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             attempt_count += 1;
             prepared = self.run_prepare(&prepare).await?;
         };
+        let action = Action::Refuse(refusal.to_summary());
         if self.is_final_attempt
-            && let Ok(change_id) = self.propose(Action::Refuse(refusal.to_summary())).await?
+            && let Ok(change_id) =
+                self.propose(Request::new(self.idempotency_key, &self.caller.name, action)).await?
         {
             return Ok((change_id, Vec::new()));
         }
@@ -212,9 +244,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         Ok(task.await?)
     }
 
-    async fn propose(&self, action: Action) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
-        let actor = self.caller.name.clone();
-        let request = Request { idempotency_key: self.idempotency_key, actor, action };
+    async fn propose(
+        &self,
+        request: Request,
+    ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
             Reply::Operated(outcome) => Ok(outcome),
             reply => Err(ApiError::new(
@@ -225,4 +258,4 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     }
 }
 
-type Prepare = dyn Fn(&Mesh) -> Result<Proposal, Refusal> + Send + Sync;
+type Prepare = dyn Fn(&Mesh) -> Result<(Request, Vec<String>), Refusal> + Send + Sync;

@@ -228,8 +228,7 @@ impl Replica {
     }
 
     pub(super) async fn propose_action(&self, action: Action) -> Result<()> {
-        let request =
-            Request { idempotency_key: rand::random(), actor: "controller".into(), action };
+        let request = Request::new(rand::random(), "controller", action);
         self.propose(Command::Operate(request.into())).await?;
         Ok(())
     }

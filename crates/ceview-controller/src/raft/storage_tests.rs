@@ -87,7 +87,7 @@ fn build_command_entry(log_id: LogId, command: impl Into<bytes::Bytes>) -> LogEn
 async fn write_log(path: &Path, version: FormatVersion) -> LogContents {
     let encode = |command| encode_command(command, version).unwrap();
     let action = Action::Initialize { range: "10.10.0.0/16".parse().unwrap() };
-    let request = Request { idempotency_key: 5, actor: "admin".into(), action };
+    let request = Request::new(5, "admin", action);
     let kept = [
         LogEntry { log_id: build_log_id(2, 2), payload: EntryPayload::Blank },
         LogEntry {

@@ -17,7 +17,7 @@ pub(crate) struct Draft {
     deliveries: Vec<(NodeId, u32)>,
     /// The indexes of the operations that edit a record.
     record_edits: Vec<u32>,
-    shared: Vec<(Operation, Vec<NodeId>)>,
+    shared: Vec<(Delta, Vec<NodeId>)>,
     /// What the history hash covers: each operation once, however many nodes receive it.
     pub(super) content: Vec<u8>,
 }
@@ -36,7 +36,14 @@ impl Draft {
     /// Sends one allocation to all of `node_ids`. A node may be in only one such group.
     pub fn send_shared(&mut self, node_ids: Vec<NodeId>, operation: Operation) {
         self.add_to_hash(&(&node_ids, &operation));
-        self.shared.push((operation, node_ids));
+        self.send_unhashed(node_ids, [operation].into());
+    }
+
+    /// Like [`Self::send_shared`], for a `delta` that follows from what the hash already covers.
+    pub fn send_unhashed(&mut self, node_ids: Vec<NodeId>, delta: Delta) {
+        if !delta.is_empty() {
+            self.shared.push((delta, node_ids));
+        }
     }
 
     /// Edits a node's record when the draft is published, and sends the edit to that node and its
@@ -75,12 +82,15 @@ impl Draft {
             is_individual[id as usize] = true;
         }
         let mut groups = Vec::new();
-        for (operation, mut node_ids) in std::mem::take(&mut self.shared) {
-            let index = self.store_operation(operation.clone());
-            let merged =
-                node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true));
-            self.deliveries.extend(merged.map(|node_id| (node_id, index)));
-            groups.push((Delta::from([operation]), node_ids.into()));
+        for (delta, mut node_ids) in std::mem::take(&mut self.shared) {
+            let first_index = self.operations.len() as u32;
+            self.operations.extend(delta.iter().filter(|_| !is_individual.is_empty()).cloned());
+            let indexes = first_index..self.operations.len() as u32;
+            for id in node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true))
+            {
+                self.deliveries.extend(indexes.clone().map(|index| (id, index)));
+            }
+            groups.push((delta, node_ids.into()));
         }
         // The sort is stable, so each recipient's operations stay in order.
         radsort::sort_by_key(&mut self.deliveries, |&(node_id, _)| node_id.0);

@@ -1,9 +1,10 @@
 //! The replicated state of one node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
-use ceview_model::{ChangeId, Endpoints, Generation, NodeId, NodeRecord};
+use ceview_model::{ChangeId, Endpoints, Generation, Identity, NodeId, NodeRecord, Subject};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -91,6 +92,15 @@ impl Node {
 
     pub fn id(&self) -> NodeId {
         self.record.id
+    }
+
+    /// Returns this node as rules see it, with its entry of `identities` if it has one.
+    pub fn to_subject<'a>(
+        &'a self,
+        identities: &'a BTreeMap<NodeId, Arc<Identity>>,
+    ) -> Subject<'a> {
+        let identity = identities.get(&self.id()).unwrap_or(&self.record.identity);
+        Subject { identity, ..self.record.as_subject() }
     }
 
     pub fn name(&self) -> &SmolStr {

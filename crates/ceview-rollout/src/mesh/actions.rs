@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use ceview_model::ChangeId;
 use ceview_model::control::ClusterInfo;
-use smol_str::SmolStr;
 
 use crate::events::format_quantity;
 use crate::requests::Outcome;
@@ -31,7 +30,13 @@ impl Mesh {
         if let Some(outcome) = self.get_request_outcome(key) {
             return outcome;
         }
-        let outcome = self.apply_action(&request.action, &request.actor, observer);
+        let first_id = self.changes.get_next_id();
+        let previous_sequence = self.events.last_sequence();
+        let outcome = self.apply_action(request, observer);
+        if let Some(message) = &request.message {
+            self.changes.set_message_from(first_id, message);
+            self.events.append_reason(previous_sequence, message);
+        }
         if outcome.is_err() && !matches!(request.action, Action::Refuse(_)) {
             return outcome;
         }
@@ -41,17 +46,17 @@ impl Mesh {
 
     fn apply_action(
         &mut self,
-        action: &Action,
-        actor: &SmolStr,
+        request: &Request,
         observer: &mut dyn Observer,
     ) -> Result<Option<ChangeId>, Refusal> {
+        let Request { action, actor, .. } = request;
         // An action that saves a change returns early, because saving writes the audit entry.
         let (change, message) = match action {
-            Action::ApplyPolicy(request) => {
-                return self.queue_rule_change(request, actor).map(Some);
+            Action::ApplyPolicy(change) => {
+                return self.queue_rule_change(change, request).map(Some);
             }
-            Action::Renumber(request) => {
-                return self.start_renumber(request, actor, observer).map(Some);
+            Action::Renumber(renumber) => {
+                return self.start_renumber(renumber, request, observer).map(Some);
             }
             Action::RotateKeys { selection, deadline } => {
                 return self.rotate_keys(selection, *deadline, actor, observer).map(Some);
@@ -95,7 +100,7 @@ impl Mesh {
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {
-                self.abort_change(*id, observer)?;
+                self.abort_change(*id, request, observer)?;
                 (Some(*id), format!("abort change {id}"))
             }
             Action::ApproveRetire(id) => {
@@ -150,14 +155,19 @@ impl Mesh {
         true
     }
 
-    fn abort_change(&mut self, id: ChangeId, observer: &mut dyn Observer) -> Result<(), Refusal> {
+    fn abort_change(
+        &mut self,
+        id: ChangeId,
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
         let change = self.changes.find_open(id)?;
         if change.is_aborting {
             return Ok(());
         }
         match change.kind {
             ChangeKind::Policy => self.abort_rule_change(id),
-            ChangeKind::Renumber => self.abort_renumber(observer),
+            ChangeKind::Renumber => self.abort_renumber(request, observer),
             ChangeKind::KeyRotation => self.abort_rotation(id, observer),
             ChangeKind::Revocation => Err(Refusal::conflict(format!(
                 "change {id} is a revocation, which cannot be undone"

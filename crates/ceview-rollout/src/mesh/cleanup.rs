@@ -22,6 +22,7 @@ impl Mesh {
         let unreferenced =
             self.common.members.iter_removed().filter(|node| self.is_unreferenced(node));
         for node_id in unreferenced.map(Node::id).collect::<Vec<NodeId>>() {
+            self.policies.delete_node(node_id);
             self.rotations.delete_node(node_id);
             self.common.delete_node(node_id);
         }

@@ -33,13 +33,17 @@ pub(super) fn normalize_identity(identity: &Identity) -> Result<Identity, Refusa
     Ok(identity)
 }
 
-pub(super) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
-    if tags.len() > MAX_TAG_COUNT {
+pub fn validate_tag_count(tag_count: usize) -> Result<(), Refusal> {
+    if tag_count > MAX_TAG_COUNT {
         return Err(Refusal::invalid(format!(
-            "{} tags exceed the limit of {MAX_TAG_COUNT}",
-            tags.len()
+            "{tag_count} tags exceed the limit of {MAX_TAG_COUNT}"
         )));
     }
+    Ok(())
+}
+
+pub(super) fn validate_attributes(tags: &[SmolStr], user: Option<&SmolStr>) -> Result<(), Refusal> {
+    validate_tag_count(tags.len())?;
     tags.iter().try_for_each(|tag| ceview_policy::validate_tag(tag)).map_err(Refusal::invalid)?;
     user.map_or(Ok(()), |user| ceview_policy::validate_user(user)).map_err(Refusal::invalid)
 }
@@ -81,9 +85,7 @@ impl Mesh {
     }
 
     fn list_named_nodes(&self) -> NamedNodes {
-        let queued = self.policies.queue().iter().filter_map(|queued| queued.policy.as_ref());
-        let rules =
-            queued.chain([self.policies.current()]).flat_map(|policy| policy.rules.as_slice());
+        let rules = self.policies.iter_saved_rules();
         let mut named = NamedNodes::default();
         for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
             match selector {

@@ -3,21 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId, Subject};
-use ceview_policy::{Policy, PolicyError};
+use ceview_model::{ChangeId, Identity, NodeId, RuleSet, Subject};
+use ceview_policy::{Policy, PolicyError, PolicyErrors};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
-use crate::{CompiledPolicy, Mesh, Refusal};
+use crate::{CompiledPolicy, Mesh, PolicyRequest, Refusal};
 
-fn to_invalid(error: impl std::fmt::Display) -> Refusal {
+fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
 }
 
 impl Mesh {
-    /// The text of a mesh that has no policy yet, which denies everything.
-    pub const INITIAL_POLICY_TEXT: &str = "{\n  \"grants\": [],\n}\n";
-
     /// Fails if `expected` is set and is not the newest saved rule change.
     pub fn check_if_match(&self, expected: Option<ChangeId>) -> Result<(), Refusal> {
         let (newest_id, _) = self.get_saved_policy();
@@ -38,15 +35,13 @@ impl Mesh {
         self.policies.get_saved()
     }
 
-    /// Iterates over the retained policy texts as they were saved, oldest first.
-    pub fn iter_policy_history(&self) -> impl DoubleEndedIterator<Item = (ChangeId, &Arc<str>)> {
-        self.policies.iter_history()
-    }
-
-    /// Rewrites the literals in `text` that earlier renumbers retired, for a rollback.
-    pub fn translate_retired_literals(&self, text: &str) -> Result<String, Refusal> {
-        let translate = |network| self.addresses.translate_retired(network);
-        ceview_policy::rewrite_networks(text, translate).map_err(to_invalid)
+    /// Returns the rules that the saved changes and then `request` leave.
+    pub fn build_rules_after(&self, request: &PolicyRequest) -> Arc<RuleSet> {
+        let policy = request.policy.as_ref().unwrap_or(self.get_saved_policy().1);
+        match &request.edit {
+            Some(edit) => policy.apply_edit(Arc::default(), &edit.rules).rules,
+            None => policy.rules.clone(),
+        }
     }
 
     /// Returns the new identity of each node that a queued change or `retags` would retag.
@@ -63,11 +58,7 @@ impl Mesh {
         &'a self,
         identities: &'a BTreeMap<NodeId, Arc<Identity>>,
     ) -> Vec<Subject<'a>> {
-        let subjects = self.common.members.iter().map(|node| Subject {
-            identity: identities.get(&node.id()).unwrap_or(&node.record.identity),
-            address: node.record.addresses.target(),
-        });
-        subjects.collect()
+        self.iter_nodes().map(|node| node.to_subject(identities)).collect()
     }
 
     /// Compiles `text` for [`Action::ApplyPolicy`](crate::Action::ApplyPolicy): translates its
@@ -86,21 +77,27 @@ impl Mesh {
         text: &str,
         retags: &[Identity],
     ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
-        let text = self.translate_for_saving(text)?;
-        let policy = Policy::parse(&text).map_err(to_invalid)?;
+        self.compile_translated_policy(&self.translate_for_saving(text)?, retags)
+    }
+
+    /// Compiles `text`, whose literals name the addresses that rules match now.
+    pub(super) fn compile_translated_policy(
+        &self,
+        text: &Arc<str>,
+        retags: &[Identity],
+    ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
         let identities = self.list_future_identities(retags)?;
-        if policy.needs_subjects() {
-            policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
-        }
+        let policy = Policy::parse_and_check(text, || self.list_subjects(&identities))
+            .map_err(to_invalid)?;
         let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current().address_version;
         let rules = Arc::new(policy.into_rules());
-        Ok((CompiledPolicy { text, rules, address_version }, warnings))
+        Ok((CompiledPolicy { text: text.clone(), rules, address_version }, warnings))
     }
 
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
-    pub fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
-        if self.policies.current().address_version == 0 {
+    fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
+        if self.policies.current().address_version == 0 || !ceview_policy::may_have_literals(text) {
             return Ok(text.into());
         }
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
@@ -110,14 +107,15 @@ impl Mesh {
             }
             _ => open_plan.map_or(Ok(network), |plan| plan.translate(network)),
         };
-        ceview_policy::rewrite_networks(text, translate).map(Arc::from).map_err(|error| match self
-            .translate_retired_literals(text)
-        {
-            Ok(translated) if translated != text => {
-                to_invalid(error).with_help(format!("apply the translated policy:\n{translated}"))
+        let describe_error = |errors| {
+            let translate = |network| self.addresses.translate_retired(network);
+            match ceview_policy::rewrite_networks(text, translate) {
+                Ok(translated) if translated != text => to_invalid(errors)
+                    .with_help(format!("apply the translated policy:\n{translated}")),
+                _ => to_invalid(errors),
             }
-            _ => to_invalid(error),
-        })
+        };
+        ceview_policy::rewrite_networks(text, translate).map(Arc::from).map_err(describe_error)
     }
 
     pub(super) fn resolve_retags(

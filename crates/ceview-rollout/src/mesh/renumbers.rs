@@ -1,16 +1,20 @@
 //! Starts and aborts a renumber, and publishes its steps.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
 use ceview_model::control::OldAddressUse;
 use ceview_model::{ChangeId, Generation, NodeId, Subject};
-use foldhash::HashMap;
 use ipnet::Ipv4Net;
-use smol_str::SmolStr;
 
 use crate::events::format_quantity;
 use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_reclassified_rules;
-use crate::{AddressPlan, ChangeKind, ClusterTime, Mesh, Observer, Refusal, RenumberRequest};
+use crate::{
+    AddressPlan, ChangeKind, ClusterTime, Mesh, Observer, PolicyEdit, PolicyVersion, Refusal,
+    RenumberRequest, Request,
+};
 
 impl Mesh {
     /// Returns the range of the mesh, which is the new one during a renumber.
@@ -52,11 +56,10 @@ impl Mesh {
     pub(super) fn start_renumber(
         &mut self,
         request: &RenumberRequest,
-        actor: &SmolStr,
+        origin: &Request,
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let plan = self.plan_renumber(request)?;
-        let policies = self.translate_policies(&plan)?;
         let description = match plan.is_within_range() {
             true => format!(
                 "move {} within {}",
@@ -65,21 +68,28 @@ impl Mesh {
             ),
             false => format!("renumber from {} to {}", plan.old_range, plan.new_range),
         };
-        let id = self.save_change(ChangeKind::Renumber, actor, description, request.deadline);
+        let policies =
+            self.translate_policies(&plan, self.changes.get_next_id(), &description, origin)?;
+        let id =
+            self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
         self.renumber = Some(Renumber::new(id, plan, request, &mut self.addresses, &self.common));
         let accept = self.publish_target_addresses(policies, observer);
         self.mark_started(id, accept);
         Ok(id)
     }
 
-    pub(super) fn abort_renumber(&mut self, observer: &mut dyn Observer) -> Result<(), Refusal> {
+    pub(super) fn abort_renumber(
+        &mut self,
+        origin: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
         let id = self.get_open_renumber().id();
         let Some(plan) = self.get_open_renumber().get_unretired_plan().map(AddressPlan::reverse)
         else {
             return Err(Refusal::conflict(format!("change {id} has retired the old addresses"))
                 .with_help("wait for it to complete, and renumber back"));
         };
-        let policies = self.translate_policies(&plan)?;
+        let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         renumber.start_reverting(plan, &self.common);
         self.publish_target_addresses(policies, observer);
@@ -122,11 +132,35 @@ impl Mesh {
         self.renumber.as_ref().expect("an open renumber has state")
     }
 
-    fn translate_policies(&self, plan: &AddressPlan) -> Result<PolicyStore, Refusal> {
-        let mut translations = HashMap::default();
-        self.policies.translate(|network| {
-            translations.entry(network).or_insert_with(|| plan.translate_exactly(network)).clone()
-        })
+    /// Returns the store with the translation of `origin` applied, as a version of change `id`.
+    fn translate_policies(
+        &self,
+        plan: &AddressPlan,
+        id: ChangeId,
+        description: &str,
+        origin: &Request,
+    ) -> Result<PolicyStore, Refusal> {
+        let edits: Cow<'_, [PolicyEdit]> = match &origin.translation {
+            _ if self.common.version.logs_whole_policies() => {
+                self.translate_as_version_2(plan)?.into()
+            }
+            Some(translation)
+                if translation.revision == self.policies.revision()
+                    && translation.is_valid_for(plan) =>
+            {
+                translation.edits.as_slice().into()
+            }
+            _ => {
+                let message = "the policy or the nodes changed while the renumber was prepared";
+                return Err(Refusal::conflict(message).with_help("submit it again"));
+            }
+        };
+        let version = PolicyVersion {
+            plan: Some(Arc::new(plan.clone())),
+            message: origin.message.clone(),
+            ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
+        };
+        self.policies.translate(&edits, version)
     }
 
     /// Changes target addresses and the rules that match them in one generation (R10).
@@ -147,7 +181,14 @@ impl Mesh {
                 let address = renumber.get_retargeted_addresses(&node.record).target();
                 (node.id(), previous, Subject { address, ..previous })
             });
-            draft_reclassified_rules(&mut draft, &previous_rules, rules, subjects);
+            let delta = previous_rules.diff(rules);
+            draft_reclassified_rules(
+                &mut draft,
+                self.common.version,
+                [&previous_rules, rules],
+                &delta,
+                subjects,
+            );
             self.prepeering.clear(self.now());
         }
         self.common.publish(draft, observer)

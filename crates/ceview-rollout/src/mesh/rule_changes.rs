@@ -1,29 +1,31 @@
 //! Queues rule changes, and starts and completes them in saved order (R6, R9).
 
-use ceview_model::{ChangeId, NodeId};
-use smol_str::SmolStr;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use ceview_model::{ChangeId, Identity, NodeId};
+
+use super::upgrade::to_edit;
 use crate::events::format_quantity;
 use crate::policy_store::QueuedRuleChange;
 use crate::rule_change::RuleChange;
-use crate::{ChangeKind, Gate, Mesh, Observer, OpenFlow, PolicyRequest, Refusal};
+use crate::{
+    ChangeKind, Gate, Mesh, Observer, OpenFlow, PolicyBasis, PolicyRequest, PolicyVersion, Refusal,
+    Request,
+};
 
 const MAX_QUEUE_LENGTH: usize = 512;
+/// One entry starts rule changes until they have visited this many rules and nodes (R23).
+const MAX_START_COST: usize = 250_000;
 
 impl Mesh {
     pub(super) fn queue_rule_change(
         &mut self,
         request: &PolicyRequest,
-        actor: &SmolStr,
+        origin: &Request,
     ) -> Result<ChangeId, Refusal> {
         self.check_if_match(request.if_match)?;
-        let address_version = self.policies.current().address_version;
-        if request.policy.as_ref().is_some_and(|policy| policy.address_version != address_version) {
-            return Err(Refusal::conflict(
-                "a renumber changed the addresses while the policy was checked",
-            )
-            .with_help("submit it again"));
-        }
+        self.check_address_version(request)?;
         if self.policies.queue().len() >= MAX_QUEUE_LENGTH && !request.is_overlapping {
             let message = format!("{MAX_QUEUE_LENGTH} rule changes are already queued");
             return Err(
@@ -31,20 +33,55 @@ impl Mesh {
             );
         }
         let retags = self.resolve_retags(&request.retags)?;
-        let description = describe_request(request);
-        let id = self.save_change(ChangeKind::Policy, actor, description, request.deadline);
-        let (policy, is_overlapping) = (request.policy.clone(), request.is_overlapping);
-        self.policies.enqueue(QueuedRuleChange {
-            id,
-            policy,
-            retags: retags.into(),
-            is_overlapping,
+        request.basis.map(|basis| self.check_basis(basis, &retags)).transpose()?;
+        let whole = request.policy.as_ref();
+        let edit = request.edit.clone().or_else(|| Some(to_edit(&self.policies, whole?)));
+        let texts = self.policies.patch_texts(edit.as_ref())?;
+        let rules = edit.map(|edit| edit.rules);
+        let saved_count = self.get_saved_policy().1.rules.as_slice().len();
+        let rule_count = rules.as_ref().map(|it| saved_count + it.added.len() - it.removed.len());
+        let (actor, description) = (&origin.actor, describe_request(request, rule_count));
+        let id = self.save_change(ChangeKind::Policy, actor, description.clone(), request.deadline);
+        if let Some(policy) = whole.filter(|_| self.common.version.logs_whole_policies()) {
+            self.text_history_v2.insert(id, policy.text.clone());
+        }
+        let version = Arc::new(PolicyVersion {
+            message: origin.message.clone(),
+            ..PolicyVersion::new(id, ChangeKind::Policy, actor, &description, &self.common)
         });
+        let (retags, is_overlapping) = (retags.into(), request.is_overlapping);
+        self.policies
+            .enqueue(QueuedRuleChange { id, rules, retags, is_overlapping, version }, texts);
         Ok(id)
     }
 
+    pub(super) fn check_address_version(&self, request: &PolicyRequest) -> Result<(), Refusal> {
+        let address_version = self.policies.current().address_version;
+        if request.policy.as_ref().is_none_or(|policy| policy.address_version == address_version) {
+            return Ok(());
+        }
+        let message = "a renumber changed the addresses while the policy was checked";
+        Err(Refusal::conflict(message).with_help("submit it again"))
+    }
+
+    fn check_basis(
+        &self,
+        basis: PolicyBasis,
+        retags: &[(NodeId, Arc<Identity>)],
+    ) -> Result<(), Refusal> {
+        let origins = BTreeSet::from_iter(retags.iter().map(|it| self.policies.get_origin(it.0)));
+        let later = self.iter_rule_changes_after(basis.newest_id);
+        let mut retagged = later.flat_map(|entry| self.policies.iter_retagged(entry.version));
+        if basis.revision == self.policies.revision() && !retagged.any(|it| origins.contains(&it)) {
+            return Ok(());
+        }
+        let message =
+            "another change to the same rules or tags was saved while this one was checked";
+        Err(Refusal::conflict(message).with_help("submit it again"))
+    }
+
     pub(super) fn abort_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
-        if !self.policies.remove_queued(id) {
+        if !self.policies.abort_queued(id, &self.common.members) {
             return Err(Refusal::conflict(format!("change {id} has already reached nodes"))
                 .with_help("`ceview policy rollback ID` submits an earlier policy again"));
         }
@@ -54,15 +91,20 @@ impl Mesh {
     }
 
     pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
+        let mut cost = 0;
         loop {
             if !self.policies.queue().is_empty() || self.rule_changes.is_search_due(&self.common) {
                 self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
             }
             self.settle_rule_changes();
-            if !self.may_start_rule_change() {
+            if !self.may_start_rule_change() || cost >= MAX_START_COST {
                 return;
             }
             self.start_rule_change(observer);
+            if !self.common.version.has_unbounded_rule_changes() {
+                cost += self.policies.current().rules.as_slice().len()
+                    + self.common.members.by_name().len();
+            }
         }
     }
 
@@ -101,7 +143,8 @@ impl Mesh {
 
     fn start_rule_change(&mut self, observer: &mut dyn Observer) {
         let previous_rules = self.policies.current().rules.clone();
-        let queued = self.policies.start_next().expect("a rule change is queued");
+        let queued =
+            self.policies.start_next(&self.common.members).expect("a rule change is queued");
         let rules = &self.policies.current().rules;
         let (draft, affects_peerings) =
             self.rule_changes.draft_start(&queued, previous_rules, rules, &self.common);
@@ -124,10 +167,11 @@ impl Mesh {
     }
 }
 
-fn describe_request(request: &PolicyRequest) -> String {
-    let policy = request.policy.as_ref();
-    let rule_count = policy.map(|it| format_quantity(it.rules.as_slice().len(), "rule"));
-    let rules = rule_count.map(|count| format!("apply a policy of {count}"));
+fn describe_request(request: &PolicyRequest, rule_count: Option<usize>) -> String {
+    let rules = rule_count.map(|count| match request.restored_id {
+        Some(id) => format!("roll back to change {id}"),
+        None => format!("apply a policy of {}", format_quantity(count, "rule")),
+    });
     let retags = match request.retags.as_slice() {
         [] => None,
         [identity] => {

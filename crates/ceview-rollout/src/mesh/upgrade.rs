@@ -1,6 +1,8 @@
 //! Everything that only state version 2, that of release 0.1.0, needs: its layout, the behavior in
 //! which it differs, and the upgrade from it. The next release can delete this module.
 
+mod policies;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +14,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use self::policies::PolicyStoreV2;
+pub(super) use self::policies::{TextHistoryV2, to_edit};
 use crate::address_pool::AddressPool;
 use crate::change::{ChangeLog, Enforcements};
 use crate::clock::Clock;
@@ -34,6 +38,17 @@ use crate::{
 
 /// Each predicate names one way in which version 2 behaves differently.
 impl FormatVersion {
+    /// An entry carries the whole policy, and a renumber parses the saved ones inside `apply`.
+    pub(crate) fn logs_whole_policies(self) -> bool {
+        self == Self::V2
+    }
+
+    /// Each node gets one merged rule edit (`rule_change/merged_edits.rs`), and one entry starts
+    /// every queued rule change that may start.
+    pub(crate) fn has_unbounded_rule_changes(self) -> bool {
+        self == Self::V2
+    }
+
     /// A connected node whose lease has expired counts as reachable until it is cut off.
     pub(crate) fn keeps_expired_lease_reachable(self) -> bool {
         self == Self::V2
@@ -54,6 +69,8 @@ impl Mesh {
             return false;
         }
         self.common.version = FormatVersion::V3;
+        self.policies = PolicyStoreV2::new(self).into_store(self);
+        self.text_history_v2 = TextHistoryV2::default();
         self.common.members.expire_reachable(self.now());
         true
     }
@@ -75,7 +92,7 @@ pub(super) struct MeshV2 {
     key_index: KeyIndex,
     reachable: RoaringBitmap,
     addresses: AddressPool,
-    policies: PolicyStore,
+    policies: PolicyStoreV2,
     history: History,
     endpoints_version: u64,
     dropped_peerings: DroppedPeerings,
@@ -171,6 +188,7 @@ impl NodeV2 {
 impl From<&Mesh> for MeshV2 {
     fn from(mesh: &Mesh) -> Self {
         let nodes = mesh.common.members.iter_all().map(|node| NodeV2::new(mesh, node)).collect();
+        let policies = PolicyStoreV2::new(mesh);
         let mesh = mesh.clone();
         let Common { clock, settings, members, peerings, generations, .. } = mesh.common;
         let (revocations, revoked_peers) = mesh.revocations.into_parts();
@@ -191,7 +209,7 @@ impl From<&Mesh> for MeshV2 {
             cluster: mesh.cluster,
             tokens: mesh.tokens,
             addresses: mesh.addresses,
-            policies: mesh.policies,
+            policies,
             prepeering: mesh.prepeering,
             changes: mesh.changes,
             rule_changes: mesh.rule_changes,
@@ -247,14 +265,15 @@ impl TryFrom<MeshV2> for Mesh {
             generations: GenerationLog::from_parts(stored.history, backlogs),
         };
         let keys = KeyTable::from_parts(keys, stored.key_index);
-        Ok(Self {
+        let mut mesh = Self {
             common,
             rotations: Rotations::from_parts(keys, stored.rotations),
             revocations: Revocations::from_parts(stored.revocations, stored.revoked_peers),
             cluster: stored.cluster,
             tokens: stored.tokens,
             addresses: stored.addresses,
-            policies: stored.policies,
+            policies: PolicyStore::default(),
+            text_history_v2: stored.policies.history.clone(),
             prepeering: stored.prepeering,
             changes: stored.changes,
             rule_changes: stored.rule_changes,
@@ -265,6 +284,8 @@ impl TryFrom<MeshV2> for Mesh {
             next_sweep_at: stored.next_sweep_at,
             enforcements: stored.enforcements,
             token_cleanup: stored.token_cleanup,
-        })
+        };
+        mesh.policies = stored.policies.into_store(&mesh);
+        Ok(mesh)
     }
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Subject};
+use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet};
 
-use crate::classes::{Classifier, RuleIndex};
+use super::merged_edits;
+use super::rule_edits::{self, Reclassified};
+use crate::FormatVersion;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::membership::Membership;
@@ -34,57 +36,37 @@ pub(super) fn draft_retags<'a>(
     identities
 }
 
-/// Sends each class of nodes the part of `delta` that involves it.
+/// Sends each active node, unless it `is_retagged`, the part of `delta` that involves it.
 pub(super) fn draft_rule_edits(
     draft: &mut Draft,
     delta: &RuleDelta,
     common: &Common,
     is_retagged: impl Fn(NodeId) -> bool,
 ) {
-    let mut classifier = Classifier::new(delta.removed.iter().chain(&delta.added));
-    let mut members: Vec<Vec<NodeId>> = Vec::new();
+    if delta.is_empty() {
+        return;
+    }
     let nodes = common.members.iter().filter(|node| node.is_active() && !is_retagged(node.id()));
     let (node_ids, subjects): (Vec<_>, Vec<_>) =
         nodes.map(|node| (node.id(), node.record.as_subject())).unzip();
-    for (node_id, class) in node_ids.into_iter().zip(classifier.classify_all(&subjects)) {
-        members.resize_with(members.len().max(class as usize + 1), Vec::new);
-        members[class as usize].push(node_id);
-    }
-    let (removed, added) = (RuleIndex::new(&delta.removed), RuleIndex::new(&delta.added));
-    for (class, node_ids) in (0..).zip(members) {
-        let delta = RuleDelta {
-            removed: removed.list_rules(classifier.iter_selectors(class)),
-            added: added.list_rules(classifier.iter_selectors(class)),
-        };
-        if !delta.is_empty() {
-            draft.send_shared(node_ids, Operation::EditRules(Arc::new(delta)));
-        }
+    match common.version.has_unbounded_rule_changes() {
+        true => merged_edits::draft_rule_edits(draft, delta, node_ids, &subjects),
+        false => rule_edits::draft_rule_edits(draft, delta, node_ids, &subjects),
     }
 }
 
-/// Sends new rules to nodes whose own attributes changed along with the policy.
-/// `subjects` has each such node as `previous_rules` saw it, and as `rules` see it.
+/// Sends new rules to `nodes`, whose own attributes change as `delta` leads from the first of
+/// `rule_sets` to the second.
 pub(crate) fn draft_reclassified_rules<'a>(
     draft: &mut Draft,
-    previous_rules: &RuleSet,
-    rules: &RuleSet,
-    subjects: impl Iterator<Item = (NodeId, Subject<'a>, Subject<'a>)>,
+    version: FormatVersion,
+    rule_sets: [&RuleSet; 2],
+    delta: &RuleDelta,
+    nodes: impl Iterator<Item = Reclassified<'a>>,
 ) {
-    let (previous_rules, rules) = (previous_rules.as_slice(), rules.as_slice());
-    let mut classifier = Classifier::new(previous_rules.iter().chain(rules));
-    let mut members: BTreeMap<(u32, u32), Vec<NodeId>> = BTreeMap::new();
-    for (node_id, previous, subject) in subjects {
-        let classes = (classifier.classify(previous), classifier.classify(subject));
-        members.entry(classes).or_default().push(node_id);
-    }
-    let (previous_index, index) = (RuleIndex::new(previous_rules), RuleIndex::new(rules));
-    for ((previous_class, class), node_ids) in members {
-        let previous =
-            RuleSet::from(previous_index.list_rules(classifier.iter_selectors(previous_class)));
-        let delta = previous.diff(&index.list_rules(classifier.iter_selectors(class)).into());
-        if !delta.is_empty() {
-            draft.send_shared(node_ids, Operation::EditRules(Arc::new(delta)));
-        }
+    match version.has_unbounded_rule_changes() {
+        true => merged_edits::draft_reclassified_rules(draft, rule_sets, nodes),
+        false => rule_edits::draft_reclassified_rules(draft, rule_sets, delta, nodes),
     }
 }
 

@@ -87,7 +87,14 @@ impl Fleet {
         idempotency_key: u128,
         action: Action,
     ) -> Result<Option<ChangeId>, Refusal> {
-        let request = Request { idempotency_key, actor: "test".into(), action };
+        let request = Request::new(idempotency_key, "test", action);
+        match self.mesh.get_request_outcome(idempotency_key) {
+            Some(_) => self.propose(request),
+            None => self.propose(self.mesh.prepare_request(request)?),
+        }
+    }
+
+    pub fn propose(&mut self, request: Request) -> Result<Option<ChangeId>, Refusal> {
         let Reply::Operated(outcome) = self.apply(Command::Operate(Box::new(request))) else {
             unreachable!()
         };

@@ -5,6 +5,7 @@ mod enforcement;
 mod enrollment;
 mod fleet;
 mod peering;
+mod policy_store;
 mod renumber;
 mod revocation;
 mod rotation;

@@ -9,7 +9,7 @@ use crate::fleet::{Fleet, render_policy};
 
 const SETTLE: Duration = Duration::from_secs(3);
 
-fn make_request(range: &str, moves: &[(&str, &str)]) -> RenumberRequest {
+pub fn make_request(range: &str, moves: &[(&str, &str)]) -> RenumberRequest {
     RenumberRequest {
         range: range.parse().unwrap(),
         explicit_addresses: moves

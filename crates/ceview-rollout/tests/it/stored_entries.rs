@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
+use ceview_model::encoding::Encoding;
 use ceview_model::{ChangeId, Endpoints, Generation, Identity, NodeId};
 use ceview_rollout::*;
 
@@ -106,9 +107,7 @@ fn list_entries() -> Vec<Entry> {
         Command::Reports { replica: ReplicaId(1), sequence: 2, reports },
         Command::Enroll(vec![enrollment]),
     ];
-    let to_command = |action| {
-        Command::Operate(Request { idempotency_key: 3, actor: "ada".into(), action }.into())
-    };
+    let to_command = |action| Command::Operate(Request::new(3, "ada", action).into());
     let commands = commands.into_iter().chain(list_actions().into_iter().map(to_command));
     let stamp = Stamp { clock_id: 1, monotonic_ms: 2, unix_ms: 3 };
     commands.map(|command| Entry { stamp, command }).collect()
@@ -125,8 +124,8 @@ fn the_upgrade_action_keeps_its_encoding() {
 fn the_version_1_entries_decode_to_the_same_commands() {
     let expected = list_entries();
     if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        std::fs::write(SAMPLE_PATH, postcard::to_vec(&expected).unwrap()).unwrap();
+        std::fs::write(SAMPLE_PATH, Encoding::V1.encode(&expected)).unwrap();
     }
     let sample = std::fs::read(SAMPLE_PATH).unwrap();
-    assert_eq!(postcard::from_bytes::<Vec<Entry>>(&sample).unwrap(), expected);
+    assert_eq!(Encoding::V1.decode::<Vec<Entry>>(&sample).unwrap(), expected);
 }

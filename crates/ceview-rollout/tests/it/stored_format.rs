@@ -99,11 +99,7 @@ fn an_upgrade_keeps_the_history_and_depends_only_on_stored_state() {
         let [first, second] = [replayed, Mesh::decode(expected).unwrap()].map(|mut mesh| {
             let (head, stamp) = (mesh.head(), entries.last().unwrap().stamp);
             for idempotency_key in [u128::MAX, u128::MAX - 1] {
-                let request = Request {
-                    idempotency_key,
-                    actor: "test".into(),
-                    action: Action::UpgradeToVersion3,
-                };
+                let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion3);
                 mesh.apply(&Entry { stamp, command: Command::Operate(Box::new(request)) }, &mut ());
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
             }

@@ -5,20 +5,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ceview_api::{
-    DiffQuery, ExplainQuery, Explanation, FlowDiff, Operation, PolicyRequest, PolicyVersion,
-    RollbackRequest,
+    DiffQuery, ExplainQuery, Explanation, FlowDiff, Operation, PolicyRequest, PolicyState,
+    PolicyVersion, RollbackRequest,
 };
 use ceview_policy::Policy;
 use serde_json::json;
 
 use crate::exit::Failure;
-use crate::operator::change_text::{format_state, join_sections};
+use crate::operator::change_text::join_sections;
 use crate::operator::format::{
     format_columns, format_list, format_quantity, format_table, format_time, indent,
 };
 use crate::operator::input::{read_csv, read_inventory_rows, read_policy};
+use crate::operator::policy_cache::PolicyCache;
 use crate::operator::preview_text::render_flow_diff;
-use crate::operator::submit::{RuleChangeArguments, fetch_preview, submit_change};
+use crate::operator::submit::{RuleChangeArguments, SubmitArguments, fetch_preview, submit_change};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_bytes, print_result, warn};
 
@@ -31,6 +32,9 @@ pub enum Arguments {
         /// Also give nodes the tags and users in this CSV, in the same generation
         #[arg(long, value_name = "CSV")]
         inventory: Option<PathBuf>,
+        /// Overwrite what other operators have changed since you last read or applied the policy
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         change: RuleChangeArguments,
     },
@@ -39,7 +43,7 @@ pub enum Arguments {
         /// The rule change that saved it
         id: Option<u64>,
     },
-    /// Submit an earlier policy again; tags stay as they are
+    /// Restore the text and tags of an earlier version
     Rollback {
         /// The rule change that saved it
         id: u64,
@@ -73,7 +77,7 @@ pub enum Arguments {
         #[arg(long, value_name = "ID")]
         to: Option<u64>,
     },
-    /// List the policies that can be rolled back to, newest first
+    /// List the versions of the policy, newest first
     History {
         #[arg(long, default_value_t = 50)]
         limit: usize,
@@ -82,15 +86,20 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Apply { file, inventory, change } => {
+        Arguments::Apply { file, inventory, force, change } => {
             let inventory =
                 inventory.as_deref().map(read_inventory_rows).transpose()?.unwrap_or_default();
             let request = PolicyRequest {
                 text: read_policy(&file)?,
                 inventory,
+
                 options: change.to_options(),
             };
-            submit_change(options, &Operation::ApplyPolicy(request), change.submit)
+            submit_change(
+                options,
+                &Operation::ApplyPolicy(request),
+                SubmitArguments { is_forced: force, ..change.submit },
+            )
         }
         Arguments::Get { id } => print_policy(options, id),
         Arguments::Rollback { id, change } => {
@@ -133,8 +142,21 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
 fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> {
     let policy = options.run_with_client(async |client| match id {
         Some(id) => Ok(client.get_policy_version(id).await?),
-        None => Ok(client.get_policy().await?),
+        None => {
+            let cache = PolicyCache::load(options, client);
+            let policy = client.get_policy().await?;
+            if cache.is_none_or(|cache| cache.save(client).is_err()) {
+                let id = policy.id;
+                note(&format!(
+                    "cannot record this read beside the configuration; apply with --if-match {id}"
+                ));
+            }
+            Ok(policy)
+        }
     })?;
+    if let Some(state @ (PolicyState::Queued | PolicyState::Aborted)) = policy.state {
+        warn(&format!("change {} is {state}, and not in force", policy.id));
+    }
     if !options.json && !std::io::stdout().is_terminal() {
         return print_bytes(policy.text.as_bytes());
     }
@@ -146,7 +168,10 @@ fn print_policy(options: &GlobalOptions, id: Option<u64>) -> anyhow::Result<()> 
 
 fn preview_text(options: &GlobalOptions, text: String) -> anyhow::Result<ceview_api::Preview> {
     let operation = Operation::ApplyPolicy(PolicyRequest { text, ..PolicyRequest::default() });
-    options.run_with_client(async |client| fetch_preview(client, &operation).await)
+    options.run_with_client(async |client| {
+        PolicyCache::load(options, client);
+        fetch_preview(client, &operation).await
+    })
 }
 
 fn check_policy(
@@ -156,33 +181,33 @@ fn check_policy(
 ) -> anyhow::Result<()> {
     let text = read_policy(file)?;
     let name_file = || format!("{file:?}");
-    let policy = Policy::parse(&text).with_context(name_file)?;
-    let print_warnings = || policy.warnings().iter().for_each(|warning| warn(&warning.to_string()));
-    let checked_against = match (inventory, options.get_config_path()) {
-        (Some(path), _) => {
-            let inventory = read_csv(path, ceview_policy::read_inventory)?;
-            print_warnings();
-            policy.check(&inventory.list_subjects()).with_context(name_file)?;
-            "the inventory"
-        }
-        (None, Ok(_)) => {
-            preview_text(options, text).with_context(name_file)?;
-            "the cluster's nodes"
-        }
-        (None, Err(_)) if policy.needs_subjects() => {
+    let inventory =
+        inventory.map(|path| read_csv(path, ceview_policy::read_inventory)).transpose()?;
+    // The cluster goes first, because it reports unknown node names together with other errors.
+    let has_cluster = inventory.is_none() && options.get_config_path().is_ok();
+    if has_cluster {
+        preview_text(options, text.clone()).with_context(name_file)?;
+    }
+    let policy = match &inventory {
+        Some(inventory) => Policy::parse_and_check(&text, || inventory.list_subjects()),
+        None => Policy::parse(&text),
+    };
+    let policy = policy.with_context(name_file)?;
+    let warnings: Vec<_> = policy.warnings().iter().map(ToString::to_string).collect();
+    warnings.iter().filter(|_| !has_cluster).for_each(|warning| warn(warning));
+    let checked_against = match inventory {
+        Some(_) => "the inventory",
+        None if has_cluster => "the cluster's nodes",
+        None if policy.needs_subjects() => {
             let message =
                 format!("{file:?} has tests or node names, which need nodes to be checked against");
             return Err(Failure::usage(message)
                 .with_help("give --inventory CSV, or --config")
                 .into());
         }
-        (None, Err(_)) => {
-            print_warnings();
-            "no nodes"
-        }
+        None => "no nodes",
     };
     let rule_count = policy.rules().as_slice().len() as u64;
-    let warnings: Vec<_> = policy.warnings().iter().map(ToString::to_string).collect();
     print_result(options.json, &json!({ "rule_count": rule_count, "warnings": warnings }), |_| {
         format!("valid: {}, checked against {checked_against}", format_quantity(rule_count, "rule"))
     })
@@ -210,15 +235,16 @@ fn render_diff(from: &str, to: &str, text_diff: &str, flows: &FlowDiff) -> Strin
 }
 
 fn render_history(versions: &[PolicyVersion]) -> String {
-    let to_row = |PolicyVersion { id, change, .. }: &PolicyVersion| {
-        let change = change.as_ref();
+    let to_row = |version: &PolicyVersion| {
         [
-            id.to_string(),
-            format_list(change.map(format_state)),
-            format_list(change.map(|change| format_time(change.saved_unix_ms))),
-            format_list(change.map(|change| &change.actor)),
-            format_list(change.map(|change| &change.description)),
+            version.id.to_string(),
+            version.state.to_string(),
+            format_time(version.saved_unix_ms),
+            version.actor.clone(),
+            version.description.clone(),
+            format_list(version.message.as_ref().and_then(|message| message.lines().next())),
         ]
     };
-    format_table(["ID", "STATE", "SAVED", "BY", "DESCRIPTION"], versions.iter().map(to_row))
+    let header = ["ID", "STATE", "SAVED", "BY", "DESCRIPTION", "MESSAGE"];
+    format_table(header, versions.iter().map(to_row))
 }

@@ -3,6 +3,7 @@
 pub mod change_text;
 pub mod format;
 pub mod input;
+pub mod policy_cache;
 pub mod preview_text;
 pub mod submit;
 pub mod wait;

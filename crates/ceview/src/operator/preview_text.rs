@@ -39,12 +39,16 @@ pub fn render_preview(preview: &Preview) -> String {
 }
 
 pub fn render_flow_diff(diff: &FlowDiff) -> String {
-    if diff.opened_count + diff.closed_count == 0 {
+    if diff.opened_count + diff.closed_count == 0 && !diff.is_incomplete {
         return "No flow between today's nodes opens or closes.\n".into();
     }
     join_sections([
         render_flow_changes("Opens", &diff.opened, diff.opened_count),
         render_flow_changes("Closes", &diff.closed, diff.closed_count),
+        match diff.is_incomplete {
+            true => "The comparison reached its work limit. More flows may open or close.\n".into(),
+            false => String::new(),
+        },
     ])
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ceview_api::{Client, ClientError, Operation, Outcome, RuleChangeOptions};
 
 use super::change_text::render_headline;
+use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::wait::{Milestone, wait_and_print};
 use crate::options::GlobalOptions;
@@ -17,8 +18,14 @@ pub struct DryRunArguments {
     pub dry_run: bool,
 }
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SubmitArguments {
+    /// The reason, which is kept with the change and in the audit log
+    #[arg(long, short, value_name = "TEXT")]
+    pub message: Option<String>,
+    /// Only `policy apply` has the flag.
+    #[arg(skip)]
+    pub is_forced: bool,
     #[command(flatten)]
     pub preview: DryRunArguments,
     /// Return once the change is in this state or a later one
@@ -36,7 +43,7 @@ pub struct DeadlineArguments {
     pub deadline: Option<Duration>,
 }
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct RuleChangeArguments {
     /// Refuse unless this is the newest saved rule change; 0 stands for none
     #[arg(long, value_name = "ID")]
@@ -51,7 +58,7 @@ pub struct RuleChangeArguments {
 }
 
 impl RuleChangeArguments {
-    pub fn to_options(self) -> RuleChangeOptions {
+    pub fn to_options(&self) -> RuleChangeOptions {
         RuleChangeOptions {
             if_match: self.if_match,
             overlap: self.overlap,
@@ -67,10 +74,16 @@ pub fn submit_change(
     arguments: SubmitArguments,
 ) -> anyhow::Result<()> {
     options.run_with_client(async |client| {
+        let client =
+            &client.clone().with_message(arguments.message).with_force(arguments.is_forced);
+        let has_text = matches!(operation, Operation::ApplyPolicy(_));
+        let cache = has_text.then(|| PolicyCache::load(options, client)).flatten();
         if arguments.preview.dry_run {
             return print_preview(options, client, operation).await;
         }
         let outcome = report_warnings(client.submit(operation).await?);
+        // The cluster records this change as seen, so a stale cache only costs a longer request.
+        let _ = cache.map(|cache| cache.save(client));
         let change =
             outcome.change.ok_or_else(|| ClientError::Response("it names no change".into()))?;
         if arguments.wait == Milestone::Saved {

@@ -1,0 +1,129 @@
+//! Reads the versions of the policy: their texts, states and differences.
+
+use ceview_api::{
+    DiffQuery, Page, PageQuery, PolicyDiff, PolicyState, PolicyText, PolicyVersion, ReadQuery,
+};
+use ceview_model::ChangeId;
+use ceview_rollout::{Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
+use utoipa_axum::routes;
+
+use super::context::{JsonResult, Routes};
+use super::convert::{to_change, to_change_kind};
+use super::extract::{Path, Query};
+use super::paging::{Order, build_page};
+use super::policy_queries::{diff_flows, diff_texts, iter_unrevoked_nodes, parse_saved_policy};
+use super::reader::Reader;
+
+pub fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_policy))
+        .routes(routes!(list_policy_versions))
+        .routes(routes!(get_policy_version))
+        .routes(routes!(diff_policies))
+}
+
+/// Get the newest saved policy
+#[utoipa::path(get, path = "/v1/policy", tag = "policy", params(ReadQuery), responses((status = OK, body = PolicyText)))]
+async fn get_policy(reader: Reader) -> JsonResult<PolicyText> {
+    let read = |mesh: &Mesh| {
+        let (id, policy) = mesh.get_saved_policy();
+        let is_queued =
+            mesh.iter_policy_versions().next().is_some_and(|it| it.state == VersionState::Queued);
+        let state = Some(if is_queued { PolicyState::Queued } else { PolicyState::InForce });
+        Ok(PolicyText { id: id.0, state, text: policy.text.to_string() })
+    };
+    reader.scan_to_json(read).await
+}
+
+/// List the retained versions, newest first: rule changes, and renumbers that rewrote the text
+#[utoipa::path(get, path = "/v1/policy/versions", tag = "policy", params(PageQuery, ReadQuery),
+    responses((status = OK, body = Page<PolicyVersion>)))]
+async fn list_policy_versions(
+    reader: Reader,
+    Query(paging): Query<PageQuery>,
+) -> JsonResult<Page<PolicyVersion>> {
+    let read = move |mesh: &Mesh| {
+        let entries = mesh.iter_policy_versions().map(|entry| (entry.position, entry));
+        build_page(
+            &paging,
+            Order::Descending,
+            entries,
+            |VersionEntry { state, version, .. }| PolicyVersion {
+                id: version.id.0,
+                kind: to_change_kind(version.kind),
+                state: to_policy_state(state),
+                actor: version.actor.to_string(),
+                description: version.description.clone(),
+                message: version.message.as_deref().map(String::from),
+                saved_unix_ms: version.saved_unix_ms,
+                byte_count: version.byte_count,
+                change: mesh.get_change(version.id).ok().map(|change| to_change(mesh, change)),
+            },
+        )
+    };
+    reader.scan_to_json(read).await
+}
+
+/// Get the text of one version
+#[utoipa::path(get, path = "/v1/policy/versions/{id}", tag = "policy", params(("id" = u64, Path), ReadQuery),
+    responses((status = OK, body = PolicyText)))]
+async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<PolicyText> {
+    let read = move |mesh: &Mesh| {
+        let text = mesh.get_policy_after(id)?.text.to_string();
+        let state = match mesh.find_policy_version(id) {
+            Ok(entry) => entry.state,
+            Err(_) if mesh.iter_policy_versions().any(|it| it.state == VersionState::InForce) => {
+                VersionState::Superseded
+            }
+            Err(_) => VersionState::InForce,
+        };
+        Ok(PolicyText { id: id.0, state: Some(to_policy_state(state)), text })
+    };
+    reader.scan_to_json(read).await
+}
+
+/// Compare two versions, each with the tags and addresses of its time
+#[utoipa::path(get, path = "/v1/policy/diff", tag = "policy", params(DiffQuery, ReadQuery),
+    responses((status = OK, body = PolicyDiff)))]
+async fn diff_policies(reader: Reader, Query(query): Query<DiffQuery>) -> JsonResult<PolicyDiff> {
+    reader.scan_to_json(move |mesh| build_diff(mesh, query)).await
+}
+
+fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
+    let to = query.to.map_or_else(|| find_version_before(mesh, u64::MAX), ChangeId);
+    let new = mesh.get_policy_after(to)?;
+    let (from, old) = match (query.from, mesh.find_policy_version(to)) {
+        (None, Ok(entry)) => {
+            (find_version_before(mesh, entry.position), mesh.get_policy_before(entry))
+        }
+        (from, _) => {
+            let from = from.map_or(to, ChangeId);
+            (from, mesh.get_policy_after(from)?)
+        }
+    };
+    let compile = |snapshot: &PolicySnapshot<'_>| match mesh.get_current_policy() {
+        current if current.text == snapshot.text => Ok(current.rules.clone()),
+        _ => parse_saved_policy(&snapshot.text).map(|policy| policy.into_rules().into()),
+    };
+    let [old_subjects, new_subjects] = [&old, &new].map(|snapshot| {
+        Vec::from_iter(iter_unrevoked_nodes(mesh).map(|node| snapshot.get_subject(node)))
+    });
+    let flows = diff_flows((&*compile(&old)?, &old_subjects), (&*compile(&new)?, &new_subjects));
+    Ok(PolicyDiff { from: from.0, to: to.0, text_diff: diff_texts(&old.text, &new.text), flows })
+}
+
+/// Returns the newest version before `position` that was not aborted, or the initial one.
+fn find_version_before(mesh: &Mesh, position: u64) -> ChangeId {
+    let mut entries = mesh.iter_policy_versions();
+    let entry = entries.find(|it| it.position < position && it.state != VersionState::Aborted);
+    entry.map_or(ChangeId(0), |entry| entry.version.id)
+}
+
+fn to_policy_state(state: VersionState) -> PolicyState {
+    match state {
+        VersionState::Queued => PolicyState::Queued,
+        VersionState::InForce => PolicyState::InForce,
+        VersionState::Superseded => PolicyState::Superseded,
+        VersionState::Aborted => PolicyState::Aborted,
+    }
+}

@@ -1,0 +1,221 @@
+//! Reads earlier versions of the policy, and plans a rollback to one (R22).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, Identity, NodeId, Selector, Subject};
+use ceview_policy::Policy;
+
+use crate::policy_store::{INITIAL_POLICY_TEXT, TextId};
+use crate::{
+    AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
+    VersionEntry, VersionState,
+};
+
+const HISTORY_HELP: &str = "`ceview policy history` prints the IDs";
+
+/// The policy text, and the nodes' tags and addresses, at one point in the history.
+pub struct PolicySnapshot<'a> {
+    pub text: Arc<str>,
+    mesh: &'a Mesh,
+    /// By origin. The other nodes have their current identities.
+    identities: BTreeMap<NodeId, &'a Arc<Identity>>,
+    /// The renumbers since, oldest first.
+    plans: Vec<&'a AddressPlan>,
+}
+
+impl<'a> PolicySnapshot<'a> {
+    /// Returns `node` as the rules of [`Self::text`] saw it.
+    pub fn get_subject(&self, node: &'a Node) -> Subject<'a> {
+        let identity = self.identities.get(&self.mesh.policies.get_origin(node.id()));
+        let address = node.record.addresses.target();
+        Subject {
+            identity: identity.copied().unwrap_or(&node.record.identity),
+            address: self.plans.iter().rfold(address, |address, plan| plan.trace_back(address)),
+        }
+    }
+}
+
+impl Mesh {
+    /// Iterates over the retained versions, newest first. An aborted renumber appears once, with
+    /// the edit of its abort.
+    pub fn iter_policy_versions(&self) -> impl Iterator<Item = VersionEntry<'_>> {
+        let mut renumber_id = None;
+        self.policies.iter_versions().filter(move |VersionEntry { version, .. }| {
+            version.kind == ChangeKind::Policy
+                || renumber_id.replace(version.id) != Some(version.id)
+        })
+    }
+
+    pub fn find_policy_version(&self, id: ChangeId) -> Result<VersionEntry<'_>, Refusal> {
+        self.iter_policy_versions().find(|entry| entry.version.id == id).ok_or_else(|| {
+            let refusal = match self.get_change(id) {
+                Ok(Change { kind, .. }) if *kind != ChangeKind::Policy => {
+                    Refusal::invalid(format!("change {id} is a {kind}, not a rule change"))
+                }
+                Err(refusal) if id > self.get_saved_policy().0 => refusal,
+                _ => Refusal::not_found(format!("no policy is retained for change {id}")),
+            };
+            refusal.with_help(HISTORY_HELP)
+        })
+    }
+
+    /// Returns what version `id` left. `ChangeId(0)` stands for the initial policy.
+    pub fn get_policy_after(&self, id: ChangeId) -> Result<PolicySnapshot<'_>, Refusal> {
+        if id == ChangeId(0) && self.policies.has_whole_history() {
+            return Ok(self.build_policy_snapshot(0, None));
+        }
+        let VersionEntry { position, version, .. } = self.find_policy_version(id)?;
+        let mut snapshot = self.build_policy_snapshot(position + 1, Some(version.text));
+        snapshot.identities.extend(version.retags.iter().map(|it| (it.origin, &it.identity)));
+        Ok(snapshot)
+    }
+
+    /// Returns what the version of `entry` replaced, or would have replaced.
+    pub fn get_policy_before(&self, entry: VersionEntry<'_>) -> PolicySnapshot<'_> {
+        self.build_policy_snapshot(entry.position, Some(entry.version.previous_text))
+    }
+
+    /// Lists the changes by other operators, newest first, that a policy and `retags` from `actor`
+    /// would overwrite unseen. `actor` has seen change `last_read_id`, and its own texts.
+    pub fn list_unseen_versions(
+        &self,
+        actor: &str,
+        last_read_id: ChangeId,
+        retags: &[Identity],
+    ) -> Vec<VersionEntry<'_>> {
+        let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
+        let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
+        self.iter_rule_changes_after(last_read_id)
+            .take_while(|entry| !(entry.version.actor == actor && entry.version.edits_text()))
+            .filter(|&VersionEntry { version, .. }| {
+                let mut retagged = self.policies.iter_retagged(version);
+                version.actor != actor
+                    && (version.edits_text() || retagged.any(|origin| origins.contains(&origin)))
+            })
+            .collect()
+    }
+
+    /// Iterates over the rule changes after `id` that were not aborted, newest first.
+    pub(super) fn iter_rule_changes_after(
+        &self,
+        id: ChangeId,
+    ) -> impl Iterator<Item = VersionEntry<'_>> {
+        let entries = self.policies.iter_versions();
+        entries
+            .filter(|it| it.version.kind == ChangeKind::Policy && it.state != VersionState::Aborted)
+            .take_while(move |entry| entry.version.id > id)
+    }
+
+    /// Returns the rule change that restores the verdicts of version `id` between the same nodes,
+    /// and the warnings of its policy.
+    pub fn plan_rollback(&self, id: ChangeId) -> Result<(PolicyRequest, Vec<String>), Refusal> {
+        let refuse = |cause: String| {
+            Refusal::conflict(format!("cannot roll back to change {id}: {cause}")).with_help(
+                format!(
+                    "`ceview policy get {id}` prints its text, which you can review, edit and apply"
+                ),
+            )
+        };
+        let snapshot = self.get_policy_after(id)?;
+        let entry = self.find_policy_version(id).ok();
+        entry
+            .map(|entry| self.check_reversible(entry, &snapshot.text))
+            .transpose()
+            .map_err(refuse)?;
+        let text = follow_renumbers(&snapshot).map_err(refuse)?;
+        let queued = self.list_future_identities(&[])?;
+        let retags = self.iter_nodes().filter_map(|node| {
+            let then = snapshot.get_subject(node).identity;
+            let saved = queued.get(&node.id()).unwrap_or(&node.record.identity);
+            let is_changed = (&then.tags, &then.user) != (&saved.tags, &saved.user);
+            is_changed.then(|| Identity { name: node.name().clone(), ..then.clone() })
+        });
+        let retags: Vec<_> = retags.collect();
+        let (policy, warnings) = self.compile_translated_policy(&text, &retags)?;
+
+        // A rule that is in force already gives no node anything new.
+        let added = self.get_saved_policy().1.rules.diff(&policy.rules).added;
+        let next_node_id = entry.map_or(NodeId(0), |entry| entry.version.next_node_id);
+        let literals =
+            BTreeSet::from_iter(added.iter().flat_map(|it| [&it.source, &it.destination]));
+        for (literal, node) in
+            literals.into_iter().filter_map(|it| Some((it, self.find_named_node(it)?)))
+        {
+            let is_renamed = matches!(literal, Selector::Node(_))
+                && !literal.matches(snapshot.get_subject(node));
+            if is_renamed || self.policies.get_origin(node.id()) >= next_node_id {
+                let name = node.name();
+                return Err(refuse(format!(
+                    "{literal} did not select the node that is now {name}"
+                )));
+            }
+        }
+        let request = PolicyRequest {
+            policy: Some(policy),
+            retags,
+            if_match: Some(self.get_saved_policy().0),
+            restored_id: (!self.common.version.logs_whole_policies()).then_some(id),
+            ..PolicyRequest::default()
+        };
+        Ok((request, warnings))
+    }
+
+    fn check_reversible(&self, entry: VersionEntry<'_>, text: &str) -> Result<(), String> {
+        if entry.state == VersionState::Aborted {
+            return Err("it was aborted, and never in force".into());
+        }
+        let mut irreversible =
+            self.policies.iter_started_from(entry.position + 1).filter(|it| it.is_irreversible);
+        match irreversible
+            .find(|it| it.kind == ChangeKind::Policy || ceview_policy::may_have_literals(text))
+        {
+            Some(PolicyVersion { id, .. }) => Err(format!(
+                "release 0.1.0 kept no record of the tags or addresses that change {id} replaced"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the node that `selector` names, if it is a name or a single address.
+    fn find_named_node(&self, selector: &Selector) -> Option<&Node> {
+        match selector {
+            Selector::Node(name) => self.find_node(name).ok(),
+            Selector::Network(network) if network.prefix_len() == 32 => {
+                self.get_node(self.addresses.get_owner(network.addr())?)
+            }
+            _ => None,
+        }
+    }
+
+    fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
+        PolicySnapshot {
+            text: text.map_or_else(
+                || INITIAL_POLICY_TEXT.into(),
+                |id| self.policies.texts().build_text(id),
+            ),
+            mesh: self,
+            identities: self.policies.list_identities_before(position),
+            plans: self
+                .policies
+                .iter_started_from(position)
+                .filter_map(|it| it.plan.as_deref())
+                .collect(),
+        }
+    }
+}
+
+/// Returns the text of `snapshot` as the renumbers since would have rewritten it.
+fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Arc<str>, String> {
+    if snapshot.plans.is_empty() {
+        return Ok(snapshot.text.clone());
+    }
+    let mut translations = foldhash::HashMap::default();
+    let translate = |network| {
+        let follow =
+            || snapshot.plans.iter().try_fold(network, |it, plan| plan.translate_exactly(it));
+        translations.entry(network).or_insert_with(follow).clone()
+    };
+    let text = Policy::parse(&snapshot.text).and_then(|policy| policy.rewrite_networks(translate));
+    Ok(text.map_err(|errors| errors.to_string())?.map_or(snapshot.text.clone(), Arc::from))
+}

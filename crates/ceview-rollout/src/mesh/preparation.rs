@@ -1,0 +1,217 @@
+//! The work that a proposer does so that `apply` need not: it reduces a policy to a difference,
+//! translates policies for a renumber, and refuses what would cost too much (R23).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{Rule, RuleDelta, RuleSet, Subject};
+use ceview_policy::{Policy, PolicyErrors, TextPatch};
+use foldhash::HashMap;
+
+use crate::rule_change::list_holders;
+use crate::{
+    Action, AddressPlan, Mesh, PolicyBasis, PolicyEdit, PolicyRequest, PolicyTranslation, Refusal,
+    Request,
+};
+
+const MAX_MESSAGE_BYTES: usize = 1000;
+/// Bounds a log entry, and the view of one node.
+const MAX_RULE_BYTES: u64 = 16 << 20;
+/// Bounds the rules that all nodes together hold, and with that what one change sends.
+const MAX_FLEET_RULE_BYTES: u64 = 4 << 30;
+/// A change that sends at most this much is not measured against [`MAX_FLEET_RULE_BYTES`].
+const SMALL_CHANGE_BYTES: u64 = 64 << 20;
+/// Bounds the rules in the queue and in the generations that offline nodes have yet to receive.
+const MAX_PENDING_RULE_COUNT: usize = 4_000_000;
+/// A change of at most this many rules is not measured against [`MAX_PENDING_RULE_COUNT`].
+const SMALL_CHANGE_RULE_COUNT: usize = 1000;
+/// Bounds the texts and rules of the policies that one renumber translates.
+const MAX_TRANSLATED_BYTES: u64 = 64 << 20;
+
+impl Mesh {
+    /// Returns `request` in the form in which it is proposed. That form is refused with a
+    /// conflict if a change that it depends on is saved first.
+    pub fn prepare_request(&self, mut request: Request) -> Result<Request, Refusal> {
+        request.message.as_deref().map(validate_message).transpose()?;
+        if self.common.version.logs_whole_policies() {
+            return Ok(request);
+        }
+        let renumber = self.renumber.as_ref();
+        let plan = match &mut request.action {
+            Action::ApplyPolicy(change) => self.prepare_rule_change(change).map(|()| None)?,
+            Action::Renumber(renumber) => Some(self.plan_renumber(renumber)?),
+            Action::Abort(id) => renumber
+                .filter(|renumber| renumber.id() == *id)
+                .and_then(|renumber| renumber.get_unretired_plan().map(AddressPlan::reverse)),
+            _ => None,
+        };
+        request.translation = plan.map(|plan| self.prepare_translation(&plan)).transpose()?;
+        Ok(request)
+    }
+
+    /// Returns what a prepared rule change or translation depends on.
+    pub fn get_policy_basis(&self) -> PolicyBasis {
+        PolicyBasis { revision: self.policies.revision(), newest_id: self.get_saved_policy().0 }
+    }
+
+    fn prepare_rule_change(&self, request: &mut PolicyRequest) -> Result<(), Refusal> {
+        self.check_address_version(request)?;
+        let saved = &self.get_saved_policy().1.rules;
+        let policy = request.policy.take();
+        let rules = policy.as_ref().map_or(saved, |policy| &policy.rules);
+        let delta = policy.as_ref().map(|_| saved.diff(rules)).unwrap_or_default();
+        self.check_fleet_cost(request, saved, rules, &delta)?;
+        self.check_pending_rules(&delta)?;
+        request.edit = policy.map(|policy| PolicyEdit {
+            text: TextPatch::compute(self.policies.texts().newest(), &policy.text),
+            rules: Arc::new(delta),
+        });
+        request.basis = Some(self.get_policy_basis());
+        Ok(())
+    }
+
+    /// A change that lowers the cost always passes, because enrollments can exceed the limit.
+    fn check_fleet_cost(
+        &self,
+        request: &PolicyRequest,
+        saved: &RuleSet,
+        rules: &RuleSet,
+        delta: &RuleDelta,
+    ) -> Result<(), Refusal> {
+        let rule_bytes = count_rule_bytes(rules.as_slice());
+        if rule_bytes > MAX_RULE_BYTES && !delta.added.is_empty() {
+            return Err(Refusal::invalid(format!(
+                "the compiled rules take {rule_bytes} bytes, over the limit of {MAX_RULE_BYTES}"
+            ))
+            .with_help("select nodes by tag instead of listing users or names"));
+        }
+        let max_sent_bytes = count_rule_bytes(&delta.added)
+            * self.common.members.by_name().len() as u64
+            + rule_bytes * request.retags.len() as u64;
+        if max_sent_bytes <= SMALL_CHANGE_BYTES {
+            return Ok(());
+        }
+        let measure = |rules, retags| -> Result<u64, Refusal> {
+            let identities: BTreeMap<_, _> = self.list_future_identities(retags)?;
+            Ok(count_fleet_rule_bytes(rules, &self.list_subjects(&identities)))
+        };
+        let fleet_bytes = measure(rules, &request.retags)?;
+        if fleet_bytes <= MAX_FLEET_RULE_BYTES || fleet_bytes <= measure(saved, &[])? {
+            return Ok(());
+        }
+        Err(Refusal::invalid(format!(
+            "the nodes would hold {} MiB of rules in all, over the limit of {} MiB",
+            fleet_bytes >> 20,
+            MAX_FLEET_RULE_BYTES >> 20
+        ))
+        .with_help(
+            "a node holds one rule for each user, name or address that a grant relates it to; \
+             select large sets by tag, CIDR or autogroup:member",
+        ))
+    }
+
+    /// Removals always pass: they are bounded by the additions before them.
+    fn check_pending_rules(&self, delta: &RuleDelta) -> Result<(), Refusal> {
+        if delta.added.len() <= SMALL_CHANGE_RULE_COUNT {
+            return Ok(());
+        }
+        let undelivered = self.common.generations.list_rule_edits();
+        let deltas = self.policies.iter_queued_deltas().chain(undelivered);
+        let rule_count: usize = deltas.map(|it| it.added.len() + it.removed.len()).sum();
+        if rule_count <= MAX_PENDING_RULE_COUNT {
+            return Ok(());
+        }
+        Err(Refusal::conflict(format!(
+            "{rule_count} rules are queued or wait for offline nodes, over the limit of \
+             {MAX_PENDING_RULE_COUNT} for a change that adds more than {SMALL_CHANGE_RULE_COUNT}"
+        ))
+        .with_help(
+            "add fewer rules at once, abort queued changes, or use `ceview node confirm-down`",
+        ))
+    }
+
+    fn prepare_translation(&self, plan: &AddressPlan) -> Result<PolicyTranslation, Refusal> {
+        let mut translation = PolicyTranslation {
+            revision: self.policies.revision(),
+            networks: BTreeMap::new(),
+            edits: Vec::new(),
+        };
+        if !self
+            .policies
+            .iter_saved_texts()
+            .any(|(_, text)| ceview_policy::may_have_literals(&text))
+        {
+            return Ok(translation);
+        }
+        let mut translate_exactly = plan.build_exact_translator();
+        let mut translate = |network| {
+            translate_exactly(network).inspect(|&new| _ = translation.networks.insert(network, new))
+        };
+        let mut previous_text = self.policies.texts().newest().clone();
+        let mut previous_rules = self.policies.current().rules.clone();
+        let (mut translated_bytes, mut is_changed) = (0, false);
+        for (id, mut text) in self.policies.iter_saved_texts() {
+            if translated_bytes > MAX_TRANSLATED_BYTES {
+                return Err(Refusal::conflict(format!(
+                    "the {} queued rule changes have over {} MiB of policies to translate",
+                    self.policies.queue().len(),
+                    MAX_TRANSLATED_BYTES >> 20
+                ))
+                .with_help("abort them, or release them with a rule change that has --overlap"));
+            }
+            let to_refusal = |errors| describe_untranslatable(id, errors);
+            let mut policy = Policy::parse(&text).map_err(to_refusal)?;
+            if let Some(rewritten) = policy.rewrite_networks(&mut translate).map_err(to_refusal)? {
+                policy = Policy::parse(&rewritten).map_err(to_refusal)?;
+                (text, is_changed) = (rewritten.into(), true);
+            }
+            let rules = Arc::new(policy.into_rules());
+            translated_bytes += text.len() as u64 + count_rule_bytes(rules.as_slice());
+            translation.edits.push(PolicyEdit {
+                text: TextPatch::compute(&previous_text, &text),
+                rules: Arc::new(previous_rules.diff(&rules)),
+            });
+            (previous_text, previous_rules) = (text, rules);
+        }
+        translation.edits.retain(|_| is_changed);
+        Ok(translation)
+    }
+}
+
+impl PolicyTranslation {
+    pub(super) fn is_valid_for(&self, plan: &AddressPlan) -> bool {
+        self.networks.iter().all(|(&old, &new)| plan.translate_exactly(old) == Ok(new))
+    }
+}
+
+pub(super) fn describe_untranslatable(id: ceview_model::ChangeId, errors: PolicyErrors) -> Refusal {
+    Refusal::conflict(format!("cannot translate the policy of change {id}: {errors}"))
+        .with_help("name those nodes by tag, or remove the literal, and try again")
+}
+
+fn validate_message(message: &str) -> Result<(), Refusal> {
+    if message.len() > MAX_MESSAGE_BYTES {
+        let byte_count = message.len();
+        return Err(Refusal::invalid(format!(
+            "the message has {byte_count} bytes, over the limit of {MAX_MESSAGE_BYTES}"
+        )));
+    }
+    Ok(())
+}
+
+fn count_rule_bytes(rules: &[Rule]) -> u64 {
+    rules.iter().map(Rule::estimate_encoded_bytes).sum()
+}
+
+/// Estimates the size of all nodes' rules. A rule counts twice for a node that is at both ends.
+fn count_fleet_rule_bytes(rules: &RuleSet, subjects: &[Subject<'_>]) -> u64 {
+    let (mut bytes_by_holder, mut prefix_lengths) = (HashMap::default(), 0);
+    for rule in rules.as_slice() {
+        for holder in list_holders(rule) {
+            *bytes_by_holder.entry(holder).or_insert(0) += rule.estimate_encoded_bytes();
+            prefix_lengths |= holder.prefix_length_bit();
+        }
+    }
+    let selectors = subjects.iter().flat_map(|subject| subject.list_selectors(prefix_lengths));
+    selectors.filter_map(|selector| bytes_by_holder.get(&selector).copied()).sum()
+}

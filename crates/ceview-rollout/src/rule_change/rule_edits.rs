@@ -1,0 +1,137 @@
+//! Drafts the edits that bring each node's rules up to date (R3).
+//!
+//! A node receives one edit for each selector that matches it, and all nodes share these edits. The
+//! memory is therefore that of the rules plus that of the nodes, never their product (R23).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{NodeId, Operation, Rule, RuleDelta, RuleSet, Selector, Subject};
+use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
+
+use crate::classes::Classifier;
+use crate::generations::Draft;
+
+/// A node with more pairs of a lost and a kept selector has all of its rules replaced.
+const MAX_SELECTOR_PAIR_COUNT: usize = 64;
+
+/// A node as the previous rules saw it, and as the new rules see it.
+pub(crate) type Reclassified<'a> = (NodeId, Subject<'a>, Subject<'a>);
+
+/// Lists the selectors whose nodes hold `rule`.
+pub(crate) fn list_holders(rule: &Rule) -> impl Iterator<Item = &Selector> {
+    let (first, second) = match (&rule.source, &rule.destination) {
+        (any @ Selector::Any, _) | (_, any @ Selector::Any) => (any, None),
+        (source, destination) => (source, (source != destination).then_some(destination)),
+    };
+    std::iter::once(first).chain(second)
+}
+
+/// Identifies one shared edit.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum EditKey<'a> {
+    /// Removes every previous rule of a selector that no longer matches.
+    Lost(&'a Selector),
+    /// Adds back the rules between a lost selector and a kept one.
+    Restored(&'a Selector, &'a Selector),
+    /// Applies the difference between the rule sets to the rules of a selector that still matches.
+    Kept(&'a Selector),
+    /// Adds every rule of a selector that did not match before.
+    Gained(&'a Selector),
+}
+
+/// Sends each of `node_ids`, whose `subjects` do not change, the part of `delta` that involves it.
+pub(super) fn draft_rule_edits(
+    draft: &mut Draft,
+    delta: &RuleDelta,
+    node_ids: Vec<NodeId>,
+    subjects: &[Subject<'_>],
+) {
+    let mut classifier =
+        Classifier::from_selectors(delta.removed.iter().chain(&delta.added).flat_map(list_holders));
+    let members = classifier.group_by_class(node_ids, subjects);
+    let groups = (0..).zip(members).map(|(class, node_ids)| {
+        (classifier.iter_selectors(class).map(EditKey::Kept).collect(), node_ids)
+    });
+    send_edits(draft, groups.collect(), delta, [&[], &[]]);
+}
+
+/// Sends new rules to `nodes`, whose own attributes change along with the rules.
+pub(crate) fn draft_reclassified_rules<'a>(
+    draft: &mut Draft,
+    [previous_rules, rules]: [&RuleSet; 2],
+    delta: &RuleDelta,
+    nodes: impl Iterator<Item = Reclassified<'a>>,
+) {
+    let all_rules = previous_rules.as_slice().iter().chain(&delta.added);
+    let mut classifier = Classifier::from_selectors(all_rules.flat_map(list_holders));
+    let mut members: BTreeMap<[u32; 2], Vec<NodeId>> = BTreeMap::new();
+    for (node_id, previous, subject) in nodes {
+        members
+            .entry([previous, subject].map(|it| classifier.classify(it)))
+            .or_default()
+            .push(node_id);
+    }
+    let groups = members.into_iter().map(|(classes, node_ids)| {
+        let [previous, selectors] = classes.map(|it| Vec::from_iter(classifier.iter_selectors(it)));
+        (list_edit_keys(&previous, &selectors), node_ids)
+    });
+    send_edits(draft, groups.collect(), delta, [previous_rules, rules].map(RuleSet::as_slice));
+}
+
+type EditKeys<'a> = SmallVec<[EditKey<'a>; 2]>;
+
+/// Lists the edits, removals first, for a node that matched `previous` and matches `selectors`.
+fn list_edit_keys<'a>(previous: &[&'a Selector], selectors: &[&'a Selector]) -> EditKeys<'a> {
+    let (mut kept, mut lost): (Vec<_>, Vec<_>) =
+        previous.iter().partition(|it| selectors.contains(it));
+    if kept.len() * lost.len() > MAX_SELECTOR_PAIR_COUNT {
+        lost.append(&mut kept);
+    }
+    let gained = selectors.iter().copied().filter(|selector| !kept.contains(selector));
+    let mut keys: EditKeys<'a> = lost.iter().copied().map(EditKey::Lost).collect();
+    keys.extend(lost.iter().flat_map(|lost| kept.iter().map(|kept| EditKey::Restored(lost, kept))));
+    keys.extend(kept.iter().copied().map(EditKey::Kept).chain(gained.map(EditKey::Gained)));
+    keys
+}
+
+/// Builds each edit that `groups` name once, and sends it to the nodes of those groups.
+fn send_edits<'a>(
+    draft: &mut Draft,
+    groups: Vec<(EditKeys<'a>, Vec<NodeId>)>,
+    delta: &'a RuleDelta,
+    [previous_rules, rules]: [&'a [Rule]; 2],
+) {
+    let needed: HashSet<_> = groups.iter().flat_map(|(keys, _)| keys).copied().collect();
+    let by_holder = |rules: &'a [Rule], to_key: fn(&'a Selector) -> EditKey<'a>| {
+        rules.iter().flat_map(move |rule| list_holders(rule).map(move |it| (to_key(it), rule)))
+    };
+    let by_pair = rules.iter().flat_map(|rule @ Rule { source, destination, .. }| {
+        [
+            (EditKey::Restored(source, destination), rule),
+            (EditKey::Restored(destination, source), rule),
+        ]
+    });
+    let by_pair = by_pair.filter(|(_, rule)| list_holders(rule).count() == 2);
+    let removed =
+        by_holder(&delta.removed, EditKey::Kept).chain(by_holder(previous_rules, EditKey::Lost));
+    let added = by_holder(&delta.added, EditKey::Kept).chain(by_holder(rules, EditKey::Gained));
+    let mut edits: HashMap<_, RuleDelta> = HashMap::default();
+    for (key, rule) in removed.filter(|(key, _)| needed.contains(key)) {
+        edits.entry(key).or_default().removed.push(rule.clone());
+    }
+    for (key, rule) in added.chain(by_pair).filter(|(key, _)| needed.contains(key)) {
+        edits.entry(key).or_default().added.push(rule.clone());
+    }
+    let operations: HashMap<_, _> =
+        edits.into_iter().map(|(key, edit)| (key, Operation::EditRules(Arc::new(edit)))).collect();
+    // The recipients follow from `delta` and from the record edits, which the hash covers too.
+    draft.add_to_hash(delta);
+    for (keys, node_ids) in groups {
+        draft.send_unhashed(
+            node_ids,
+            keys.iter().filter_map(|key| operations.get(key)).cloned().collect(),
+        );
+    }
+}
