@@ -5,9 +5,11 @@ use std::net::Ipv4Addr;
 use ipnet::Ipv4Net;
 
 use crate::changes::Changes;
-use crate::{Action, ChangeKind, ChangeState, History, NodeIndex, Timestamp};
+use crate::{Action, ChangeId, ChangeKind, ChangeState, History, NodeIndex, Timestamp};
 
 struct Plan {
+    /// The renumber that makes this plan, if it is not the initial one.
+    change: Option<ChangeId>,
     range: Ipv4Net,
     /// The plan that this one replaces.
     parent: usize,
@@ -31,7 +33,7 @@ impl AddressPlans {
     pub fn build(history: &History, changes: &Changes) -> Self {
         let create_plan = |range, parent, valid_from| {
             let addresses = vec![None; history.nodes.len()];
-            Plan { range, parent, valid_from, valid_until: Timestamp::MAX, addresses }
+            Plan { change: None, range, parent, valid_from, valid_until: Timestamp::MAX, addresses }
         };
         let mut plans = vec![create_plan(history.run.range, 0, Timestamp::MIN)];
         let mut current = 0;
@@ -40,6 +42,7 @@ impl AddressPlans {
                 continue;
             };
             let mut plan = create_plan(*range, current, change.requested_at);
+            plan.change = Some(change.id);
             for &(node, address) in explicit_addresses {
                 plan.addresses[node as usize] = Some(address);
             }
@@ -91,10 +94,33 @@ impl AddressPlans {
         (0..self.0[0].addresses.len() as NodeIndex).filter(is_selected).collect()
     }
 
-    /// Lists the nodes whose address the renumber with this zero-based index changes.
-    pub fn list_moved_nodes(&self, renumber_index: usize) -> Vec<NodeIndex> {
-        let plan = &self.0[renumber_index + 1];
+    /// Lists the nodes whose address the renumber `change` replaces.
+    pub fn list_moved_nodes(&self, change: ChangeId) -> Vec<NodeIndex> {
+        let plan = &self.0[self.find_plan(change)];
         let pairs = plan.addresses.iter().zip(&self.0[plan.parent].addresses);
         (0..).zip(pairs).filter(|(_, (new, old))| new != old).map(|(node, _)| node).collect()
+    }
+
+    /// Returns whether `node` gets `address` from the renumber `change`, or from its abort if
+    /// `is_undone`, or from a later renumber that was requested by `time`.
+    pub fn is_planned(
+        &self,
+        change: ChangeId,
+        is_undone: bool,
+        node: NodeIndex,
+        address: Ipv4Addr,
+        time: Timestamp,
+    ) -> bool {
+        let index = self.find_plan(change);
+        let own = &self.0[if is_undone { self.0[index].parent } else { index }];
+        let later = self.0[index + 1..].iter().filter(|plan| plan.valid_from <= time);
+        later.chain([own]).any(|plan| plan.addresses[node as usize] == Some(address))
+    }
+
+    fn find_plan(&self, change: ChangeId) -> usize {
+        self.0
+            .iter()
+            .position(|plan| plan.change == Some(change))
+            .expect("each renumber has a plan")
     }
 }

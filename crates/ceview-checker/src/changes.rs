@@ -1,6 +1,6 @@
 //! The operator's side of a history: which changes were saved, and when each was seen in each state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::report::{Findings, Promise};
@@ -15,6 +15,13 @@ pub(crate) struct Change<'a> {
     pub action: &'a Action,
     pub requested_at: Timestamp,
     pub saved_at: Timestamp,
+    /// When the request was scheduled.
+    pub due_at: Timestamp,
+    /// The change may wait for its operator until this time.
+    pub approved_at: Timestamp,
+    pub cut_off_approved_at: Timestamp,
+    /// When an abort was requested, and when it was saved.
+    pub abort: Option<(Timestamp, Timestamp)>,
     pub generation: Option<u64>,
     /// A rule change that is complete, although the API never called it enforced.
     pub is_overdue: bool,
@@ -59,13 +66,24 @@ impl Change<'_> {
 
     /// Returns the earliest time at which the change may cut a node off (R18).
     pub fn get_deadline(&self, default: Duration) -> Timestamp {
+        let duration = self.get_deadline_duration(default);
+        let first = self.requested_at + duration;
+        self.abort.filter(|abort| abort.1 < first).map_or(first, |abort| abort.0 + duration)
+    }
+
+    /// Returns the latest possible deadline of a change that had started by `start`.
+    pub fn get_latest_deadline(&self, start: Timestamp, default: Duration) -> Timestamp {
+        self.abort.map_or(start, |abort| abort.1) + self.get_deadline_duration(default)
+    }
+
+    fn get_deadline_duration(&self, default: Duration) -> Duration {
         let deadline = match *self.action {
             Action::ApplyPolicy { deadline, .. }
             | Action::Renumber { deadline, .. }
             | Action::RotateKeys { deadline, .. } => deadline,
             _ => None,
         };
-        self.requested_at + deadline.unwrap_or(default)
+        deadline.unwrap_or(default)
     }
 }
 
@@ -108,11 +126,15 @@ impl<'a> Changes<'a> {
 
     fn add_requests(&mut self, history: &'a History, findings: &mut Findings) {
         let mut requests = BTreeMap::new();
+        let (mut due_times, mut held_requests) = (BTreeMap::new(), BTreeSet::new());
+        let mut follow_ups = Vec::new();
         for &(time, ref event) in &history.events {
             match event {
                 Event::Requested { request, action } => {
                     requests.entry(*request).or_insert((time, &**action, None));
                 }
+                Event::Due { request } => drop(due_times.insert(*request, time)),
+                Event::NeedsApproval { request } => drop(held_requests.insert(*request)),
                 Event::Replied { request, outcome } => match requests.get_mut(request) {
                     Some((_, _, Some((_, first)))) if *first == outcome => {}
                     Some((_, _, Some((_, first)))) => findings.add(Promise::P1, || {
@@ -131,7 +153,10 @@ impl<'a> Changes<'a> {
             };
             let &Outcome::Saved(id) = outcome else { continue };
             match *action {
-                Action::Abort(_) => continue,
+                Action::Abort(id) | Action::ApproveRetire(id) | Action::ApproveCutOff(id) => {
+                    follow_ups.push((id, action, requested_at, saved_at));
+                    continue;
+                }
                 Action::ConfirmDown(node) => {
                     self.confirmed_down_at.entry(node).or_insert(requested_at);
                     continue;
@@ -147,6 +172,14 @@ impl<'a> Changes<'a> {
                 action,
                 requested_at,
                 saved_at,
+                due_at: due_times.get(&request).copied().unwrap_or(requested_at),
+                approved_at: if held_requests.contains(&request) {
+                    Timestamp::MAX
+                } else {
+                    Timestamp::MIN
+                },
+                cut_off_approved_at: Timestamp::MAX,
+                abort: None,
                 generation,
                 is_overdue: false,
                 reads,
@@ -155,6 +188,16 @@ impl<'a> Changes<'a> {
                 findings.add(Promise::P1, || {
                     format!("change={id} answers request={} and request={request}", other.request)
                 });
+            }
+        }
+        for (id, action, requested_at, saved_at) in follow_ups {
+            let Some(change) = self.saved.get_mut(&id) else { continue };
+            if let Action::Abort(_) = action {
+                change.abort.get_or_insert((requested_at, saved_at));
+            }
+            match action {
+                Action::ApproveCutOff(_) => change.cut_off_approved_at = saved_at,
+                _ => change.approved_at = change.approved_at.min(saved_at),
             }
         }
     }

@@ -1,4 +1,5 @@
 //! What a history records. Changing a type here changes the stored format: raise its version.
+//! Version 2 only appends variants, so one reader serves both versions.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -67,6 +68,49 @@ pub enum Event {
     Measurement { name: String, value: f64 },
     /// Written by [`crate::HistoryWriter::close`]. A file without it has lost its tail.
     Closed,
+
+    /// The random loss of the link of `node` dropped a datagram to or from `peer`, which is `None`
+    /// if a relay or a NAT hides it. A drop by a partition, an MTU or a full queue is not recorded.
+    DatagramLost { node: NodeIndex, peer: Option<NodeIndex> },
+    /// The mesh's settings, as the API gives them at the start and after each change of them.
+    Timing(Box<MeshTiming>),
+    /// `request` was scheduled for the time of this event.
+    Due { request: RequestId },
+    /// The change of `request` may wait until an `ApproveRetire` or an `Abort`.
+    NeedsApproval { request: RequestId },
+    /// A read of an `enforced` rule change has just returned this whole list of the sources and
+    /// destinations between which traffic that it removed can still pass (R9).
+    OpenFlows { change: ChangeId, pairs: Vec<[NodeIndex; 2]> },
+}
+
+/// The settings that bound how long a change can take.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeshTiming {
+    /// The longest lease of any node, and the default deadline of a change at most.
+    pub max_lease: Duration,
+    pub step_timeout: Duration,
+    pub drain: Duration,
+    pub grace: Duration,
+}
+
+impl Default for MeshTiming {
+    /// What a history of version 1, which has no `Timing` event, is judged by.
+    fn default() -> Self {
+        let [max_lease, step_timeout, drain, grace] =
+            [24 * 3600, 2, 2, 10].map(Duration::from_secs);
+        Self { max_lease, step_timeout, drain, grace }
+    }
+}
+
+impl MeshTiming {
+    pub(crate) fn combine_longest(self, other: Self) -> Self {
+        Self {
+            max_lease: self.max_lease.max(other.max_lease),
+            step_timeout: self.step_timeout.max(other.step_timeout),
+            drain: self.drain.max(other.drain),
+            grace: self.grace.max(other.grace),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -193,7 +237,7 @@ pub enum Action {
         policy: Option<Policy>,
         /// The new tags of each retagged node.
         retags: Vec<(NodeIndex, Vec<String>)>,
-        /// Set by `--overlap` or by the mesh-wide setting.
+        /// Unset by `--no-overlap` or by the mesh-wide setting.
         is_overlapping: bool,
         deadline: Option<Duration>,
     },
@@ -212,11 +256,13 @@ pub enum Action {
     Abort(ChangeId),
     Revoke(NodeIndex),
     ConfirmDown(NodeIndex),
+    ApproveRetire(ChangeId),
+    ApproveCutOff(ChangeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// With the change that the request created, if it creates one.
+    /// With the change that the request created or acted on, if any.
     Saved(Option<ChangeId>),
     Refused(String),
 }
@@ -258,9 +304,9 @@ pub enum ChangeState {
 /// An isolated site is a `TunnelPartition` and a `ControlPartition` of the same nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FaultKind {
-    /// The nodes are crashed, stopped or paused.
+    /// The nodes are crashed or stopped.
     NodeDown,
-    /// The nodes run, but all their traffic is lost.
+    /// The nodes keep their state, but are paused or lose all their traffic.
     NodeOffline,
     /// The nodes cannot reach the controllers, in one direction or both. Their tunnels work.
     ControlPartition,
@@ -290,7 +336,9 @@ impl Event {
                 }
                 Action::RotateKeys { nodes, .. } => nodes.clone().unwrap_or_default(),
                 Action::Revoke(node) | Action::ConfirmDown(node) => vec![*node],
-                Action::Abort(_) => Vec::new(),
+                Action::Abort(_) | Action::ApproveRetire(_) | Action::ApproveCutOff(_) => {
+                    Vec::new()
+                }
             },
             _ => Vec::new(),
         }

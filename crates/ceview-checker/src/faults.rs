@@ -1,9 +1,13 @@
 //! The fault log, which alone decides who is live and which gaps are exempt.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::node::NodeHistory;
 use crate::{Event, FaultKind, History, NodeIndex, Timestamp};
+
+/// How long the controllers take at most to notice a silent node or controller.
+pub(crate) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Fault {
     pub kind: FaultKind,
@@ -93,6 +97,32 @@ impl History {
                     && fault.start <= to + self.clock_error
                     && fault.end >= recovered_by
             })
+    }
+
+    /// Moves the `deadline` of a timer that runs from `start`: time that a controller's failure
+    /// costs counts against nobody (R5, R18).
+    pub(crate) fn postpone_for_controller_faults(
+        &self,
+        start: Timestamp,
+        deadline: Timestamp,
+    ) -> Timestamp {
+        if deadline >= self.draining {
+            return deadline;
+        }
+        let faults =
+            self.faults.iter().filter(|fault| fault.end + self.run.recovery_timeout > start);
+        faults.fold(deadline, |deadline, fault| match fault.kind {
+            _ if fault.start > deadline => deadline,
+            FaultKind::ControllerMajority => deadline + fault.end.since(fault.start.max(start)),
+            FaultKind::ControllerMinority => deadline + HEARTBEAT_TIMEOUT,
+            _ => deadline,
+        })
+    }
+
+    /// Returns when the controllers have let a lease expire that was not renewed after `time` (R17).
+    pub(crate) fn get_latest_lease_end(&self, time: Timestamp) -> Timestamp {
+        let duration = self.timing.max_lease.mul_f64(1.01) + Duration::from_millis(500);
+        self.postpone_for_controller_faults(time, time + duration)
     }
 
     /// Returns the end of the first `recovery_timeout` from `start` on in which no fault keeps one

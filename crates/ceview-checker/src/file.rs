@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use crate::{Event, Timestamp};
 
 /// Ends with the format version.
-const MAGIC: &[u8] = b"ceview-history 1\n";
+const MAGIC: &[u8] = b"ceview-history 2\n";
+const VERSION_1_MAGIC: &[u8] = b"ceview-history 1\n";
 const CHECKSUM_LENGTH: usize = 8;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this many buffered bytes, `record` waits for the disk.
@@ -129,7 +130,7 @@ impl HistoryReader {
         let mut input = BufReader::new(File::open(path)?);
         let mut magic = Vec::new();
         input.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic)?;
-        if !MAGIC.starts_with(&magic) {
+        if !MAGIC.starts_with(&magic) && !VERSION_1_MAGIC.starts_with(&magic) {
             let (actual, expected) = (magic.escape_ascii(), MAGIC.escape_ascii());
             let message = format!("the file starts with \"{actual}\", expected \"{expected}\"");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));

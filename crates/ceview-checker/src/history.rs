@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use crate::faults::Fault;
 use crate::node::NodeHistory;
-use crate::{Event, FlowDeclaration, HistoryReader, NodeIndex, RunDeclaration, Timestamp};
+use crate::{
+    Event, FlowDeclaration, HistoryReader, MeshTiming, NodeIndex, RunDeclaration, Timestamp,
+};
 
 /// Bounds the memory that a wrong node or flow index can claim.
 const MAX_INDEX: u32 = 10_000_000;
@@ -60,6 +62,8 @@ impl FlowHistory {
 /// Everything that a run recorded, sorted by time.
 pub struct History {
     pub(crate) run: RunDeclaration,
+    /// The longest value that each setting had.
+    pub(crate) timing: MeshTiming,
     pub(crate) clock_error: Duration,
     pub(crate) start: Timestamp,
     pub(crate) steady: Timestamp,
@@ -67,6 +71,8 @@ pub struct History {
     pub(crate) nodes: Vec<NodeHistory>,
     pub(crate) flows: Vec<FlowHistory>,
     pub(crate) faults: Vec<Fault>,
+    /// Each time at which a node enforced a newer generation than all nodes before it.
+    newest_generations: Vec<(Timestamp, u64)>,
     /// The events that belong to no single node or flow.
     pub(crate) events: Vec<(Timestamp, Event)>,
 }
@@ -86,6 +92,12 @@ impl History {
 
     pub(crate) fn get_node(&self, node: NodeIndex) -> &NodeHistory {
         &self.nodes[node as usize]
+    }
+
+    /// Returns the newest generation that any node had enforced by `time`.
+    pub(crate) fn get_newest_generation(&self, time: Timestamp) -> u64 {
+        let count = self.newest_generations.partition_point(|entry| entry.0 <= time);
+        self.newest_generations[..count].last().map_or(0, |entry| entry.1)
     }
 
     /// Returns the largest one-way delay between the ends of `flow`.
@@ -120,6 +132,20 @@ fn get_or_grow<T: Default>(items: &mut Vec<T>, index: u32) -> Option<&mut T> {
         items.resize_with(index as usize + 1, T::default);
     }
     items.get_mut(index as usize)
+}
+
+fn list_newest_generations(nodes: &[NodeHistory]) -> Vec<(Timestamp, u64)> {
+    let mut first_times = BTreeMap::new();
+    for &(time, generation) in nodes.iter().flat_map(|node| &node.peaks) {
+        let first_time = first_times.entry(generation).or_insert(time);
+        *first_time = time.min(*first_time);
+    }
+    let mut newest: Vec<(Timestamp, u64)> = Vec::new();
+    for (generation, time) in first_times {
+        newest.truncate(newest.partition_point(|entry| entry.0 < time));
+        newest.push((time, generation));
+    }
+    newest
 }
 
 /// Appends `items` to `target`, without a copy if that is empty.
@@ -158,6 +184,7 @@ impl Builder {
             }
             append_items(&mut node.events, later.events);
             append_items(&mut node.reports, later.reports);
+            append_items(&mut node.losses, later.losses);
             append_items(&mut node.lost_tails, later.lost_tails);
         });
         merge_by_index(&mut self.flows, later.flows, |flow, later| {
@@ -225,6 +252,9 @@ impl Builder {
             Event::Reported { node, generation, state } => {
                 get_or_grow(nodes, node)?.reports.push((time, generation, state));
             }
+            Event::DatagramLost { node, peer } => {
+                get_or_grow(nodes, node)?.losses.push((time, peer))
+            }
             Event::DeclareNode(declaration) => {
                 let node = get_or_grow(nodes, declaration.node)?;
                 (node.declaration, node.declared_at) = (Some(declaration), time);
@@ -252,17 +282,23 @@ impl Builder {
             Event::Run(run) => Some(RunDeclaration::clone(run)),
             _ => None,
         });
+        let timings = self.events.iter().filter_map(|(_, event)| match event {
+            Event::Timing(timing) => Some(**timing),
+            _ => None,
+        });
         let find_time = |expected: Event| {
             let entry = self.events.iter().find(|(_, event)| *event == expected);
             entry.map(|(time, _)| *time).ok_or_else(|| format!("it has no {expected:?} event"))
         };
         Ok(History {
             run: run.ok_or("it has no Run event")?,
+            timing: timings.reduce(MeshTiming::combine_longest).unwrap_or_default(),
             clock_error,
             start: self.events[0].0,
             steady: find_time(Event::Steady)?,
             draining: find_time(Event::Draining)?,
             faults: Fault::collect(&self.events, &mut self.nodes),
+            newest_generations: list_newest_generations(&self.nodes),
             nodes: self.nodes,
             flows: self.flows,
             events: self.events,

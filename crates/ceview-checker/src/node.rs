@@ -1,6 +1,6 @@
 //! What one node recorded, and questions about its state at a given time.
 
-use crate::{ChangeKind, NodeDeclaration, NodeEvent, NodeState, Timestamp};
+use crate::{ChangeKind, NodeDeclaration, NodeEvent, NodeIndex, NodeState, Timestamp};
 
 /// One of the two things that a node replaces with an overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
@@ -46,7 +46,11 @@ pub(crate) struct NodeHistory {
     /// The generation in use from each time on. A restart can lower it.
     generations: Vec<(Timestamp, u64)>,
     /// The entries of `generations` that exceed all earlier ones.
-    peaks: Vec<(Timestamp, u64)>,
+    pub peaks: Vec<(Timestamp, u64)>,
+    /// The acknowledgements that exceed all earlier ones.
+    acks: Vec<(Timestamp, u64)>,
+    /// The datagrams that the node's link lost, each with the peer if that is known.
+    pub losses: Vec<(Timestamp, Option<NodeIndex>)>,
     /// Each time at which the API or the node showed that the node had been cut off.
     pub cut_off_times: Vec<Timestamp>,
     /// Each time at which the running node stopped forwarding.
@@ -57,11 +61,18 @@ impl NodeHistory {
     pub fn build_indexes(&mut self) {
         self.events.sort_by_key(|(time, _)| *time);
         self.reports.sort_by_key(|(time, ..)| *time);
+        self.losses.sort();
         for (time, event) in &self.events {
             let generation = match event {
                 NodeEvent::Started { head } => head.map_or(0, |head| head.generation),
                 NodeEvent::Applied { to: head, .. } | NodeEvent::Snapshot { head, .. } => {
                     head.generation
+                }
+                &NodeEvent::Acked { generation }
+                    if generation > self.get_acked_generation(*time) =>
+                {
+                    self.acks.push((*time, generation));
+                    continue;
                 }
                 NodeEvent::CutOff => {
                     self.cut_off_times.push(*time);
@@ -97,10 +108,10 @@ impl NodeHistory {
         self.peaks.get(index).map(|&(time, _)| time)
     }
 
-    /// Returns the highest generation that the node had enforced by `time`.
-    pub fn get_peak_generation(&self, time: Timestamp) -> u64 {
-        let count = self.peaks.partition_point(|&(at, _)| at <= time);
-        self.peaks[..count].last().map_or(0, |&(_, peak)| peak)
+    /// Returns the highest generation that the node had acknowledged by `time`.
+    pub fn get_acked_generation(&self, time: Timestamp) -> u64 {
+        let count = self.acks.partition_point(|&(at, _)| at <= time);
+        self.acks[..count].last().map_or(0, |&(_, generation)| generation)
     }
 
     /// Returns the lowest generation that the node used between `from` and `to`.

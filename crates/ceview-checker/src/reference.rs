@@ -23,6 +23,10 @@ impl Verdicts {
         flip_count % 2 == 1 || opens_in_range
     }
 
+    pub fn is_closed_by(&self, version: usize) -> bool {
+        self.0.binary_search(&version).is_ok_and(|index| index % 2 == 1)
+    }
+
     /// Iterates over each version that opens the flow and the one that closes it again.
     pub fn iter_open_ranges(&self) -> impl Iterator<Item = (usize, Option<usize>)> {
         self.0.chunks(2).map(|range| (range[0], range.get(1).copied()))
@@ -40,8 +44,21 @@ pub(crate) struct Reference {
     pub verdicts: Vec<Verdicts>,
     /// By flow: whether a reply is allowed in its own right, as a flow to the source port.
     pub reverse_verdicts: Vec<Verdicts>,
-    /// By rule change: the nodes whose rules or tags it changes, and the peers of retagged nodes.
-    pub audiences: Vec<Vec<NodeIndex>>,
+    /// By rule change.
+    pub effects: Vec<RuleEffect>,
+    /// By node: each group that it belonged to in some version.
+    past_groups: Vec<Vec<GroupId>>,
+    /// The source and the destination of each rule of any version.
+    past_rules: HashSet<(GroupId, GroupId)>,
+}
+
+pub(crate) struct RuleEffect {
+    /// The nodes whose rules or tags change, and the peers of retagged nodes.
+    pub audience: Vec<NodeIndex>,
+    /// The sources and the destinations that can have lost traffic, as far as they ever have a fault.
+    pub removals: Vec<[Vec<NodeIndex>; 2]>,
+    /// The pairs with a flow of any kind between which less is allowed than before.
+    pub closed_pairs: Vec<[NodeIndex; 2]>,
 }
 
 type GroupId = u32;
@@ -65,61 +82,108 @@ struct Evaluator<'a> {
     rules: Rules,
 }
 
+/// What one rule change adds and removes.
+#[derive(Default)]
+struct Difference {
+    /// The groups and the services of the rules that were added or removed.
+    groups: HashSet<GroupId>,
+    services: HashSet<Service>,
+    removed_rules: Rules,
+    retagged_nodes: HashSet<NodeIndex>,
+}
+
 impl Reference {
     pub fn build(history: &History, rule_changes: &[&Change], plans: &AddressPlans) -> Self {
         let mut evaluator = Evaluator::new(history, plans);
         let verdicts = vec![Verdicts::default(); history.flows.len()];
-        let mut reference =
-            Self { reverse_verdicts: verdicts.clone(), verdicts, audiences: vec![] };
+        let mut reference = Self {
+            reverse_verdicts: verdicts.clone(),
+            verdicts,
+            effects: Vec::new(),
+            past_groups: evaluator.memberships.iter().map(|groups| groups[1].clone()).collect(),
+            past_rules: HashSet::default(),
+        };
+        let tunnels = history.flows.iter().filter(|flow| !flow.deliveries[0].is_empty());
+        let tunnels = Vec::from_iter(BTreeSet::from_iter(
+            tunnels.map(|flow| flow.get_declaration().get_pair()),
+        ));
         for (version, change) in (1..).zip(rule_changes) {
-            let Action::ApplyPolicy { policy, retags, .. } = change.action else { continue };
-            let valid_plans = plans.list_valid(change.requested_at, change.saved_at);
-            let (groups, services) = match policy {
-                Some(policy) => evaluator.replace_rules(policy, &valid_plans),
-                None => Default::default(),
-            };
-            let retagged: HashSet<_> = retags
-                .iter()
-                .filter(|(node, tags)| evaluator.replace_tags(*node, tags))
-                .map(|retag| retag.0)
-                .collect();
-            let mut is_in_audience: Vec<bool> = (0..history.nodes.len() as NodeIndex)
-                .map(|node| {
-                    retagged.contains(&node)
-                        || evaluator.iter_groups(node).any(|id| groups.contains(&id))
-                })
-                .collect();
-            for (index, flow) in history.flows.iter().enumerate() {
-                let has_delivered_before = || {
-                    let first = flow.deliveries[0].first();
-                    first.is_some_and(|delivery| delivery.delivered_at < change.requested_at)
-                };
-                let flow = flow.get_declaration();
-                let (source, destination) = (flow.source, flow.destination);
-                let is_retagged = retagged.contains(&source) || retagged.contains(&destination);
-                if is_retagged && has_delivered_before() {
-                    is_in_audience[source as usize] = true;
-                    is_in_audience[destination as usize] = true;
-                }
-                let update = |verdicts: &mut Verdicts, source, destination, port| {
-                    if is_retagged || services.iter().any(|edit| edit.contains(flow.protocol, port))
-                    {
-                        verdicts.set(
-                            version,
-                            evaluator.allows(source, destination, flow.protocol, port),
-                        );
-                    }
-                };
-                update(&mut reference.verdicts[index], source, destination, flow.port);
-                if flow.protocol == Protocol::Udp {
-                    let verdicts = &mut reference.reverse_verdicts[index];
-                    update(verdicts, destination, source, flow.source_port);
-                }
+            let difference = evaluator.apply_change(change);
+            reference.past_rules.extend(evaluator.rules.keys());
+            for &node in &difference.retagged_nodes {
+                reference.past_groups[node as usize].extend(evaluator.iter_groups(node));
             }
-            let audience = (0..).zip(is_in_audience).filter(|entry| entry.1);
-            reference.audiences.push(audience.map(|entry| entry.0).collect());
+            let mut effect = RuleEffect {
+                audience: evaluator.list_audience(&difference),
+                removals: evaluator.list_removals(history, &difference),
+                closed_pairs: evaluator.list_closed_pairs(&tunnels, &difference),
+            };
+            reference.add_version(history, version, change, &evaluator, &difference, &mut effect);
+            reference.effects.push(effect);
+        }
+        for (groups, [fixed_groups, _]) in
+            reference.past_groups.iter_mut().zip(evaluator.memberships)
+        {
+            groups.extend(fixed_groups);
         }
         reference
+    }
+
+    /// Lists `subjects`, and the nodes that a rule of any version can have peered with one of them.
+    pub fn list_related_nodes(&self, subjects: &[NodeIndex]) -> Vec<NodeIndex> {
+        let get_groups = |node: NodeIndex| &self.past_groups[node as usize];
+        let own: HashSet<_> = subjects.iter().flat_map(|&node| get_groups(node)).collect();
+        let ends = self.past_rules.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let peers: HashSet<_> = ends.filter(|end| own.contains(&end.0)).map(|end| end.1).collect();
+        let nodes = 0..self.past_groups.len() as NodeIndex;
+        let peers =
+            nodes.filter(|&node| get_groups(node).iter().any(|group| peers.contains(group)));
+        Vec::from_iter(BTreeSet::from_iter(peers.chain(subjects.iter().copied())))
+    }
+
+    /// Records the verdict of `version` on each flow, and adds what a retag does to `effect`.
+    fn add_version(
+        &mut self,
+        history: &History,
+        version: usize,
+        change: &Change,
+        evaluator: &Evaluator,
+        difference: &Difference,
+        effect: &mut RuleEffect,
+    ) {
+        for (index, record) in history.flows.iter().enumerate() {
+            let flow = record.get_declaration();
+            let is_retagged =
+                flow.get_pair().iter().any(|end| difference.retagged_nodes.contains(end));
+            let update = |verdicts: &mut Verdicts, source, destination, port| {
+                if is_retagged
+                    || difference.services.iter().any(|edit| edit.contains(flow.protocol, port))
+                {
+                    verdicts
+                        .set(version, evaluator.allows(source, destination, flow.protocol, port));
+                }
+            };
+            let verdicts = &mut self.verdicts[index];
+            update(verdicts, flow.source, flow.destination, flow.port);
+            if flow.protocol == Protocol::Udp {
+                update(
+                    &mut self.reverse_verdicts[index],
+                    flow.destination,
+                    flow.source,
+                    flow.source_port,
+                );
+            }
+            if is_retagged
+                && record.deliveries[0]
+                    .first()
+                    .is_some_and(|first| first.delivered_at < change.requested_at)
+            {
+                effect.audience.extend(flow.get_pair());
+                effect.closed_pairs.extend(verdicts.is_closed_by(version).then(|| flow.get_pair()));
+            }
+        }
+        effect.audience.sort_unstable();
+        effect.audience.dedup();
     }
 }
 
@@ -134,6 +198,83 @@ impl<'a> Evaluator<'a> {
             evaluator.replace_tags(node.node, &node.tags);
         }
         evaluator
+    }
+
+    fn apply_change(&mut self, change: &Change) -> Difference {
+        let Action::ApplyPolicy { policy, retags, .. } = change.action else {
+            return Difference::default();
+        };
+        let valid_plans = self.plans.list_valid(change.requested_at, change.saved_at);
+        let difference = policy.as_ref().map(|policy| self.replace_rules(policy, &valid_plans));
+        let retags = retags.iter().filter(|(node, tags)| self.replace_tags(*node, tags));
+        Difference {
+            retagged_nodes: retags.map(|retag| retag.0).collect(),
+            ..difference.unwrap_or_default()
+        }
+    }
+
+    fn list_audience(&self, difference: &Difference) -> Vec<NodeIndex> {
+        let is_affected = |node: &NodeIndex| {
+            difference.retagged_nodes.contains(node)
+                || self.iter_groups(*node).any(|group| difference.groups.contains(&group))
+        };
+        (0..self.memberships.len() as NodeIndex).filter(is_affected).collect()
+    }
+
+    /// A retagged node can have lost traffic with any other.
+    fn list_removals(
+        &self,
+        history: &History,
+        difference: &Difference,
+    ) -> Vec<[Vec<NodeIndex>; 2]> {
+        let nodes = 0..self.memberships.len() as NodeIndex;
+        let faulty_nodes =
+            Vec::from_iter(nodes.filter(|&node| !history.get_node(node).faults.is_empty()));
+        let mut members = HashMap::<_, Vec<_>>::default();
+        for &node in &faulty_nodes {
+            for group in self.iter_groups(node).filter(|group| difference.groups.contains(group)) {
+                members.entry(group).or_default().push(node);
+            }
+        }
+        let get_members = |group| members.get(&group).cloned().unwrap_or_default();
+        let by_rule =
+            difference.removed_rules.keys().map(|&(from, to)| [from, to].map(get_members));
+        let retagged = Vec::from_iter(difference.retagged_nodes.iter().copied());
+        by_rule.chain((!retagged.is_empty()).then_some([retagged, faulty_nodes])).collect()
+    }
+
+    /// Selects the `tunnels` that a removed rule matched, unless a remaining rule still allows the
+    /// first port of its service.
+    fn list_closed_pairs(
+        &self,
+        tunnels: &[[NodeIndex; 2]],
+        difference: &Difference,
+    ) -> Vec<[NodeIndex; 2]> {
+        let mut pairs = Vec::new();
+        let is_member = |node, group| self.iter_groups(node).any(|own| own == group);
+        let mut rules_by_source = HashMap::<_, Vec<_>>::default();
+        for (&(from, to), services) in &difference.removed_rules {
+            for service in services {
+                let (protocol, port) =
+                    (service.protocol.unwrap_or(Protocol::Udp), service.first_port);
+                let may_remain =
+                    self.rules.values().flatten().any(|it| it.contains(protocol, port));
+                rules_by_source.entry(from).or_default().push((to, protocol, port, may_remain));
+            }
+        }
+        let has_lost_traffic = |source, destination| {
+            let rules = self.iter_groups(source).filter_map(|group| rules_by_source.get(&group));
+            rules.flatten().any(|&(to, protocol, port, may_remain)| {
+                is_member(destination, to)
+                    && !(may_remain && self.allows(source, destination, protocol, port))
+            })
+        };
+        if !rules_by_source.is_empty() {
+            pairs.extend(
+                tunnels.iter().filter(|&&[a, b]| has_lost_traffic(a, b) || has_lost_traffic(b, a)),
+            );
+        }
+        pairs
     }
 
     fn intern_group(&mut self, group: Group) -> GroupId {
@@ -172,12 +313,7 @@ impl<'a> Evaluator<'a> {
         std::mem::replace(&mut self.memberships[node as usize][1], ids.clone()) != ids
     }
 
-    /// Returns the groups and the services of the rules that were added or removed.
-    fn replace_rules(
-        &mut self,
-        policy: &Policy,
-        valid_plans: &[usize],
-    ) -> (HashSet<GroupId>, HashSet<Service>) {
+    fn replace_rules(&mut self, policy: &Policy, valid_plans: &[usize]) -> Difference {
         let mut rules = Rules::default();
         for grant in &policy.grants {
             let [sources, destinations] = [&grant.sources, &grant.destinations].map(|selectors| {
@@ -189,18 +325,22 @@ impl<'a> Evaluator<'a> {
                 }
             }
         }
-        let (mut groups, mut services) = (HashSet::default(), HashSet::default());
-        for (own, other) in [(&rules, &self.rules), (&self.rules, &rules)] {
+        let mut difference = Difference::default();
+        for (own, other, is_removed) in [(&rules, &self.rules, false), (&self.rules, &rules, true)]
+        {
             for (pair, own_services) in own {
                 let other_services = other.get(pair).map_or(&[][..], Vec::as_slice);
                 for service in own_services.iter().filter(|one| !other_services.contains(one)) {
-                    groups.extend([pair.0, pair.1]);
-                    services.insert(*service);
+                    difference.groups.extend([pair.0, pair.1]);
+                    difference.services.insert(*service);
+                    if is_removed {
+                        difference.removed_rules.entry(*pair).or_default().push(*service);
+                    }
                 }
             }
         }
         self.rules = rules;
-        (groups, services)
+        difference
     }
 
     fn iter_groups(&self, node: NodeIndex) -> impl Iterator<Item = GroupId> {

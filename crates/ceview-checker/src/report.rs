@@ -71,9 +71,13 @@ pub struct ChangeReport {
     pub requested_ms: f64,
     /// The live nodes that the change affects, according to the reference model and the fault log.
     pub audience_count: u64,
-    pub node_p50_ms: f64,
-    pub node_p99_ms: f64,
-    pub node_max_ms: f64,
+    pub node_p50_ms: Option<f64>,
+    pub node_p99_ms: Option<f64>,
+    pub node_max_ms: Option<f64>,
+    /// Of the tunnels that lost traffic and have a live end: when the last had an end that enforced it.
+    pub closed_ms: Option<f64>,
+    /// How long after its scheduled time the request was sent. The other times do not include it.
+    pub submit_delay_ms: f64,
     pub saved_ms: f64,
     /// How long the change was seen waiting for an earlier one (R9).
     pub queued_ms: f64,
@@ -108,17 +112,22 @@ pub struct Report {
     pub forbidden_sent_count: u64,
     pub forbidden_delivered_count: u64,
     /// The longest time without a delivery on a flow with an interval of at most 20 ms, while the
-    /// flow was allowed and both ends were live.
-    pub max_gap_ms: f64,
+    /// flow was allowed and both ends were live. `None` if there is no such flow.
+    pub max_gap_ms: Option<f64>,
     pub max_gap_origin: Option<GapOrigin>,
+    /// As `max_gap_ms`, for the slower UDP flows, less the interval of the flow.
+    pub max_slow_gap_ms: Option<f64>,
+    pub max_slow_gap_origin: Option<GapOrigin>,
     /// As `max_gap_ms`, for TCP connections of any interval.
-    pub max_stream_gap_ms: f64,
+    pub max_stream_gap_ms: Option<f64>,
     pub max_stream_gap_origin: Option<GapOrigin>,
     /// The longest time to the first delivery after a rule opened a flow or a fault ended.
-    pub max_recovery_ms: f64,
+    pub max_recovery_ms: Option<f64>,
     pub max_recovery_origin: Option<GapOrigin>,
     /// Resets that no fault or rule change explains.
     pub stream_reset_count: u64,
+    /// The other resets, such as those after a restart or a cut-off.
+    pub excused_stream_reset_count: u64,
     pub controller_max_rss_mb: f64,
     /// The changes that were requested after warm-up.
     pub changes: Vec<ChangeReport>,
@@ -134,18 +143,27 @@ pub(crate) fn to_millis(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }
 
+fn format_millis(time_ms: Option<f64>) -> String {
+    time_ms.map_or("-".into(), |ms| format!("{ms:.1} ms"))
+}
+
 impl Report {
     fn write_changes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "change  kind          audience   node p99   node max   enforced   complete"
+            "change  kind          audience   node p99   node max     closed   enforced   complete"
         )?;
         for change in self.changes.iter().take(MAX_PRINTED_CHANGE_COUNT) {
             let (id, kind) = (change.id, change.kind.to_string());
             write!(formatter, "{id:>6}  {kind:<12} {:>9}", change.audience_count)?;
-            let (p99, max) = (Some(change.node_p99_ms), Some(change.node_max_ms));
-            for time in [p99, max, change.enforced_ms, change.complete_ms] {
-                write!(formatter, "{:>11}", time.map_or("-".into(), |ms| format!("{ms:.1} ms")))?;
+            for time in [
+                change.node_p99_ms,
+                change.node_max_ms,
+                change.closed_ms,
+                change.enforced_ms,
+                change.complete_ms,
+            ] {
+                write!(formatter, "{:>11}", format_millis(time))?;
             }
             writeln!(formatter)?;
         }
@@ -175,14 +193,19 @@ impl fmt::Display for Report {
         writeln!(formatter, "probes: {sent_count} sent, {delivered_count} delivered with replies")?;
         let (sent, delivered) = (self.forbidden_sent_count, self.forbidden_delivered_count);
         writeln!(formatter, "forbidden probes: {sent} sent, {delivered} delivered")?;
-        let (gap, stream_gap, resets) =
-            (self.max_gap_ms, self.max_stream_gap_ms, self.stream_reset_count);
+        let [gap, slow_gap, stream_gap] =
+            [self.max_gap_ms, self.max_slow_gap_ms, self.max_stream_gap_ms].map(format_millis);
         writeln!(
             formatter,
-            "longest gap: {gap:.1} ms; on TCP: {stream_gap:.1} ms, {resets} resets"
+            "longest gap: {gap}; on slower flows: {slow_gap}; on TCP: {stream_gap}"
         )?;
-        for (label, origin) in [("UDP", &self.max_gap_origin), ("TCP", &self.max_stream_gap_origin)]
-        {
+        let (resets, excused) = (self.stream_reset_count, self.excused_stream_reset_count);
+        writeln!(formatter, "TCP resets: {resets}, and {excused} after a fault or a rule change")?;
+        for (label, origin) in [
+            ("UDP", &self.max_gap_origin),
+            ("slower", &self.max_slow_gap_origin),
+            ("TCP", &self.max_stream_gap_origin),
+        ] {
             if let Some(GapOrigin { flow, started_ms, .. }) = origin {
                 writeln!(formatter, "  {label}: {flow}, {:.3} s after warm-up", started_ms / 1e3)?;
             }

@@ -3,14 +3,12 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use ipnet::Ipv4Net;
-
 use super::Context;
 use crate::changes::Change;
-use crate::node::{Credential, NodeHistory};
+use crate::node::Credential;
 use crate::report::{Findings, Promise, to_millis};
 use crate::{
-    Action, ChangeKind, ChangeReport, ChangeState, FaultKind, History, NodeIndex, Report, Timestamp,
+    ChangeKind, ChangeReport, ChangeState, FaultKind, History, NodeIndex, Report, Timestamp,
 };
 
 /// The nodes of a silent controller count as live for the heartbeat timeout of 10 s, less the age
@@ -19,59 +17,47 @@ const MIN_CONTROLLER_SILENCE: Duration = Duration::from_secs(9);
 
 pub(super) fn check_completion(context: &Context, findings: &mut Findings, report: &mut Report) {
     let history = context.history;
-    let rule_changes = context.versions.rule_changes.iter().copied();
-    let renumbers = context.changes.iter_kind(ChangeKind::Renumber).enumerate();
-    let rotations = context.changes.iter_kind(ChangeKind::KeyRotation);
-    let audiences = (rule_changes.zip(context.reference.audiences.iter().cloned()))
-        .chain(renumbers.map(|(index, change)| (change, context.plans.list_moved_nodes(index))))
-        .chain(rotations.map(|change| match change.action {
-            Action::RotateKeys { nodes: Some(nodes), .. } => (change, nodes.clone()),
-            _ => (change, (0..history.nodes.len() as NodeIndex).collect()),
-        }));
-    for (change, audience) in audiences {
-        check_stragglers(context, change, &audience, findings);
-        if change.requested_at < history.steady {
-            continue;
-        }
-        check_final_values(context, change, &audience, findings);
-        let latencies = measure_audience(context, change, &audience, findings);
-        report.changes.push(build_report(history, change, latencies));
+    let mut check_change =
+        |change: &Change, audience: &[NodeIndex], closed_pairs: &[[NodeIndex; 2]]| {
+            check_stragglers(context, change, audience, findings);
+            if change.requested_at >= history.steady {
+                check_final_values(context, change, audience, findings);
+                let latencies = measure_audience(context, change, audience, findings);
+                let closed_at = find_closing_time(context, change, closed_pairs);
+                report.changes.push(build_report(history, change, latencies, closed_at));
+            }
+        };
+    for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
+        check_change(change, &effect.audience, &effect.closed_pairs);
     }
-    context.changes.saved.values().for_each(|change| check_progress(history, change, findings));
+    for change in
+        context.changes.saved.values().filter(|change| change.get_kind() != ChangeKind::Revocation)
+    {
+        if let Some(subjects) = context.list_subjects(change) {
+            check_change(change, &subjects, &[]);
+        }
+    }
     report.changes.sort_by_key(|change| change.id);
     report.overdue_change_count =
         report.changes.iter().filter(|change| change.is_overdue).count() as u64;
 }
 
-/// A change may stay open only for a fault, or for an operator who has to approve the retirement.
-fn check_progress(history: &History, change: &Change, findings: &mut Findings) {
-    let Some(state) = change.get_last_state() else { return };
-    // The controllers' clock counts whole milliseconds, from the entry that saved the change.
-    let earliest_end = change.requested_at + history.run.step_timeout - Duration::from_millis(1);
-    if change.is_overdue && change.find_time_of(ChangeState::Complete) < Some(earliest_end) {
-        findings.add(Promise::P5, || {
-            format!("change={} was complete before it was enforced or overdue", change.id)
-        });
-    }
-    let seen_at = change.get_last_time_before(ChangeState::Complete);
-    if state >= ChangeState::Complete {
-        return;
-    }
-    let nodes = 0..history.nodes.len() as NodeIndex;
-    let straggler_count = nodes.filter(|&node| !history.is_live(node, seen_at, seen_at)).count();
-    let is_stuck = match (change.get_kind(), state) {
-        (ChangeKind::Renumber, ChangeState::Enforced) => false,
-        (ChangeKind::Revocation, _) => straggler_count == 0,
-        (_, ChangeState::Running) => {
-            straggler_count == 0 || seen_at > change.saved_at + history.run.recovery_timeout
-        }
-        // One acknowledged end closes a flow, so it takes two stragglers to hold a rule change (R8).
-        (ChangeKind::Policy, _) => straggler_count < 2,
-        _ => straggler_count == 0,
-    };
-    if is_stuck {
-        findings.add(Promise::P6, || format!("change={} is still {state} at the end", change.id));
-    }
+/// Returns when the last of `pairs` that has a live end had an end that enforced `change`.
+fn find_closing_time(
+    context: &Context,
+    change: &Change,
+    pairs: &[[NodeIndex; 2]],
+) -> Option<Timestamp> {
+    let generation = change.generation.filter(|_| !pairs.is_empty())?;
+    let effect_times =
+        Vec::from_iter(context.history.nodes.iter().map(|node| node.find_time_of(generation)));
+    pairs.iter().fold(None, |latest, ends| {
+        let closed_at = ends.iter().filter_map(|&end| effect_times[end as usize]).min();
+        let has_live_end = |&time: &Timestamp| {
+            ends.iter().any(|&end| is_member_live(context, end, change.requested_at, time))
+        };
+        closed_at.filter(|_| closed_at > latest).filter(has_live_end).or(latest)
+    })
 }
 
 /// Returns whether `node` was live from `from` to `to`, and not revoked.
@@ -101,7 +87,7 @@ fn check_stragglers(
     let Some(enforced_at) = enforced_at else { return };
     for &index in audience {
         let node = history.get_node(index);
-        let effect_at = find_effect_time(node, change).unwrap_or(Timestamp::MAX);
+        let effect_at = find_effect_time(context, index, change).unwrap_or(Timestamp::MAX);
         if effect_at > enforced_at
             && node.declared_at < change.requested_at.max(history.steady)
             && Credential::from_kind(change.get_kind())
@@ -131,17 +117,23 @@ fn check_final_values(
     else {
         return;
     };
-    let aborted_range = match *change.action {
-        Action::Renumber { range, .. } if change.is_aborted() => Some(range),
-        _ if change.is_aborted() => return,
-        _ => None,
-    };
+    if change.is_aborted() && credential == Credential::Key {
+        return;
+    }
     let final_at = final_at + history.clock_error;
     let is_failing_over = is_controller_failing_over(history, final_at);
+    let mut all_returned_at = None;
     for &index in audience {
         let node = history.get_node(index);
         let due_at = match is_member_live(context, index, change.requested_at, final_at) {
             true if !is_failing_over => Some(final_at),
+            // A node that resyncs keeps its old key for the peers that missed its cut-off (R18).
+            false if credential == Credential::Key && !node.cut_off_times.is_empty() => {
+                let due_at = *all_returned_at.get_or_insert_with(|| {
+                    history.get_recovery_deadline(&context.gating_nodes[&change.id], final_at)
+                });
+                find_due_time(context, index, due_at - history.run.recovery_timeout)
+            }
             _ => find_due_time(context, index, final_at),
         };
         let (Some(due_at), Some((old, _)), Some(current)) = (
@@ -151,14 +143,20 @@ fn check_final_values(
         ) else {
             continue;
         };
-        let is_in = |range: Ipv4Net, value: u64| range.contains(&Ipv4Addr::from_bits(value as u32));
-        let is_final = |(active, standby): (u64, Option<u64>)| match aborted_range {
-            None => active != old && standby != Some(old),
-            Some(range) if is_in(range, old) => active == old,
-            Some(range) => !standby.into_iter().chain([active]).any(|value| is_in(range, value)),
+        let is_final = |(time, active, standby): (Timestamp, u64, Option<u64>)| {
+            standby.into_iter().chain([active]).all(|value| match credential {
+                Credential::Key => value != old,
+                Credential::Address => context.plans.is_planned(
+                    change.id,
+                    change.is_aborted(),
+                    index,
+                    to_address(value),
+                    time,
+                ),
+            })
         };
         let later = node.iter_values(credential).filter(|it| (final_at..=due_at).contains(&it.0));
-        if !later.map(|it| (it.1, it.2)).chain([current]).any(is_final) {
+        if !later.chain([(final_at, current.0, current.1)]).any(is_final) {
             findings.add(Promise::P6, || {
                 let (id, name) = (change.id, node.get_name());
                 let state = if change.is_aborted() { "aborted" } else { "complete" };
@@ -177,13 +175,24 @@ fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
 }
 
 /// Returns when `node` enforced the rules of `change`, or switched its address or key.
-fn find_effect_time(node: &NodeHistory, change: &Change) -> Option<Timestamp> {
+fn find_effect_time(context: &Context, index: NodeIndex, change: &Change) -> Option<Timestamp> {
+    let node = context.history.get_node(index);
     let Some(credential) = Credential::from_kind(change.get_kind()) else {
         return node.find_time_of(change.generation?);
     };
     let (old, _) = node.get_values(credential, change.requested_at)?;
     let mut later = node.iter_values(credential).filter(|entry| entry.0 > change.requested_at);
-    later.find(|entry| entry.1 != old).map(|entry| entry.0)
+    let switch = later.find(|&(time, active, _)| match credential {
+        Credential::Key => active != old,
+        Credential::Address => {
+            context.plans.is_planned(change.id, false, index, to_address(active), time)
+        }
+    });
+    switch.map(|entry| entry.0)
+}
+
+fn to_address(value: u64) -> Ipv4Addr {
+    Ipv4Addr::from_bits(value as u32)
 }
 
 /// Returns the sorted latencies of the live nodes, and checks the API's claim of `enforced`.
@@ -202,7 +211,7 @@ fn measure_audience(
     let mut latencies = Vec::new();
     for &index in audience {
         let node = history.get_node(index);
-        let effect_at = find_effect_time(node, change);
+        let effect_at = find_effect_time(context, index, change);
         let is_live_until = |time| is_member_live(context, index, change.requested_at, time);
         let measured_at = effect_at.filter(|&time| is_live_until(time));
         latencies.extend(measured_at.map(|time| time.since(change.requested_at)));
@@ -228,12 +237,17 @@ fn measure_audience(
     latencies
 }
 
-fn build_report(history: &History, change: &Change, latencies: Vec<Duration>) -> ChangeReport {
+fn build_report(
+    history: &History,
+    change: &Change,
+    latencies: Vec<Duration>,
+    closed_at: Option<Timestamp>,
+) -> ChangeReport {
     let get_elapsed_ms = |time: Timestamp| to_millis(time.since(change.requested_at));
     // The nearest-rank percentile, which is always a measured value.
     let get_percentile_ms = |percent: usize| {
         let rank = (latencies.len() * percent).div_ceil(100);
-        rank.checked_sub(1).map_or(0.0, |index| to_millis(latencies[index]))
+        rank.checked_sub(1).map(|index| to_millis(latencies[index]))
     };
     ChangeReport {
         id: change.id,
@@ -245,6 +259,8 @@ fn build_report(history: &History, change: &Change, latencies: Vec<Duration>) ->
         node_p50_ms: get_percentile_ms(50),
         node_p99_ms: get_percentile_ms(99),
         node_max_ms: get_percentile_ms(100),
+        closed_ms: closed_at.map(get_elapsed_ms),
+        submit_delay_ms: to_millis(change.requested_at.since(change.due_at)),
         saved_ms: get_elapsed_ms(change.saved_at),
         queued_ms: get_elapsed_ms(change.get_last_time_before(ChangeState::Running)),
         enforced_ms: change.find_time_of(ChangeState::Enforced).map(get_elapsed_ms),

@@ -1,18 +1,24 @@
-//! P4, second half: a node is cut off only past a deadline, and then resyncs.
+//! P4, second half: a node is cut off once it is past a deadline and no earlier, and then resyncs.
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use super::Context;
+use super::progress::get_cut_off_limit;
+use crate::changes::Change;
 use crate::faults::Fault;
+use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
-use crate::{NodeEvent, NodeIndex, Timestamp};
+use crate::{ChangeKind, ChangeState, FaultKind, NodeEvent, NodeIndex, NodeState, Timestamp};
 
 /// A healthy node asks for a renewal while two thirds of its lease remain, and has it by this share.
 const MIN_LEASE_SHARE: f32 = 0.5;
+/// How long after the end of its lease a node may take to notice it.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns when `fault` entitles the product to stop the traffic of `node`: from the first deadline
 /// that the node can have missed, until it has had the time to resync.
-fn find_entitlement(
+pub(super) fn find_entitlement(
     context: &Context,
     node: NodeIndex,
     fault: &Fault,
@@ -20,7 +26,9 @@ fn find_entitlement(
     let (history, run) = (context.history, &context.history.run);
     let deadlines = context.changes.saved.values().filter_map(|change| {
         let deadline = change.get_deadline(run.offline_deadline).max(fault.start);
-        change.find_end().is_none_or(|ended_at| ended_at > deadline).then_some(deadline)
+        let is_open = change.find_end().is_none_or(|ended_at| ended_at > deadline);
+        (is_open && deadline < history.draining && can_be_late(context, change, node, fault))
+            .then_some(deadline)
     });
     let start = deadlines
         .chain(context.changes.confirmed_down_at.get(&node).copied())
@@ -28,6 +36,32 @@ fn find_entitlement(
         .max(fault.start);
     let end = history.get_recovery_deadline(&[node], fault.end);
     (fault.blocks_control() && start <= end).then_some(start..=end)
+}
+
+/// A node is cut off only for a step that gates safety, and only for its own lateness (R18).
+fn can_be_late(context: &Context, change: &Change, node: NodeIndex, fault: &Fault) -> bool {
+    // Old addresses are retired together, so after the first one only retire steps are left.
+    let has_only_retire_steps = || {
+        let is_retiring = |node: &NodeHistory| {
+            let steps = node.iter_values(Credential::Address);
+            let mut steps =
+                steps.filter(|step| (change.requested_at..fault.start).contains(&step.0));
+            steps.any(|step| step.2.is_some()) && steps.any(|step| step.2.is_none())
+        };
+        change.get_kind() == ChangeKind::Renumber
+            && context
+                .history
+                .nodes
+                .iter()
+                .find(|node| node.faults.is_empty())
+                .is_some_and(is_retiring)
+    };
+    fault.kind != FaultKind::ControllerMajority
+        && context
+            .gating_nodes
+            .get(&change.id)
+            .is_some_and(|nodes| nodes.binary_search(&node).is_ok())
+        && !has_only_retire_steps()
 }
 
 /// Returns when `node` may count as cut off or out of lease because of `fault`. The fault has to last
@@ -75,6 +109,93 @@ fn is_within(context: &Context, range: &RangeInclusive<Timestamp>, time: Timesta
 }
 
 pub(super) fn check_cut_offs(context: &Context, findings: &mut Findings) {
+    check_entitlements(context, findings);
+    check_lease_ends(context, findings);
+    check_rule_deadlines(context, findings);
+}
+
+/// Iterates over the faults in which `node` runs and certainly hears nothing from a controller.
+fn iter_partitions<'a>(context: &'a Context, node: NodeIndex) -> impl Iterator<Item = &'a Fault> {
+    context
+        .history
+        .iter_faults(node)
+        .filter(|fault| matches!(fault.kind, FaultKind::NodeOffline | FaultKind::ControlPartition))
+}
+
+/// Returns the first time in `times` at which the API did not list `node` as cut off.
+fn find_missing_cut_off(
+    context: &Context,
+    node: NodeIndex,
+    times: Range<Timestamp>,
+) -> Option<String> {
+    let mut reports = context.history.get_node(node).reports.iter();
+    let report =
+        reports.find(|report| times.contains(&report.0) && report.2 != NodeState::CutOff)?;
+    Some(context.history.format_time(report.0))
+}
+
+/// A node that cannot renew its lease stops its traffic, and is listed as cut off (R17).
+fn check_lease_ends(context: &Context, findings: &mut Findings) {
+    let history = context.history;
+    if history.start + history.timing.max_lease > history.draining {
+        return;
+    }
+    for (index, node) in (0..).zip(&history.nodes) {
+        for fault in iter_partitions(context, index) {
+            let due_at = history.get_latest_lease_end(fault.start) + history.run.recovery_timeout;
+            if let Some(time) = find_missing_cut_off(context, index, due_at..fault.end) {
+                findings.add(Promise::P4, || {
+                    format!("node={} is past its lease, but not cut off at {time}", node.get_name())
+                });
+            }
+        }
+    }
+    for record in &history.flows {
+        let flow = record.get_declaration();
+        for fault in flow.get_pair().into_iter().flat_map(|end| iter_partitions(context, end)) {
+            let expired_at = fault.start + history.timing.max_lease + MAX_TIMER_DELAY;
+            let mut deliveries = record.deliveries.iter().flatten();
+            if deliveries
+                .any(|it| it.sent_at > expired_at && it.delivered_at + MAX_TIMER_DELAY < fault.end)
+            {
+                findings.add(Promise::P4, || {
+                    format!("{} outlived the lease of one end", history.describe_flow(flow))
+                });
+            }
+        }
+    }
+}
+
+/// Two nodes that keep a removed flow past the deadline of its change are listed as cut off.
+fn check_rule_deadlines(context: &Context, findings: &mut Findings) {
+    let history = context.history;
+    for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
+        let Some(started_at) = change.find_time_of(ChangeState::Running) else { continue };
+        let due_at = get_cut_off_limit(context, change, started_at) + history.run.recovery_timeout;
+        let open_until = change.find_end().unwrap_or(history.draining);
+        for ends in effect.closed_pairs.iter().take_while(|_| due_at < open_until) {
+            let [first, second] = ends.map(|end| {
+                iter_partitions(context, end)
+                    .filter(|fault| fault.start < change.requested_at)
+                    .map(|fault| fault.end)
+                    .max()
+            });
+            let Some(returned_at) = first.min(second) else { continue };
+            for &end in ends {
+                if let Some(time) =
+                    find_missing_cut_off(context, end, due_at..returned_at.min(open_until))
+                {
+                    let (name, id) = (history.get_node(end).get_name(), change.id);
+                    findings.add(Promise::P4, || {
+                        format!("node={name} is late for change={id}, but not cut off at {time}")
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn check_entitlements(context: &Context, findings: &mut Findings) {
     let history = context.history;
     for (index, node) in (0..).zip(&history.nodes).filter(|it| !it.1.cut_off_times.is_empty()) {
         let (name, entitlements) = (node.get_name(), list_entitlements(context, index));

@@ -9,13 +9,12 @@ use crate::{FaultKind, Head, History, NodeEvent, NodeIndex, Timestamp};
 pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
     let history = context.history;
     let mut hashes = HashMap::default();
-    let rollback_generations = list_rollback_generations(history);
     for (index, node) in (0..).zip(&history.nodes) {
         let mut add_violation = |promise, time, message: String| {
             let time = history.format_time(time);
             findings.add(promise, || format!("node={} at {time}: {message}", node.get_name()));
         };
-        let mut replay = Replay::new(history, index, &rollback_generations);
+        let mut replay = Replay::new(history, index);
         for &(time, ref event) in &node.events {
             if let Err((promise, message)) = replay.check_event(time, event) {
                 add_violation(promise, time, message);
@@ -49,15 +48,6 @@ pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
     }
 }
 
-/// Returns, by the start of each disk rollback, the newest generation that any node had by then.
-fn list_rollback_generations(history: &History) -> HashMap<i64, u64> {
-    let rollbacks = history.faults.iter().filter(|fault| fault.kind == FaultKind::DiskRollback);
-    let get_newest = |time| history.nodes.iter().map(|node| node.get_peak_generation(time)).max();
-    rollbacks
-        .map(|fault| (fault.start.0, get_newest(fault.start - history.clock_error).unwrap_or(0)))
-        .collect()
-}
-
 /// One node's state, as far as its events have been read.
 struct Replay<'a> {
     history: &'a History,
@@ -70,26 +60,12 @@ struct Replay<'a> {
     acked_at: Timestamp,
     /// The first acknowledgement after the last snapshot. A reason to resync has to be later.
     resynced_at: Timestamp,
-    rollback_generations: &'a HashMap<i64, u64>,
 }
 
 impl<'a> Replay<'a> {
-    fn new(
-        history: &'a History,
-        node: NodeIndex,
-        rollback_generations: &'a HashMap<i64, u64>,
-    ) -> Self {
+    fn new(history: &'a History, node: NodeIndex) -> Self {
         let (head, incarnation, [acked_at, resynced_at]) = (None, None, [Timestamp::MIN; 2]);
-        Self {
-            history,
-            node,
-            head,
-            incarnation,
-            acked: 0,
-            acked_at,
-            resynced_at,
-            rollback_generations,
-        }
+        Self { history, node, head, incarnation, acked: 0, acked_at, resynced_at }
     }
 
     fn check_event(&self, time: Timestamp, event: &NodeEvent) -> Result<(), (Promise, String)> {
@@ -133,7 +109,9 @@ impl<'a> Replay<'a> {
             // R19. Other restarts are not judged, because the history does not show `offline_start`.
             NodeEvent::Forwarding(true)
                 if let Some(rollback) = find_rollback(Timestamp::MIN)
-                    && let newest = self.rollback_generations[&rollback.start.0]
+                    && let newest = self
+                        .history
+                        .get_newest_generation(rollback.start - self.history.clock_error)
                     && enforced < newest =>
             {
                 Err((

@@ -1,14 +1,19 @@
-//! P2: nothing forbidden is delivered. Also the probes' cross-check of P5: a node that says it has
-//! applied a generation passes nothing that this generation denies.
+//! P2 for each pair (R9): nothing forbidden is delivered. Also the probes' cross-check of P5: a
+//! node passes only what the generation allows that it says it has applied.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
+
+use foldhash::HashSet;
 
 use super::Context;
 use crate::history::FlowHistory;
 use crate::report::{Findings, Promise};
-use crate::{Action, ChangeState, FlowDeclaration, NodeIndex, Report, Timestamp};
+use crate::{Action, ChangeState, Event, FlowDeclaration, NodeIndex, Report, Timestamp};
 
-/// How long after its filters a packet may reach the application, apart from the links' delay.
+/// How long a packet may take from the filter of its sender to the application, apart from the
+/// links' delay.
 const MAX_READ_DELAY: Duration = Duration::from_secs(2);
 
 /// What ends a flow whatever the rules say. A time is `MAX` if there is no such change.
@@ -21,14 +26,39 @@ struct Closings {
     retired_at: Timestamp,
 }
 
+/// By version: each time at which the API listed its open flows, and their sources and destinations.
+type OpenFlows = BTreeMap<usize, Vec<(Timestamp, HashSet<[NodeIndex; 2]>)>>;
+
+/// When one delivered packet can have passed the filters.
+#[derive(Clone, Copy)]
+struct Passage {
+    is_reply: bool,
+    /// The earliest time for the filter of the packet's sender.
+    from: Timestamp,
+    /// The earliest time for that of its receiver. A datagram is recorded in the turn that filters
+    /// it, which precedes any later acknowledgement (R4). A stream's bytes wait in a buffer.
+    received_from: Timestamp,
+    to: Timestamp,
+}
+
 pub(super) fn check_isolation(context: &Context, findings: &mut Findings, report: &mut Report) {
+    let mut open_flows = OpenFlows::new();
+    for (time, event) in &context.history.events {
+        if let Event::OpenFlows { change, pairs } = event
+            && let Ok(index) =
+                context.versions.rule_changes.binary_search_by_key(change, |it| it.id)
+        {
+            open_flows.entry(index + 1).or_default().push((*time, pairs.iter().copied().collect()));
+        }
+    }
     for flow in &context.history.flows {
-        check_flow(context, flow, findings, report);
+        check_flow(context, &open_flows, flow, findings, report);
     }
 }
 
 fn check_flow(
     context: &Context,
+    open_flows: &OpenFlows,
     record: &FlowHistory,
     findings: &mut Findings,
     report: &mut Report,
@@ -58,7 +88,13 @@ fn check_flow(
             } else if from > retired_at && !is_reply {
                 Err((Promise::P4, "it used a retired address or key".into()))
             } else {
-                check_rules(context, flow, is_reply, from, to)
+                let received_from = if flow.is_stream {
+                    from
+                } else {
+                    delivery.delivered_at - Duration::from_micros(1)
+                };
+                let passage = Passage { is_reply, from, received_from, to };
+                check_rules(context, open_flows, flow, passage)
             };
             let Err((promise, reason)) = result else { continue };
             report.forbidden_delivered_count += 1;
@@ -97,39 +133,69 @@ fn find_closings(context: &Context, flow: &FlowDeclaration) -> Closings {
     closings
 }
 
-/// A packet passes both filters at unknown times from `from` to `to`, so it is legitimate if any
-/// version that can be in force in that interval allows it.
+/// Narrows the versions that can have let a packet pass, and fails as soon as all that remain deny it.
 fn check_rules(
     context: &Context,
+    open_flows: &OpenFlows,
     flow: &FlowDeclaration,
-    is_reply: bool,
-    from: Timestamp,
-    to: Timestamp,
+    passage: Passage,
 ) -> Result<(), (Promise, String)> {
-    let (history, index) = (context.history, flow.flow as usize);
-    let (oldest, newest) = context.versions.get_range(from, to).into_inner();
-    let is_allowed_since = |version: usize| {
-        let range = version.min(newest)..=newest;
-        context.reference.verdicts[index].allows_any(range.clone())
-            || (is_reply && context.reference.reverse_verdicts[index].allows_any(range))
-    };
-    if is_allowed_since(newest) {
-        return Ok(());
-    }
+    let Context { history, versions, reference, .. } = context;
+    let Passage { is_reply, from, received_from, to } = passage;
+    let verdicts = &reference.verdicts[flow.flow as usize];
+    let allows_reply =
+        |range| is_reply && reference.reverse_verdicts[flow.flow as usize].allows_any(range);
+    let allows =
+        |range: RangeInclusive<usize>| verdicts.allows_any(range.clone()) || allows_reply(range);
+    // The old and the new rules of each open change, or else the current ones.
+    let (oldest, newest) = versions.get_range(from, to).into_inner();
     // One acknowledged end completes a change (R8). That binds only an end that runs its filter.
-    if !is_allowed_since(if flow.is_hostile { 0 } else { oldest }) {
+    if !allows(if flow.is_hostile { 0 } else { oldest }..=newest) {
         return Err((Promise::P2, format!("rule versions {oldest} to {newest} all deny it")));
     }
-    let filtering_ends = [Some(flow.destination), (!flow.is_hostile).then_some(flow.source)];
-    for node in filtering_ends.into_iter().flatten().map(|end| history.get_node(end)) {
-        let generation = node.get_min_generation(from, to);
-        if !is_allowed_since(context.versions.get_version_at(generation)) {
-            let name = node.get_name();
+    let (sender, receiver) =
+        if is_reply { (flow.destination, flow.source) } else { (flow.source, flow.destination) };
+    let filters =
+        [Some((receiver, received_from)), (is_reply || !flow.is_hostile).then_some((sender, from))];
+    let filters = filters.into_iter().flatten().map(|(end, time)| (history.get_node(end), time));
+    let get_version = |generation| versions.get_version_at(generation).min(newest);
+    let acks =
+        filters.clone().map(|(node, time)| (node.get_acked_generation(time), node.get_name()));
+    if let Some((generation, name)) = acks.max()
+        && !allows(get_version(generation)..=newest)
+    {
+        return Err((
+            Promise::P2,
+            format!("{name} had acknowledged generation={generation}, which denies it"),
+        ));
+    }
+    for (node, _) in filters {
+        let (generation, name) = (node.get_min_generation(from, to), node.get_name());
+        let first = get_version(generation);
+        let has_reached =
+            |version: &usize| node.may_have_reached(versions.get_generation(*version), to);
+        if !allows(first..=first)
+            && !allows(first..=(first + 1..=newest).take_while(has_reached).last().unwrap_or(first))
+        {
             return Err((
                 Promise::P5,
                 format!("{name} was at generation={generation}, which denies it"),
             ));
         }
     }
-    Ok(())
+    if flow.is_hostile || allows(newest..=newest) || allows_reply(oldest..=newest) {
+        return Ok(());
+    }
+    // The packet outlived a removal. One of the open changes that removed it has to name the pair.
+    let may_name_pair = |version: usize| {
+        let list = open_flows.get(&version).into_iter().flatten().rfind(|list| list.0 < from);
+        list.is_none_or(|list| list.1.contains(&[flow.source, flow.destination]))
+    };
+    match (oldest + 1..=newest).filter(|&version| verdicts.is_closed_by(version)).any(may_name_pair)
+    {
+        true => Ok(()),
+        false => {
+            Err((Promise::P2, "the change that removed it did not list the pair as open".into()))
+        }
+    }
 }

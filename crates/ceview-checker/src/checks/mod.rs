@@ -6,15 +6,18 @@ mod cut_off;
 mod generations;
 mod isolation;
 mod load;
+mod progress;
 mod retirement;
 mod segments;
 
+use std::collections::BTreeMap;
+
 use crate::addresses::AddressPlans;
-use crate::changes::Changes;
+use crate::changes::{Change, Changes};
 use crate::reference::Reference;
 use crate::report::Findings;
 use crate::versions::Versions;
-use crate::{History, Report};
+use crate::{Action, ChangeId, History, NodeIndex, Report};
 
 /// A history, and what the reference models derive from it.
 struct Context<'a> {
@@ -23,6 +26,34 @@ struct Context<'a> {
     versions: Versions<'a>,
     plans: AddressPlans,
     reference: Reference,
+    /// By change: the sorted nodes whose absence can hold it open.
+    gating_nodes: BTreeMap<ChangeId, Vec<NodeIndex>>,
+}
+
+impl Context<'_> {
+    /// Lists the nodes that a renumber, a rotation or a revocation is about.
+    fn list_subjects(&self, change: &Change) -> Option<Vec<NodeIndex>> {
+        match change.action {
+            Action::Renumber { .. } => Some(self.plans.list_moved_nodes(change.id)),
+            Action::RotateKeys { nodes: Some(nodes), .. } => Some(nodes.clone()),
+            Action::RotateKeys { .. } => Some((0..self.history.nodes.len() as NodeIndex).collect()),
+            Action::Revoke(node) => Some(vec![*node]),
+            _ => None,
+        }
+    }
+
+    fn list_gating_nodes(&self) -> BTreeMap<ChangeId, Vec<NodeIndex>> {
+        let transitions = self.changes.saved.values().filter_map(|change| {
+            Some((change.id, self.reference.list_related_nodes(&self.list_subjects(change)?)))
+        });
+        let rule_changes = self.versions.rule_changes.iter().zip(&self.reference.effects);
+        let rule_changes = rule_changes.map(|(change, effect)| {
+            let mut nodes = Vec::from_iter(effect.removals.iter().flatten().flatten().copied());
+            nodes.sort();
+            (change.id, nodes)
+        });
+        transitions.chain(rule_changes).collect()
+    }
 }
 
 /// Checks P1 to P6, and that the run reached the load that it declared.
@@ -32,7 +63,15 @@ pub fn check_history(history: &History) -> Report {
     let versions = Versions::build(history, &changes, &mut findings);
     let plans = AddressPlans::build(history, &changes);
     let reference = Reference::build(history, &versions.rule_changes, &plans);
-    let context = Context { history, changes: &changes, versions, plans, reference };
+    let mut context = Context {
+        history,
+        changes: &changes,
+        versions,
+        plans,
+        reference,
+        gating_nodes: BTreeMap::new(),
+    };
+    context.gating_nodes = context.list_gating_nodes();
 
     generations::check_generations(&context, &mut findings);
     isolation::check_isolation(&context, &mut findings, &mut report);
@@ -40,6 +79,7 @@ pub fn check_history(history: &History) -> Report {
     retirement::check_retirements(&context, &mut findings);
     cut_off::check_cut_offs(&context, &mut findings);
     completion::check_completion(&context, &mut findings, &mut report);
+    progress::check_progress(&context, &mut findings);
     load::check_load(history, &mut findings, &mut report);
 
     findings.examples.sort_by_key(|violation| violation.promise);

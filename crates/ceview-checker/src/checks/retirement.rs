@@ -1,13 +1,14 @@
 //! P4, first half: an old address or key is retired only after its users have the new one.
 
 use super::Context;
-use super::cut_off::is_cut_off_between;
+use super::cut_off::{find_entitlement, is_cut_off_between};
+use crate::changes::Change;
 use crate::history::FlowHistory;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
 use crate::{ChangeKind, NodeEvent, NodeIndex, Timestamp};
 
-/// A node dropped an old address or key while replaying generations.
+/// A node dropped an old address or key, in an update or in a snapshot.
 struct Retirement {
     credential: Credential,
     retired_at: Timestamp,
@@ -18,11 +19,11 @@ struct Retirement {
 
 pub(super) fn check_retirements(context: &Context, findings: &mut Findings) {
     let history = context.history;
-    let retirements: Vec<Vec<Retirement>> = (history.nodes.iter())
+    let retirements: Vec<Vec<Retirement>> = (0..history.nodes.len() as NodeIndex)
         .map(|node| {
             [Credential::Address, Credential::Key]
                 .into_iter()
-                .flat_map(|one| list_retirements(node, one))
+                .flat_map(|one| list_retirements(context, node, one))
                 .collect()
         })
         .collect();
@@ -89,32 +90,64 @@ fn has_missed_aborted_renumber(
         })
 }
 
-fn list_retirements(node: &NodeHistory, credential: Credential) -> Vec<Retirement> {
+fn list_retirements(
+    context: &Context,
+    owner: NodeIndex,
+    credential: Credential,
+) -> Vec<Retirement> {
     let mut retirements = Vec::new();
     let (mut previous_active, mut switch) = (None, None);
-    // The first generation of the last update, or `None` after a start or a snapshot.
-    let mut first_generation = None;
-    for &(time, ref event) in &node.events {
+    // The update or snapshot that the values come from, or `None` after a start.
+    let mut origin = None;
+    for &(time, ref event) in &context.history.get_node(owner).events {
         match event {
-            NodeEvent::Applied { from, .. } => first_generation = Some(from.generation + 1),
-            NodeEvent::Started { .. } => first_generation = None,
-            NodeEvent::Snapshot { .. } => (first_generation, switch) = (None, None),
+            NodeEvent::Applied { .. } | NodeEvent::Snapshot { .. } => origin = Some(event),
+            NodeEvent::Started { head: Some(_) } => origin = None,
+            // A replacement has none of the old values to retire.
+            NodeEvent::Started { head: None } => (previous_active, switch) = (None, None),
             _ => {}
         }
         let Some((active, standby)) = credential.read_values(event) else { continue };
         let has_switched = previous_active.replace(active).is_some_and(|old| old != active);
-        let Some(generation) = first_generation else {
-            // A switch outlasts a restart, unless the disk is from before it.
-            switch = switch.filter(|_| !has_switched);
-            continue;
-        };
         let retirement = |switch| Retirement { credential, retired_at: time, switch };
-        match (has_switched, standby) {
-            (true, Some(_)) => switch = Some((time, generation)),
-            (true, None) => retirements.push(retirement(None)),
-            (false, None) if switch.is_some() => retirements.push(retirement(switch.take())),
-            (false, _) => {}
+        match (origin, has_switched, standby) {
+            // A switch outlasts a restart, unless the disk is from before it.
+            (None, ..) => switch = switch.filter(|_| !has_switched),
+            (Some(NodeEvent::Applied { .. }), true, None) => retirements.push(retirement(None)),
+            (Some(NodeEvent::Applied { from, .. }), true, _) => {
+                switch = Some((time, from.generation + 1))
+            }
+            (Some(_), true, _) => switch = estimate_missed_switch(context, owner, credential, time),
+            (Some(_), false, _) => {}
+        }
+        if origin.is_some() && standby.is_none() && switch.is_some() {
+            retirements.push(retirement(switch.take()));
         }
     }
     retirements
+}
+
+/// Bounds from below the time and the generation of a switch that `owner` got in a snapshot at
+/// `time`. A node that was away from before the request is switched only when it is cut off.
+fn estimate_missed_switch(
+    context: &Context,
+    owner: NodeIndex,
+    credential: Credential,
+    time: Timestamp,
+) -> Option<(Timestamp, u64)> {
+    let history = context.history;
+    let mut changes = context.changes.saved.values().filter(|change| {
+        Credential::from_kind(change.get_kind()) == Some(credential) && change.requested_at < time
+    });
+    let faults =
+        history.iter_faults(owner).filter(|fault| fault.blocks_control() && fault.start < time);
+    let absence = faults.last()?;
+    let is_open =
+        |change: &&Change| change.find_end().is_none_or(|ended_at| ended_at > absence.start);
+    let requested_at = changes.clone().find(is_open).or(changes.next_back())?.requested_at;
+    let cut_off =
+        find_entitlement(context, owner, absence).filter(|_| absence.start < requested_at);
+    let switched_at =
+        cut_off.map_or(requested_at, |times| requested_at.max(*times.start()).min(time));
+    Some((switched_at, history.get_newest_generation(switched_at - history.clock_error) + 1))
 }

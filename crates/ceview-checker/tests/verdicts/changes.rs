@@ -1,5 +1,7 @@
 //! Requests, change states and the load of the run.
 
+use std::time::Duration;
+
 use ceview_checker::*;
 
 use crate::fixture::*;
@@ -7,7 +9,7 @@ use crate::fixture::*;
 #[test]
 fn correct_history_passes_with_exact_figures() {
     let report = Fixture::new().assert_passes();
-    assert_eq!((report.node_count, report.tunnel_count, report.max_gap_ms), (3, 2, 20.0));
+    assert_eq!((report.node_count, report.tunnel_count, report.max_gap_ms), (3, 2, Some(20.0)));
     assert_eq!(report.forbidden_delivered_count, 0);
     // The forbidden flow, the closed flow after 10,050 ms and the opened flow before 10,000 ms.
     assert_eq!(report.forbidden_sent_count, 2975 + 2497 + 475);
@@ -15,11 +17,16 @@ fn correct_history_passes_with_exact_figures() {
         .map(|change| (change.kind, change.audience_count, change.node_p99_ms, change.enforced_ms))
         .collect();
     let expected = [
-        (ChangeKind::Policy, 2, 20.0, Some(50.0)),
-        (ChangeKind::Renumber, 3, 1030.0, Some(1050.0)),
-        (ChangeKind::KeyRotation, 3, 1030.0, Some(1050.0)),
+        (ChangeKind::Policy, 2, Some(20.0), Some(50.0)),
+        (ChangeKind::Renumber, 3, Some(1030.0), Some(1050.0)),
+        (ChangeKind::KeyRotation, 3, Some(1030.0), Some(1050.0)),
     ];
     assert_eq!(figures, expected);
+    // The scanner closes its only tunnel, 10 ms before the server does.
+    assert_eq!(
+        Vec::from_iter(report.changes.iter().map(|it| it.closed_ms)),
+        [Some(10.0), None, None]
+    );
     assert!(report.to_string().ends_with("verdict: PASS"));
 }
 
@@ -57,21 +64,109 @@ fn state_regression_fails() {
     fixture.assert_fails(Promise::P1, "and later running");
 }
 
+/// Change 5 removes traffic between the scanner and the server, and is still open at the end.
+fn create_open_removal(deadline: Option<Duration>) -> Fixture {
+    let mut fixture = Fixture::new();
+    let policy = Some(create_policy(81, "100.64.2.0/24"));
+    fixture.add_request(
+        5,
+        36_000,
+        Action::ApplyPolicy { policy, retags: vec![], is_overlapping: true, deadline },
+    );
+    fixture.add_read(5, 36_050, ChangeState::Enforced, Some(10));
+    fixture
+}
+
 #[test]
-fn stuck_change_fails_unless_a_fault_explains_it() {
-    let create_fixture = || {
-        let mut fixture = Fixture::new();
-        fixture.add_request(5, 40_000, create_rule_change(Policy::default(), false));
-        fixture.add_read(5, 41_000, ChangeState::Queued, None);
-        fixture
-    };
-    create_fixture().assert_fails(Promise::P6, "change=5 is still queued");
-    let test_cases: [(&[NodeIndex], _); 2] = [(&[GATEWAY], 1), (&[GATEWAY, SERVER], 0)];
-    for (stragglers, violation_count) in test_cases {
-        let mut fixture = create_fixture();
-        fixture.add_fault(FaultKind::ControlPartition, stragglers, 39_000..END_MS);
-        assert_eq!(fixture.check().violation_count, violation_count, "stragglers={stragglers:?}");
+fn removal_stays_open_only_while_both_ends_of_a_pair_are_away() {
+    let test_cases: [(&[NodeIndex], _, _); 4] = [
+        (&[SCANNER, SERVER], END_MS, false),
+        (&[SCANNER, SERVER], 45_000, true),
+        (&[SCANNER], END_MS, true),
+        (&[GATEWAY, SERVER], END_MS, true),
+    ];
+    for (nodes, end_ms, is_stuck) in test_cases {
+        let mut fixture = create_open_removal(None);
+        fixture.add_fault(FaultKind::ControlPartition, nodes, 35_500..end_ms);
+        let report = fixture.check().to_string();
+        assert_eq!(report.contains("change=5 is still enforced"), is_stuck, "nodes={nodes:?}");
     }
+}
+
+#[test]
+fn deadline_of_a_removal_cuts_its_nodes_off() {
+    let mut fixture = create_open_removal(Some(Duration::from_secs(1)));
+    fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 35_500..END_MS);
+    fixture.add(55_000, Event::Reported { node: SERVER, generation: 9, state: NodeState::Offline });
+    let report = fixture.assert_fails(Promise::P4, "server is late for change=5, but not cut off");
+    assert_eq!(report.violation_count, 1, "the two keep their flow, so the change stays open");
+}
+
+#[test]
+fn overlapping_change_is_never_queued() {
+    let mut fixture = create_open_removal(None);
+    fixture.add_read(5, 36_040, ChangeState::Queued, None);
+    fixture.assert_fails(Promise::P6, "change=5 was queued despite overlap");
+}
+
+/// The transition `id` of the fixture is complete only at `complete_ms`.
+fn delay_completion(id: ChangeId, complete_ms: i64) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.remove_events(0..END_MS, |event| matches!(event, Event::Observed { changes, .. } if (changes[0].id, changes[0].state) == (id, ChangeState::Complete)));
+    fixture.add_read(id, complete_ms, ChangeState::Complete, None);
+    fixture
+}
+
+#[test]
+fn renumber_stays_enforced_only_until_its_approval() {
+    delay_completion(3, 50_000).assert_fails(Promise::P6, "change=3 ended at 50.000s");
+    for (approved_ms, violation_count) in [(45_000, 0), (35_000, 1)] {
+        let mut fixture = delay_completion(3, 50_000);
+        fixture.add(20_000, Event::NeedsApproval { request: 3 });
+        fixture.add_request(9, approved_ms, Action::ApproveRetire(3));
+        assert_eq!(fixture.check().violation_count, violation_count, "approved_ms={approved_ms}");
+    }
+}
+
+/// The deadline is at 40 s, `grace` is 10 s, and the checker allows 7 s more.
+#[test]
+fn flapping_node_holds_a_rotation_only_until_its_deadline() {
+    for (complete_ms, violation_count) in [(56_000, 0), (58_000, 1)] {
+        let mut fixture = delay_completion(4, complete_ms);
+        for start_ms in (33_000..END_MS).step_by(3000) {
+            fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], start_ms..start_ms + 2000);
+        }
+        assert_eq!(fixture.check().violation_count, violation_count, "complete_ms={complete_ms}");
+    }
+}
+
+#[test]
+fn unrelated_offline_node_does_not_excuse_an_open_revocation() {
+    for (node, is_stuck) in [(SERVER, false), (SCANNER, true)] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::ControlPartition, &[node], 39_000..END_MS);
+        fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
+        fixture.add_read(5, 41_000, ChangeState::Enforced, Some(10));
+        assert_eq!(fixture.check().violation_count, u64::from(is_stuck), "node={node}");
+    }
+}
+
+#[test]
+fn report_leaves_no_figure_at_zero_for_lack_of_data() {
+    let mut fixture = Fixture::new();
+    for flow in KEPT_FLOW..STREAM_FLOW {
+        fixture.get_flow_mut(flow).interval = Duration::from_millis(100);
+    }
+    fixture.remove_deliveries(KEPT_FLOW, 40_000..41_000);
+    fixture.add(9_750, Event::Due { request: 2 });
+    fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 9_000..9_900);
+    fixture.add_fault(FaultKind::NodeDown, &[GATEWAY], 40_000..41_000);
+    fixture.add(40_500, Event::StreamReset { flow: STREAM_FLOW });
+    let report = fixture.assert_passes();
+    assert_eq!((report.max_gap_ms, report.max_slow_gap_ms), (None, Some(920.0)));
+    assert_eq!(report.excused_stream_reset_count, 1);
+    let ChangeReport { node_p99_ms, closed_ms, submit_delay_ms, .. } = report.changes[0];
+    assert_eq!((node_p99_ms, closed_ms, submit_delay_ms), (None, None, 250.0));
 }
 
 #[test]

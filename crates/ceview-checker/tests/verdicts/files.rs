@@ -16,8 +16,8 @@ fn read_all_events(path: &Path) -> Vec<(Timestamp, Event)> {
     events
 }
 
-fn get_sample_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/history-v1.bin")
+fn get_sample_path(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/history-v{version}.bin"))
 }
 
 /// The fixture with only its first 100 ms of probes.
@@ -31,16 +31,35 @@ fn create_sample() -> Fixture {
     fixture
 }
 
+fn create_version_2_sample() -> Fixture {
+    let mut fixture = create_sample();
+    let events = [
+        Event::DatagramLost { node: GATEWAY, peer: Some(SERVER) },
+        Event::Timing(Box::default()),
+        Event::Due { request: 3 },
+        Event::NeedsApproval { request: 3 },
+        Event::OpenFlows { change: 2, pairs: vec![[SCANNER, SERVER]] },
+        Event::Requested { request: 5, action: Action::ApproveRetire(3).into() },
+        Event::Requested { request: 6, action: Action::ApproveCutOff(3).into() },
+    ];
+    events.into_iter().for_each(|event| fixture.add(END_MS + 2, event));
+    fixture
+}
+
 #[test]
-fn committed_sample_of_version_1_opens() {
+fn committed_sample_of_each_version_opens() {
     if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        std::fs::remove_file(get_sample_path()).unwrap();
-        create_sample().write(&get_sample_path());
+        let _ = std::fs::remove_file(get_sample_path(2));
+        create_version_2_sample().write(&get_sample_path(2));
     }
-    let mut events = read_all_events(&get_sample_path());
-    assert_eq!(events.pop().unwrap().1, Event::Closed);
-    let expected = create_sample().events.into_iter().map(|(ms, event)| (to_timestamp(ms), event));
-    assert_eq!(events, Vec::from_iter(expected));
+    for (version, sample) in [(1, create_sample()), (2, create_version_2_sample())] {
+        let mut events = read_all_events(&get_sample_path(version));
+        assert_eq!(events.pop().unwrap().1, Event::Closed);
+        let expected = sample.events.into_iter().map(|(ms, event)| (to_timestamp(ms), event));
+        assert_eq!(events, Vec::from_iter(expected), "version={version}");
+        let history = History::load(&[get_sample_path(version)], &Clocks::default()).unwrap();
+        assert_eq!(check_history(&history).changes.len(), 3, "version={version}");
+    }
 }
 
 #[test]
@@ -71,8 +90,8 @@ fn other_version_and_undeclared_flow_are_refused() {
     fixture.add(0, Event::Sent { flow: 5 });
     fixture.write(&paths[0]);
     assert!(load_error().contains("flow=5 is not declared"));
-    std::fs::write(&paths[0], "ceview-history 2\n").unwrap();
-    assert!(load_error().contains("expected \"ceview-history 1"));
+    std::fs::write(&paths[0], "ceview-history 3\n").unwrap();
+    assert!(load_error().contains("expected \"ceview-history 2"));
 }
 
 #[test]

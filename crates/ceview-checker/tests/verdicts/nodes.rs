@@ -324,8 +324,28 @@ fn overdue_change_waits_for_step_timeout_and_still_reaches_live_nodes() {
         fixture
     };
     let report = create_fixture(42_000, 43_000).assert_passes();
-    assert_eq!((report.overdue_change_count, report.changes[3].node_max_ms), (1, 3000.0));
+    assert_eq!((report.overdue_change_count, report.changes[3].node_max_ms), (1, Some(3000.0)));
     create_fixture(41_000, 43_000).assert_fails(Promise::P5, "before it was enforced or overdue");
     create_fixture(42_000, 48_000)
         .assert_fails(Promise::P5, "before it took effect on node=gateway");
+}
+
+#[test]
+fn node_past_its_lease_is_cut_off_and_stops_its_traffic() {
+    let mut fixture = Fixture::new();
+    let max_lease = std::time::Duration::from_secs(5);
+    fixture.add(0, Event::Timing(MeshTiming { max_lease, ..MeshTiming::default() }.into()));
+    fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 36_000..END_MS);
+    fixture
+        .add(50_000, Event::Reported { node: GATEWAY, generation: 9, state: NodeState::Offline });
+    let report = fixture.assert_fails(Promise::P4, "gateway is past its lease, but not cut off");
+    assert!(report.to_string().contains("outlived the lease of one end"), "{report}");
+}
+
+#[test]
+fn snapshot_that_retires_a_key_which_a_peer_needs_fails() {
+    let mut fixture = add_resync(create_cut_off(40_500, 40_600));
+    fixture.add_fault(FaultKind::ControlPartition, &[SERVER], 35_000..END_MS);
+    fixture.delay_node(SERVER, 35_000..END_MS);
+    fixture.assert_fails(Promise::P4, "gateway retired its key at 45.500s, before server");
 }

@@ -24,16 +24,47 @@ fn forbidden_delivery_fails() {
 #[test]
 fn packet_in_flight_across_a_change_passes() {
     let mut fixture = Fixture::new();
-    fixture.add_delivery(CLOSED_FLOW, false, 10_005, 10_500);
+    fixture.add_delivery(CLOSED_FLOW, false, 10_005, 10_020);
     fixture.add_delivery(OPENED_FLOW, false, 9_990, 10_030);
     fixture.assert_passes();
 }
 
 #[test]
-fn delivery_after_one_end_applied_the_change_fails() {
+fn delivery_fails_once_either_end_has_acknowledged_the_removal() {
+    let test_cases = [(10_015, 10_016, "scanner"), (10_005, 10_022, "server")];
+    for (sent_ms, delivered_ms, name) in test_cases {
+        let mut fixture = Fixture::new();
+        fixture.add_delivery(CLOSED_FLOW, false, sent_ms, delivered_ms);
+        fixture.assert_fails(Promise::P2, &format!("{name} had acknowledged generation=3"));
+    }
+}
+
+#[test]
+fn acknowledgement_binds_a_node_that_restarts_on_an_old_disk() {
     let mut fixture = Fixture::new();
-    fixture.add_delivery(CLOSED_FLOW, false, 10_015, 10_016);
-    fixture.assert_fails(Promise::P5, "scanner was at generation=3");
+    fixture.get_flow_mut(CLOSED_FLOW).is_hostile = true;
+    fixture.add_fault(FaultKind::DiskRollback, &[SERVER], 40_000..40_001);
+    fixture.add_node_event(40_002, SERVER, NodeEvent::Started { head: Some(create_head(2)) });
+    fixture.add_delivery(CLOSED_FLOW, false, 41_000, 41_001);
+    fixture.assert_fails(Promise::P2, "server had acknowledged generation=9");
+}
+
+#[test]
+fn opened_flow_needs_both_ends_to_have_applied_it() {
+    let mut fixture = Fixture::new();
+    fixture.add_delivery(OPENED_FLOW, false, 10_015, 10_016);
+    fixture.assert_fails(Promise::P5, "server was at generation=2");
+}
+
+#[test]
+fn removed_flow_passes_only_between_the_listed_pairs() {
+    let create_fixture = |pairs| {
+        let mut fixture = create_isolated_site(true);
+        fixture.add(41_000, Event::OpenFlows { change: 5, pairs });
+        fixture
+    };
+    create_fixture(vec![[SCANNER, SERVER]]).assert_passes();
+    create_fixture(vec![[SERVER, SCANNER]]).assert_fails(Promise::P2, "did not list the pair");
 }
 
 #[test]
@@ -45,7 +76,7 @@ fn hostile_sender_is_stopped_by_the_destination() {
         fixture
     };
     create_fixture(10_015).assert_passes();
-    create_fixture(10_025).assert_fails(Promise::P5, "server was at generation=3");
+    create_fixture(10_025).assert_fails(Promise::P2, "server had acknowledged generation=3");
     let mut fixture = Fixture::new();
     fixture.get_flow_mut(FORBIDDEN_FLOW).is_hostile = true;
     fixture.add_delivery(FORBIDDEN_FLOW, false, 5000, 5001);
@@ -154,7 +185,7 @@ fn gap_over_two_seconds_fails() {
         fixture.remove_deliveries(KEPT_FLOW, ms);
         fixture
     };
-    assert_eq!(create_fixture(21_000..22_980).assert_passes().max_gap_ms, 2000.0);
+    assert_eq!(create_fixture(21_000..22_980).assert_passes().max_gap_ms, Some(2000.0));
     create_fixture(21_000..23_000).assert_fails(Promise::P3, "no probe arrived for 2.020s");
     create_fixture(57_000..END_MS).assert_fails(Promise::P3, "no probe arrived for");
     create_fixture(0..END_MS).assert_fails(Promise::P3, "it could flow from");
@@ -201,31 +232,49 @@ fn flow_that_does_not_recover_fails() {
 }
 
 #[test]
-fn lossy_link_exempts_only_a_plausible_run_of_losses() {
-    for (gap_end_ms, is_exempt) in [(42_060, true), (42_200, false)] {
+fn only_recorded_losses_between_the_two_ends_extend_a_gap() {
+    let test_cases = [
+        (42_060, 4, Some(SERVER), true),
+        (42_060, 4, None, true),
+        (42_060, 3, Some(SERVER), false),
+        (42_060, 4, Some(GATEWAY), false),
+        (42_200, 100, Some(SERVER), false),
+    ];
+    for (gap_end_ms, loss_count, peer, is_exempt) in test_cases {
         let mut fixture = Fixture::new();
         fixture.get_node_mut(SCANNER).loss_rate = 0.01;
         fixture.remove_deliveries(KEPT_FLOW, 40_000..gap_end_ms);
-        assert_eq!(fixture.check().violation_count == 0, is_exempt, "gap_end_ms={gap_end_ms}");
+        for index in 0..loss_count {
+            fixture.add(40_000 + 20 * index, Event::DatagramLost { node: SCANNER, peer });
+        }
+        assert_eq!(
+            fixture.check().violation_count == 0,
+            is_exempt,
+            "loss_count={loss_count} peer={peer:?}"
+        );
     }
 }
 
-/// The limit is 2 s, a round trip of 100 ms, and five probe timeouts of 225 ms.
+/// The limit is 2 s, a round trip of 100 ms, and a probe timeout of 225 ms for each loss.
 #[test]
 fn stalled_stream_on_a_lossy_link_fails() {
-    let create_fixture = |ms| {
+    let create_fixture = |loss_count, ms| {
         let mut fixture = Fixture::new();
+        for index in 0..loss_count {
+            fixture.add(21_000 + 300 * index, Event::DatagramLost { node: GATEWAY, peer: None });
+        }
         let gateway = fixture.get_node_mut(GATEWAY);
         (gateway.loss_rate, gateway.max_delay) = (0.01, Duration::from_millis(50));
         fixture.remove_deliveries(STREAM_FLOW, ms);
         fixture
     };
-    create_fixture(21_000..24_200).assert_passes();
-    create_fixture(21_000..24_220).assert_fails(Promise::P3, "for 3.240s from 20.981s");
-    let report = create_fixture(21_000..53_000).assert_fails(Promise::P3, "limit 3.225s");
+    create_fixture(5, 21_000..24_200).assert_passes();
+    create_fixture(1, 21_000..24_200).assert_fails(Promise::P3, "limit 2.325s");
+    create_fixture(5, 21_000..24_220).assert_fails(Promise::P3, "for 3.240s from 20.981s");
+    let report = create_fixture(5, 21_000..53_000).assert_fails(Promise::P3, "limit 3.225s");
     assert!(report.to_string().contains("TCP: flow=4 (gateway -> server Tcp:443), 19.981 s"));
     let origin = report.max_stream_gap_origin.unwrap();
-    assert_eq!((report.max_stream_gap_ms, origin.started_ms), (32_020.0, 19_981.0));
+    assert_eq!((report.max_stream_gap_ms, origin.started_ms), (Some(32_020.0), 19_981.0));
 }
 
 /// The limit is a `recovery_timeout` of 5 s, and 2 s.
@@ -286,10 +335,10 @@ fn packet_that_was_queued_or_retransmitted_past_its_rule_fails() {
 fn delivery_after_a_peer_applied_an_open_revocation_fails() {
     let create_fixture = |last_ms| {
         let mut fixture = Fixture::new();
-        fixture.add_fault(FaultKind::ControlPartition, &[SCANNER], 39_000..END_MS);
         fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
         fixture.add_generation(40_010, SERVER, 10);
         fixture.add_read(5, 40_050, ChangeState::Enforced, Some(10));
+        fixture.add_read(5, 41_000, ChangeState::Complete, Some(10));
         fixture.remove_deliveries(STREAM_FLOW, last_ms..END_MS);
         fixture
     };
