@@ -13,6 +13,8 @@ const PORTS_PER_CONTROLLER: usize = 4;
 const NODE_PORT_OFFSET: usize = 100;
 /// Also keeps the control connections of one address well within the ephemeral ports.
 const NODES_PER_LOOPBACK_ADDRESS: usize = 5000;
+/// The ports of an emulated symmetric NAT start here, and belong to no fixed node.
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Network {
@@ -66,6 +68,23 @@ impl Network {
             index %= NODES_PER_LOOPBACK_ADDRESS;
         }
         self.add_port(address, NODE_PORT_OFFSET + index)
+    }
+
+    /// The inverse of [`Self::get_node_address`], for a fleet of any size.
+    pub fn find_node(&self, address: SocketAddr) -> Option<u32> {
+        let SocketAddr::V4(address) = address else { return None };
+        let first_port = usize::from(self.base_port) + NODE_PORT_OFFSET;
+        let index = usize::from(address.port()).checked_sub(first_port)?;
+        if address.port() >= FIRST_EPHEMERAL_PORT {
+            return None;
+        }
+        if let [first] = self.machine_addresses[..] {
+            let offset = address.ip().to_bits().checked_sub(first.to_bits())? as usize;
+            let block = offset.checked_sub(1 + MAX_CONTROLLER_COUNT)?;
+            return u32::try_from(block * NODES_PER_LOOPBACK_ADDRESS + index).ok();
+        }
+        let machine = self.machine_addresses.iter().position(|other| other == address.ip())?;
+        self.placement.find_node(machine, index)
     }
 
     fn get_address(&self, machine: usize, loopback_offset: usize) -> Ipv4Addr {

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
+use rustix::thread::CpuSet;
 use tokio::process::Child;
 use tokio::sync::{mpsc, oneshot};
 
@@ -41,6 +42,20 @@ pub fn build_child_command(argv: &[OsString]) -> tokio::process::Command {
     unsafe { command.pre_exec(die_with_parent) };
     command.kill_on_drop(true);
     command
+}
+
+/// Lists the cores that this process may run on.
+pub fn list_cores() -> Result<Vec<usize>> {
+    let cores = rustix::thread::sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect())
+}
+
+/// Confines the process of `command`, and so the size of its thread pools, to `cores`.
+pub fn confine_to_cores(command: &mut tokio::process::Command, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    // SAFETY: the closure only makes one system call, and does not allocate or lock.
+    unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &set)?)) };
 }
 
 /// Spawns `command` from a thread that never exits. The kernel sends the parent-death signal when

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use ceview_api::{Change, ChangeState};
+use anyhow::{Context, Result, bail};
+use ceview_api::{Change, ChangeKind, ChangeState, ClientError};
 use ceview_checker::Timestamp;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -50,10 +50,13 @@ impl Coordinator {
                 self.events.emit(format!("{}.start", item.name));
             }
             let requested_at = Instant::now();
-            for change in self
-                .submit_action(&item.action, index, (index == 0).then_some(item_index as u32))
-                .await?
-            {
+            let first_request = (index == 0).then_some(item_index as u32);
+            let result = self.submit_action(&item.action, index, first_request).await;
+            if let Some(expected_text) = &item.refused {
+                check_refusal(result, expected_text)?;
+                continue;
+            }
+            for change in result? {
                 let repetition = Repetition {
                     item_index,
                     is_last: index + 1 == item.repeat,
@@ -66,7 +69,12 @@ impl Coordinator {
                     WaitState::Complete => ChangeState::Complete,
                 };
                 if list_steps(&item.action).is_empty() {
-                    self.wait_for_change_state(repetition.change.id, expected_state).await?;
+                    let (coordinator, id) = (self.clone(), repetition.change.id);
+                    // The checker needs to know when each change ends.
+                    self.spawn_background(async move {
+                        coordinator.wait_for_change_state(id, ChangeState::Complete).await.map(drop)
+                    });
+                    self.wait_for_change_state(id, expected_state).await?;
                 } else {
                     self.start_following(repetition)
                         .wait_for(|state| *state >= expected_state)
@@ -130,6 +138,11 @@ impl Coordinator {
                 self.events.emit(format!("{}.{state}", item.name));
             }
             states.send_replace(state);
+            if (change.kind, change.state, state)
+                == (ChangeKind::Policy, ChangeState::Enforced, ChangeState::Enforced)
+            {
+                self.spawn_background(self.clone().observe_open_flows(change.id));
+            }
         }
         Ok(())
     }
@@ -164,5 +177,13 @@ impl Coordinator {
             }
             tokio::time::sleep(STEP_POLL_INTERVAL).await;
         }
+    }
+}
+
+fn check_refusal(result: Result<Vec<Change>>, expected_text: &str) -> Result<()> {
+    let Err(error) = result else { bail!("expected a refusal, but the cluster saved it") };
+    match error.downcast_ref() {
+        Some(ClientError::Refused(problem)) if problem.message.contains(expected_text) => Ok(()),
+        _ => Err(error.context(format!("expected a refusal with {expected_text:?}"))),
     }
 }

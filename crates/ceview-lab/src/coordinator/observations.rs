@@ -55,6 +55,20 @@ impl Coordinator {
         Ok(change)
     }
 
+    /// Records between which nodes the `enforced` rule change `id` says that traffic can still pass.
+    pub(super) async fn observe_open_flows(self: Arc<Self>, id: u64) -> Result<()> {
+        let detail = self.get_client().get_change(id, ceview_api::MAX_PAGE_SIZE).await?;
+        if detail.open_flows.len() as u64 == detail.open_flow_count {
+            let fleet = &self.plan.fleet;
+            let pairs = detail.open_flows.iter().map(|flow| {
+                Ok([fleet.find_node(&flow.source)?, fleet.find_node(&flow.destination)?])
+            });
+            self.history
+                .record(Event::OpenFlows { change: id, pairs: pairs.collect::<Result<_>>()? });
+        }
+        Ok(())
+    }
+
     pub(super) async fn list_nodes(&self) -> Result<Vec<Node>> {
         let nodes = self.get_client().list_nodes(&NodeFilter::default()).await?;
         nodes.iter().try_for_each(|node| self.record_node(node))?;

@@ -1,17 +1,19 @@
 //! Turns a scenario's action into API requests, and into the checker's description of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use ceview_api::{
     Change, ClientError, InventoryRow, NodeSelection, Operation, PolicyRequest, RenumberRequest,
     RotationRequest, RuleChangeOptions,
 };
-use ceview_checker::{Action as RecordedAction, Event, Outcome, Selector, Timestamp};
+use ceview_checker::{Action as RecordedAction, Event, MeshTiming, Outcome, Selector, Timestamp};
 use ipnet::Ipv4Net;
+use rand::seq::SliceRandom;
 
 use super::Coordinator;
-use crate::plan::{Plan, render_policy};
+use crate::plan::{Plan, create_rng, render_policy};
 use crate::scenario::{Action, PolicyEdit};
 
 /// What the operator has asked for so far.
@@ -78,14 +80,14 @@ impl IntendedMesh {
                 .flat_map(|grant| grant.sources.iter_mut().chain(&mut grant.destinations));
             selectors.for_each(|selector| translate_selector(selector, plan.scenario.range, range));
         }
-        let PolicyEdit { overlap, deadline, .. } = *edit;
+        let (is_overlapping, deadline) =
+            (edit.overlap.unwrap_or(self.is_overlapping), edit.deadline);
         let text = render_policy(&policy, &self.declared_tags);
         let request = PolicyRequest {
             text,
             inventory,
-            options: RuleChangeOptions { if_match: None, overlap, deadline },
+            options: RuleChangeOptions { if_match: None, overlap: is_overlapping, deadline },
         };
-        let is_overlapping = overlap || self.is_overlapping;
         Ok((
             Operation::ApplyPolicy(request),
             Some(RecordedAction::ApplyPolicy {
@@ -139,10 +141,15 @@ impl Coordinator {
         repetition: usize,
         mut first_request: Option<u32>,
     ) -> Result<Vec<Change>> {
+        let due_at = Timestamp::now();
         let mesh = &mut *self.mesh.lock().await;
         let mut changes = Vec::new();
         for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
             let request = first_request.take().unwrap_or_else(|| self.allocate_id());
+            self.history.record_at(due_at, Event::Due { request });
+            if let Action::Renumber { manual_retire: true, .. } = action {
+                self.history.record(Event::NeedsApproval { request });
+            }
             changes.extend(self.submit_request(request, &operation, recorded).await?);
         }
         match (action, changes.first()) {
@@ -153,13 +160,35 @@ impl Coordinator {
             (Action::Revoke(_), _) => {
                 self.revocations.lock().requested_ids.extend(changes.iter().map(|change| change.id))
             }
-            (Action::Settings(settings), _) => {
-                mesh.is_overlapping =
-                    settings.get("overlap").map_or(mesh.is_overlapping, |value| *value == true);
-            }
+            (Action::Settings(_), _) => self.observe_settings(mesh).await?,
             _ => {}
         }
         Ok(changes)
+    }
+
+    /// Reads the settings in force, so that neither the lab nor the checker assumes their defaults.
+    pub(super) async fn observe_settings(&self, mesh: &mut IntendedMesh) -> Result<()> {
+        let settings = self.get_client().get_settings().await?;
+        mesh.is_overlapping = settings.overlap;
+        let leases = settings.offline_deadline_by_tag.values().map(|lease| **lease);
+        self.history.record(Event::Timing(Box::new(MeshTiming {
+            max_lease: leases.fold(settings.offline_deadline, Ord::max),
+            step_timeout: settings.step_timeout,
+            drain: settings.drain,
+            grace: settings.grace,
+        })));
+        Ok(())
+    }
+
+    /// Gives the nodes the first addresses of `range` in a random order.
+    fn shuffle_addresses(
+        &self,
+        range: Ipv4Net,
+        renumber_index: usize,
+    ) -> BTreeMap<String, Ipv4Addr> {
+        let mut names = Vec::from_iter(self.plan.fleet.nodes.iter().map(|node| node.name.clone()));
+        names.shuffle(&mut create_rng(self.plan.seed, &format!("addresses/{renumber_index}")));
+        names.into_iter().zip(range.hosts()).collect()
     }
 
     async fn build_requests(
@@ -186,10 +215,13 @@ impl Coordinator {
                     Some(RecordedAction::RotateKeys { nodes, deadline }),
                 )
             }
-            Action::Renumber { range, manual_retire, deadline } => {
+            Action::Renumber { range, manual_retire, shuffle, deadline } => {
                 let request = RenumberRequest {
                     range: Some(range),
-                    addresses: Default::default(),
+                    addresses: match shuffle {
+                        true => self.shuffle_addresses(range, mesh.renumbers.len()),
+                        false => BTreeMap::new(),
+                    },
                     manual_retire,
                     deadline,
                 };
@@ -197,7 +229,7 @@ impl Coordinator {
                 let current_range =
                     mesh.renumbers.last().map_or(plan.scenario.range, |renumber| renumber.1);
                 let may_compact = range.prefix_len() > current_range.prefix_len();
-                let explicit_addresses = if may_compact {
+                let explicit_addresses = if may_compact || shuffle {
                     self.preview_addresses(&operation).await?
                 } else {
                     Vec::new()
@@ -222,20 +254,19 @@ impl Coordinator {
                 (Operation::AbortChange(id), Some(RecordedAction::Abort(id)))
             }
             Action::ApproveRetire(ref name) => {
-                (Operation::ApproveRetire(self.find_change_id(name)?), None)
+                let id = self.find_change_id(name)?;
+                (Operation::ApproveRetire(id), Some(RecordedAction::ApproveRetire(id)))
             }
             Action::ApproveCutOff(ref name) => {
-                (Operation::ApproveCutOff(self.find_change_id(name)?), None)
+                let id = self.find_change_id(name)?;
+                (Operation::ApproveCutOff(id), Some(RecordedAction::ApproveCutOff(id)))
             }
         };
         Ok(vec![request])
     }
 
     /// Returns the addresses that a dry run of the renumber promises.
-    async fn preview_addresses(
-        &self,
-        operation: &Operation,
-    ) -> Result<Vec<(u32, std::net::Ipv4Addr)>> {
+    async fn preview_addresses(&self, operation: &Operation) -> Result<Vec<(u32, Ipv4Addr)>> {
         let preview = self.get_client().preview(operation).await?.preview;
         let map = preview
             .and_then(|preview| preview.address_map)
@@ -252,8 +283,7 @@ impl Coordinator {
         operation: &Operation,
         recorded: Option<RecordedAction>,
     ) -> Result<Option<Change>> {
-        let (is_recorded, is_abort) =
-            (recorded.is_some(), matches!(operation, Operation::AbortChange(_)));
+        let is_recorded = recorded.is_some();
         if let Some(action) = recorded {
             self.history.record(Event::Requested { request, action: Box::new(action) });
         }
@@ -262,15 +292,13 @@ impl Coordinator {
         let sent_at = Timestamp::now();
         match self.get_client().submit(operation).await {
             Ok(outcome) => {
-                record_reply(Outcome::Saved(
-                    outcome.change.as_ref().map(|change| change.id).filter(|_| !is_abort),
-                ));
+                record_reply(Outcome::Saved(outcome.change.as_ref().map(|change| change.id)));
                 self.record_changes(sent_at, outcome.change.as_slice(), false);
                 Ok(outcome.change)
             }
             Err(ClientError::Refused(problem)) => {
                 record_reply(Outcome::Refused(problem.message.clone()));
-                bail!("the cluster refused it: {problem}")
+                Err(ClientError::Refused(problem)).context("the cluster refused it")
             }
             Err(error) => Err(error.into()),
         }

@@ -75,6 +75,7 @@ impl Coordinator {
             self.submit_action(&Action::Settings(self.plan.scenario.settings.clone()), 0, None)
                 .await?;
         }
+        self.observe_settings(&mut *self.mesh.lock().await).await?;
         let tokens = self.create_tokens().await?;
         let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (index, node) in nodes.iter().enumerate() {

@@ -90,13 +90,14 @@ impl Coordinator {
         tunnels =
             list_pairs(awaited_flows.iter().filter(|flow| flow.interval * 2 <= scenario.warmup));
         tunnels.retain(|ends| !ends.iter().any(|end| faulty_nodes.contains(end)));
-        let transitions =
-            scenario.changes.iter().filter(|change| !list_steps(&change.action).is_empty());
-        // A degraded link has no window, and whether a node churns is up to chance.
-        let recorded_faults = scenario
-            .faults
+        let transitions = scenario
+            .changes
             .iter()
-            .filter(|fault| !matches!(fault.kind, FaultKind::Degrade | FaultKind::Churn));
+            .filter(|change| !list_steps(&change.action).is_empty() && change.refused.is_none());
+        // A degraded link or disk has no window, and whether a node churns is up to chance.
+        let recorded_faults = scenario.faults.iter().filter(|fault| {
+            !matches!(fault.kind, FaultKind::Degrade | FaultKind::SlowDisk | FaultKind::Churn)
+        });
         self.history.record(Event::Run(Box::new(RunDeclaration {
             name: self.options.name.clone(),
             seed: plan.seed,

@@ -53,7 +53,14 @@ impl FaultInjector {
             return;
         }
         let open_window = |kind| self.open_window(kind, &nodes);
-        let windows = list_fault_kinds(&effect).into_iter().map(open_window).collect();
+        let kinds = list_fault_kinds(&effect);
+        let mut windows = Vec::from_iter(kinds.iter().copied().map(open_window));
+        // Without UDP, a node's tunnels are connections to the controllers.
+        let relayed =
+            Vec::from_iter(nodes.iter().filter(|node| node.setup.worst_link.block_udp).cloned());
+        if kinds == [FaultKind::ControlPartition] && !relayed.is_empty() {
+            windows.push(self.open_window(FaultKind::NodeOffline, &relayed));
+        }
         let mut churn_tasks = JoinSet::new();
         for node in &nodes {
             node.recorder.cancel_measurements();
@@ -71,15 +78,13 @@ impl FaultInjector {
                         rng,
                     ));
                 }
-                Effect::Down { .. } | Effect::DiskFull => {}
+                Effect::DiskFull => node.platform.disk.lock().is_full = true,
+                Effect::SlowDisk(latency) => node.platform.disk.lock().latency += latency,
+                Effect::Down { .. } => {}
             }
         }
-        match effect {
-            Effect::Down { is_clean, .. } => {
-                drop(join_all(nodes.iter().map(|node| node.stop(is_clean))).await)
-            }
-            Effect::DiskFull => set_disks_full(&nodes, true),
-            Effect::Impair(_) | Effect::Churn { .. } => {}
+        if let Effect::Down { is_clean, .. } = effect {
+            join_all(nodes.iter().map(|node| node.stop(is_clean))).await;
         }
         self.active.lock().insert(occurrence, ActiveFault { nodes, effect, windows, churn_tasks });
     }
@@ -92,22 +97,21 @@ impl FaultInjector {
             Stopwatch { name: format!("{name}.recovery_ms").into(), started_at: Timestamp::now() };
         for node in &fault.nodes {
             node.platform.link.remove_impairment(occurrence);
+            match fault.effect {
+                Effect::DiskFull => node.platform.disk.lock().is_full = false,
+                Effect::SlowDisk(latency) => node.platform.disk.lock().latency -= latency,
+                _ => {}
+            }
             if !node.platform.link.is_impaired() && !matches!(fault.effect, Effect::Churn { .. }) {
                 node.recorder.measure_recovery(stopwatch.clone(), generation);
             }
         }
-        match fault.effect {
-            Effect::Down { disk, fault: fault_index, .. } => {
-                if disk != Disk::Current {
-                    fault.windows.push(self.open_window(FaultKind::DiskRollback, &fault.nodes));
-                }
-                try_join_all(
-                    fault.nodes.iter().map(|node| self.restart_node(node, disk, fault_index)),
-                )
-                .await?;
+        if let Effect::Down { disk, fault: fault_index, .. } = fault.effect {
+            if disk != Disk::Current {
+                fault.windows.push(self.open_window(FaultKind::DiskRollback, &fault.nodes));
             }
-            Effect::DiskFull => set_disks_full(&fault.nodes, false),
-            Effect::Impair(_) | Effect::Churn { .. } => {}
+            try_join_all(fault.nodes.iter().map(|node| self.restart_node(node, disk, fault_index)))
+                .await?;
         }
         fault.windows.iter().for_each(FaultWindow::close);
         Ok(())
@@ -155,12 +159,10 @@ fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
         },
         // The coordinator records the tunnel partition, because the members span hosts.
         Effect::Impair(Impairment::Isolate(_)) => vec![FaultKind::ControlPartition],
-        Effect::Impair(Impairment::Degrade(_)) | Effect::Churn { .. } => Vec::new(),
+        Effect::Impair(Impairment::Degrade(_)) | Effect::Churn { .. } | Effect::SlowDisk(_) => {
+            Vec::new()
+        }
     }
-}
-
-fn set_disks_full(nodes: &[Arc<LabNode>], is_full: bool) {
-    nodes.iter().for_each(|node| node.platform.disk.lock().is_full = is_full);
 }
 
 /// Takes `node` offline and back until the task is aborted. It starts in the stationary state.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::plan::Flow;
+use crate::network::Network;
+use crate::plan::{Flow, Uplink};
 use crate::scenario::{Direction, Disk, Link, Links};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +80,7 @@ pub struct HostSetup {
     pub data_directory: PathBuf,
     pub history_path: PathBuf,
     pub clock_name: String,
+    pub network: Network,
     pub seed: u64,
     /// An earlier process has declared these nodes and their flows in the history.
     pub is_resumed: bool,
@@ -93,8 +95,8 @@ pub struct NodeSetup {
     pub token: String,
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
-    pub link: Link,
-    /// `link`, or what a fault degrades it to.
+    pub uplink: Uplink,
+    /// The link of `uplink` or its LAN, or what a fault degrades it to.
     pub worst_link: Link,
     pub is_metered: bool,
     /// The TCP ports on which the node echoes.
@@ -115,6 +117,7 @@ pub struct OutgoingFlow {
 pub enum Effect {
     Down { is_clean: bool, disk: Disk, fault: usize },
     DiskFull,
+    SlowDisk(Duration),
     Impair(Impairment),
     Churn { mean_online: Duration, mean_offline: Duration },
 }

@@ -20,7 +20,7 @@ use ceview_checker::{Event, HistoryWriter, Timestamp};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use emulation::BlockedControllers;
+use emulation::Underlay;
 use faults::FaultInjector;
 use messages::{HostRequest, HostSetup, OutgoingFlow, Tally};
 use node::LabNode;
@@ -48,7 +48,7 @@ struct HostProcess {
     is_resumed: bool,
     nodes: BTreeMap<u32, Arc<LabNode>>,
     faults: FaultInjector,
-    blocked_controllers: BlockedControllers,
+    underlay: Arc<Underlay>,
     is_traffic_stopped: Arc<AtomicBool>,
     /// The control bytes of each metered node at the last count.
     previous_byte_counts: Mutex<HashMap<u32, u64>>,
@@ -59,16 +59,14 @@ impl HostProcess {
         let history = HistoryWriter::create(&setup.history_path, &setup.clock_name)
             .with_context(|| format!("cannot create {}", setup.history_path.display()))?;
         let host = Host::open(&setup.data_directory)?;
-        let blocked_controllers = BlockedControllers::default();
+        let underlay = Arc::new(Underlay {
+            network: setup.network,
+            history: history.clone(),
+            blocked_controllers: Default::default(),
+        });
         let is_traffic_stopped = Arc::<AtomicBool>::default();
-        let create_node = |setup| {
-            Arc::new(LabNode::new(
-                setup,
-                history.clone(),
-                blocked_controllers.clone(),
-                is_traffic_stopped.clone(),
-            ))
-        };
+        let create_node =
+            |setup| Arc::new(LabNode::new(setup, underlay.clone(), is_traffic_stopped.clone()));
         let process = Self {
             nodes: setup.nodes.into_iter().map(|node| (node.index, create_node(node))).collect(),
             faults: FaultInjector::new(host.clone(), history.clone(), setup.seed),
@@ -76,7 +74,7 @@ impl HostProcess {
             is_resumed: setup.is_resumed,
             is_traffic_stopped,
             previous_byte_counts: Mutex::default(),
-            blocked_controllers,
+            underlay,
             history,
         };
         Ok((host, process))
@@ -121,7 +119,9 @@ impl HostProcess {
                 }
                 self.faults.end_fault(occurrence, &name, generation).await?;
             }
-            HostRequest::BlockControllers(blocked) => *self.blocked_controllers.write() = blocked,
+            HostRequest::BlockControllers(blocked) => {
+                *self.underlay.blocked_controllers.write() = blocked
+            }
             HostRequest::MeasureReconnect { name } => self.measure_reconnect(&name),
             HostRequest::StopTraffic => self.is_traffic_stopped.store(true, Ordering::Relaxed),
             HostRequest::Finish => self.history.close().context("cannot write the history")?,

@@ -11,7 +11,7 @@ use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
 use parking_lot::{Mutex, RwLock};
 
 use super::datagrams::DatagramFlow;
-use super::emulation::{BlockedControllers, EmulatedLink, EmulatedPlatform};
+use super::emulation::{EmulatedLink, EmulatedPlatform, Underlay};
 use super::messages::{NodeSetup, OutgoingFlow};
 use super::recorder::Recorder;
 use super::streams::{self, StreamFlow, StreamTasks};
@@ -38,11 +38,11 @@ struct RunningAgent {
 impl LabNode {
     pub fn new(
         setup: NodeSetup,
-        history: HistoryWriter,
-        blocked: BlockedControllers,
+        underlay: Arc<Underlay>,
         is_traffic_stopped: Arc<AtomicBool>,
     ) -> Self {
-        let link = Arc::new(EmulatedLink::new(setup.link, blocked));
+        let history = underlay.history.clone();
+        let link = Arc::new(EmulatedLink::new(setup.index, setup.uplink.clone(), underlay));
         Self {
             platform: Arc::new(EmulatedPlatform { link, disk: Mutex::default() }),
             recorder: Arc::new(Recorder::new(setup.index, history.clone())),
@@ -63,7 +63,9 @@ impl LabNode {
         config.listen = setup.listen;
         config.is_metered = setup.is_metered;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
-        config.advertise.extend(Some(setup.advertise).filter(|address| *address != setup.listen));
+        if setup.advertise != setup.listen && setup.uplink.nat.is_none() {
+            config.advertise.push(setup.advertise);
+        }
         config.hooks =
             Hooks { observer: Some(self.recorder.clone()), packet_handler: Some(self.clone()) };
         config.platform = self.platform.clone();

@@ -151,6 +151,8 @@ impl Observer for Recorder {
             AgentEvent::SnapshotApplied { view } => {
                 let head = convert_head(view.head);
                 self.record(now, NodeEvent::Snapshot { head, incarnation: state.incarnation });
+                // A snapshot can skip two renumbers that lead back to the same address.
+                state.addresses = None;
                 self.record_local(state, now, &view.local);
                 self.address_version.fetch_add(1, Relaxed);
                 state.generation = head.generation;

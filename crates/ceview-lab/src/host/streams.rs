@@ -1,4 +1,4 @@
-//! Long-lived TCP echo connections through the agent's socket API. Each chunk is a probe whose
+//! TCP echo connections through the agent's socket API. Each chunk is a probe whose
 //! slot is its sequence number, so lost, repeated or altered bytes are all detected.
 
 use std::io;
@@ -56,7 +56,12 @@ pub fn start(
         ));
     }
     for flow in flows {
-        tasks.spawn(keep_connected(node.clone(), sockets.clone(), flow.clone()));
+        let (node, sockets) = (node.clone(), sockets.clone());
+        if flow.outgoing.flow.is_short {
+            tasks.spawn(open_short_connections(node, sockets, flow.clone()));
+        } else {
+            tasks.spawn(keep_connected(node, sockets, flow.clone()));
+        }
     }
     Ok(tasks)
 }
@@ -88,6 +93,33 @@ async fn keep_connected(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFl
             node.history.record(Event::StreamReset { flow: plan.id });
         }
         sleep(RECONNECT_DELAY).await;
+    }
+}
+
+/// Exchanges one probe on a new connection in each interval. The checker sees a timeout as a gap,
+/// and any other failure as a reset.
+async fn open_short_connections(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
+    let OutgoingFlow { flow: plan, destination_name, .. } = &flow.outgoing;
+    let exchange_probe = async || {
+        node.history.record(Event::Sent { flow: plan.id });
+        let mut stream = sockets.connect(destination_name, plan.port).await?;
+        stream.write_all(&Probe::new(plan, 0, Timestamp::now()).encode()).await?;
+        receive_probe(&node, &mut stream, 0).await?;
+        anyhow::Ok(stream.shutdown().await?)
+    };
+    sleep(plan.interval.mul_f64(rand::random())).await;
+    let mut ticks = interval(plan.interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    while !node.is_traffic_stopped.load(Relaxed) {
+        ticks.tick().await;
+        match timeout(CONNECT_TIMEOUT, exchange_probe()).await {
+            Ok(Ok(())) => flow.is_answered.store(true, Relaxed),
+            Ok(Err(error)) => {
+                tracing::debug!(flow = plan.id, %error, "a short connection failed");
+                node.history.record(Event::StreamReset { flow: plan.id });
+            }
+            Err(_) => {}
+        }
     }
 }
 

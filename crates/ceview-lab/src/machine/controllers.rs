@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::Mutex;
 
+use super::cores::CoreAssignment;
 use super::messages::{ControllerOperation, MachineReply};
 use crate::controller_launcher::ControllerLauncher;
 use crate::plan::Plan;
@@ -145,6 +146,10 @@ impl Controllers {
     async fn spawn(&self, index: usize) -> Result<Child> {
         let mut command = process::build_child_command(&self.launcher.build_run_argv(index)?);
         command.stdout(Stdio::null()).stderr(Stdio::piped());
+        let machine = self.plan.placement.locate_controller(index);
+        if let Some(cores) = CoreAssignment::compute(&self.plan, machine)? {
+            process::confine_to_cores(&mut command, &cores.by_controller[&index]);
+        }
         let mut child = process::spawn_child(command).await?;
         let mut log = tokio::fs::File::options()
             .create(true)

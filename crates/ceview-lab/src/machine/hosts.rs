@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use tokio::process::Child;
 use tokio::sync::Mutex;
 
+use super::cores::CoreAssignment;
 use super::messages::FlowStart;
 use super::{Machine, get_clock_name};
 use crate::host::messages::{
@@ -46,7 +47,10 @@ impl Hosts {
         let node_count = (0..plan.fleet.nodes.len() as u32).filter(is_local).count();
         let host_count = node_count
             .div_ceil(options.nodes_per_process.unwrap_or(plan.scenario.nodes_per_process));
-        let core_count = std::thread::available_parallelism()?.get();
+        let cores = CoreAssignment::compute(&plan, options.index)?.map(|cores| cores.host_cores);
+        let core_count = std::thread::available_parallelism()?
+            .get()
+            .min(cores.as_ref().map_or(usize::MAX, Vec::len));
         let spawn_host = async |index| {
             let log_path = options.get_log_directory().join(format!("host-{index}.log"));
             let mut command = process::build_child_command(&process::build_argv(["lab", "host"])?);
@@ -56,6 +60,9 @@ impl Hosts {
                     .max(MIN_THREAD_COUNT)
                     .min(node_count.div_ceil(host_count).div_ceil(NODES_PER_THREAD));
                 command.env(THREAD_COUNT_VARIABLE, thread_count.to_string());
+            }
+            if let Some(cores) = &cores {
+                process::confine_to_cores(&mut command, cores);
             }
             let log = File::options().create(true).append(true).open(&log_path)?;
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
@@ -90,6 +97,7 @@ impl Hosts {
                 plan.get_group(index),
                 network.get_node_address(index),
             );
+            let uplink = plan.uplinks[index as usize].clone();
             NodeSetup {
                 index,
                 name: node.name.clone(),
@@ -97,8 +105,11 @@ impl Hosts {
                 token: tokens.get(&node.tags).cloned().unwrap_or_default(),
                 listen: (options.listen_address.unwrap_or(advertise.ip()), advertise.port()).into(),
                 advertise,
-                link: group.link,
-                worst_link: group.link,
+                worst_link: uplink
+                    .lan
+                    .iter()
+                    .fold(uplink.link, |link, lan| link.combine_worst(lan.link)),
+                uplink,
                 is_metered: group.metered,
                 stream_ports: listeners
                     .range((index, 0)..=(index, u16::MAX))
@@ -124,6 +135,7 @@ impl Hosts {
                     .get_history_directory()
                     .join(format!("host-{host}-{run_id:08x}")),
                 clock_name: get_clock_name(options.index),
+                network: network.clone(),
                 seed: plan.seed,
                 is_resumed: options.is_resumed,
                 nodes,
@@ -225,6 +237,7 @@ impl Hosts {
                 Effect::Impair(Impairment::Degrade(fault.link.unwrap_or_default()))
             }
             FaultKind::DiskFull => Effect::DiskFull,
+            FaultKind::SlowDisk => Effect::SlowDisk(fault.latency.unwrap_or_default()),
             FaultKind::Churn => Effect::Churn {
                 mean_online: fault.mean_online.unwrap_or_default(),
                 mean_offline: fault.mean_offline.unwrap_or_default(),

@@ -2,6 +2,7 @@
 //! thing happens, and the machine's own plan says what it is.
 
 mod controllers;
+mod cores;
 mod hosts;
 pub mod messages;
 mod proxy;

@@ -27,6 +27,7 @@ pub struct Flow {
     pub port: u16,
     pub interval: Duration,
     pub skips_egress_check: bool,
+    pub is_short: bool,
     /// The index of the renumber that retires the only address which this flow uses.
     pub retired_by: Option<u32>,
 }
@@ -77,6 +78,7 @@ pub(super) fn expand_flows(expander: &Expander, fleet: &Fleet) -> Result<Vec<Flo
                 port: group.port,
                 interval: group.interval,
                 skips_egress_check: group.skip_egress_check,
+                is_short: group.short,
                 retired_by,
             });
         }
@@ -105,6 +107,7 @@ fn expand_pairs(
         group.protocol == Protocol::Udp || !group.skip_egress_check && group.retired_by.is_none(),
         "only UDP flows take skip_egress_check and retired_by"
     );
+    ensure!(group.protocol == Protocol::Tcp || !group.short, "only TCP flows take short");
     let rng = &mut expander.create_rng("flows", &group.name);
     let select = |selection: &Option<Selection>| match selection {
         Some(names) => fleet.select(names),

@@ -7,6 +7,7 @@ mod placement;
 mod rules;
 mod summary;
 mod timeline;
+mod uplinks;
 
 use anyhow::{Context, Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -18,6 +19,7 @@ pub use placement::Placement;
 pub use rules::{RuleCatalog, render_policy};
 pub use summary::{Summary, count_hub_pairs, list_pairs};
 pub use timeline::{ALL_CHANGES, list_steps};
+pub use uplinks::{Lan, Uplink};
 
 use crate::scenario::{Fault, Group, Link, Scenario};
 
@@ -46,6 +48,8 @@ pub struct Plan {
     pub scale: f64,
     pub placement: Placement,
     pub fleet: Fleet,
+    /// By node.
+    pub uplinks: Vec<Uplink>,
     pub rules: RuleCatalog,
     pub flows: Vec<Flow>,
 }
@@ -80,7 +84,8 @@ impl Plan {
             "a partition of controllers needs one machine, or at least {controller_count}"
         );
         timeline::validate(&scenario, &fleet, &rules)?;
-        Ok(Self { scenario, seed, scale, placement, fleet, rules, flows })
+        let uplinks = uplinks::expand_uplinks(&scenario, &fleet)?;
+        Ok(Self { scenario, seed, scale, placement, fleet, uplinks, rules, flows })
     }
 
     /// Scales `scenario` to exactly `node_count` nodes. Its last group takes up the rounding.

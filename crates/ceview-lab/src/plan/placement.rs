@@ -1,5 +1,7 @@
 //! Which machine runs each controller and node.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// Machine 0 coordinates, the next ones run one controller each, and the others run the nodes.
@@ -19,9 +21,19 @@ impl Placement {
     /// Returns the node's machine and its index among that machine's nodes. Consecutive nodes go
     /// to different machines, which spreads the hubs.
     pub fn locate_node(self, node: u32) -> (usize, usize) {
+        let machines = self.get_node_machines();
+        (machines.start + node as usize % machines.len(), node as usize / machines.len())
+    }
+
+    /// The inverse of [`Self::locate_node`].
+    pub fn find_node(self, machine: usize, index: usize) -> Option<u32> {
+        let machines = self.get_node_machines();
+        u32::try_from(index * machines.len() + machine.checked_sub(machines.start)?).ok()
+    }
+
+    fn get_node_machines(self) -> Range<usize> {
         let reserved_count = self.controller_count + 1;
         let first = if self.machine_count > reserved_count { reserved_count } else { 0 };
-        let node_machine_count = self.machine_count - first;
-        (first + node as usize % node_machine_count, node as usize / node_machine_count)
+        first..self.machine_count
     }
 }

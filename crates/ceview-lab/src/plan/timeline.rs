@@ -58,9 +58,13 @@ fn validate_durations(scenario: &Scenario) -> Result<()> {
     durations.extend(scenario.changes.iter().map(|change| change.pause));
     durations.extend(scenario.expectations.iter().filter_map(|expectation| expectation.within));
     let mut links = Vec::from_iter(scenario.groups.iter().map(|group| group.link));
+    links.extend(scenario.uplinks.iter().filter_map(|entry| entry.link).chain(scenario.sites.lan));
     for fault in &scenario.faults {
-        durations
-            .extend([fault.duration, fault.mean_online, fault.mean_offline].into_iter().flatten());
+        durations.extend(
+            [fault.duration, fault.mean_online, fault.mean_offline, fault.latency]
+                .into_iter()
+                .flatten(),
+        );
         links.extend(fault.link);
     }
     for Link { delay, jitter, loss, mtu, .. } in links {
@@ -159,7 +163,7 @@ impl Validator<'_> {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        use FaultKind::{Churn, Degrade, Isolate, Pause, Stuck};
+        use FaultKind::{Churn, Degrade, Isolate, Pause, SlowDisk, Stuck};
         let kind = fault.kind;
         self.validate_trigger(&fault.at, true)?;
         self.validate_trigger(&fault.disk_from, false)?;
@@ -168,7 +172,7 @@ impl Validator<'_> {
         match (&fault.controllers, &fault.nodes) {
             (Some(targets), None) => {
                 ensure!(
-                    !matches!(kind, Isolate | Stuck | Degrade | Churn),
+                    !matches!(kind, Isolate | Stuck | Degrade | Churn | SlowDisk),
                     "kind={kind} applies only to nodes"
                 );
                 ensure!(!targets.is_empty(), "`controllers` names no controller");
@@ -226,12 +230,16 @@ impl Validator<'_> {
 
 /// Refuses the keys that would have no effect on a fault of this kind.
 fn validate_fault_keys(fault: &Fault) -> Result<()> {
-    use FaultKind::{Churn, Degrade, External, Kill, Partition, Stop};
+    use FaultKind::{Churn, Degrade, External, Kill, Partition, SlowDisk, Stop};
     let kind = fault.kind;
     ensure!(fault.duration.is_none() || fault.until.is_none(), "give `for` or `until`, not both");
     let is_restart = matches!(kind, Kill | Stop);
     ensure!(is_restart || fault.disk == Disk::Current, "only kill and stop take a disk");
     ensure!(fault.link.is_some() == (kind == Degrade), "degrade, and no other kind, takes a link");
+    ensure!(
+        fault.latency.is_some() == (kind == SlowDisk),
+        "slow_disk, and no other kind, takes a latency"
+    );
     let means = [fault.mean_online, fault.mean_offline].map(|mean| mean.unwrap_or_default());
     let has_means = means.iter().all(|mean| !mean.is_zero());
     ensure!(

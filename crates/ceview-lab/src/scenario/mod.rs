@@ -5,7 +5,7 @@ mod timeline;
 mod trigger;
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -32,6 +32,8 @@ pub struct Scenario {
     pub range: Ipv4Net,
     pub controllers: usize,
     pub non_voters: usize,
+    /// Confines each controller to this many cores.
+    pub controller_cores: Option<NonZeroUsize>,
     pub nodes_per_process: usize,
     /// Traffic time before the `start` event, after every allowed flow has answered.
     #[serde(with = "humantime_serde")]
@@ -49,6 +51,7 @@ pub struct Scenario {
     pub settings: Settings,
     pub groups: Vec<Group>,
     pub sets: BTreeMap<String, NodeSet>,
+    pub uplinks: Vec<UplinkOverride>,
     pub rules: Vec<RuleTemplate>,
     pub flows: Vec<FlowGroup>,
     pub changes: Vec<Change>,
@@ -66,6 +69,7 @@ impl Default for Scenario {
             range: Ipv4Net::new_assert([10, 10, 0, 0].into(), 16),
             controllers: 3,
             non_voters: 0,
+            controller_cores: None,
             nodes_per_process: 5000,
             warmup: Duration::from_millis(500),
             cooldown: Duration::from_millis(500),
@@ -75,6 +79,7 @@ impl Default for Scenario {
             settings: Settings::new(),
             groups: Vec::new(),
             sets: BTreeMap::new(),
+            uplinks: Vec::new(),
             rules: Vec::new(),
             flows: Vec::new(),
             changes: Vec::new(),
@@ -153,11 +158,13 @@ pub struct Sites {
     pub min_count: usize,
     /// The Zipf exponent of the sites' sizes. Site 0 is the largest.
     pub skew: f64,
+    /// The conditions between two nodes of a site, which then bypass their links and their NAT.
+    pub lan: Option<Link>,
 }
 
 impl Default for Sites {
     fn default() -> Self {
-        Self { count: 1, min_count: 1, skew: 0.0 }
+        Self { count: 1, min_count: 1, skew: 0.0, lan: None }
     }
 }
 
@@ -188,6 +195,26 @@ pub struct Group {
     pub metered: bool,
 }
 
+/// Changes how some nodes are connected. A later entry overrides an earlier one.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UplinkOverride {
+    pub nodes: Selection,
+    /// Replaces the link of the nodes' group.
+    pub link: Option<Link>,
+    pub nat: Option<NatKind>,
+}
+
+/// Both kinds let a datagram in only from an address and port that the node has sent to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NatKind {
+    /// One public port for all destinations.
+    Cone,
+    /// Another public port for each destination.
+    Symmetric,
+}
+
 /// The conditions of each direction of a node's link, for control and tunnel traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -208,7 +235,13 @@ pub struct Link {
 impl Link {
     pub fn combine_worst(self, other: Self) -> Self {
         let (delay, jitter) = (self.delay.max(other.delay), self.jitter.max(other.jitter));
-        Self { delay, jitter, loss: self.loss.max(other.loss), ..self }
+        Self {
+            delay,
+            jitter,
+            loss: self.loss.max(other.loss),
+            block_udp: self.block_udp || other.block_udp,
+            ..self
+        }
     }
 }
 
@@ -276,6 +309,9 @@ pub struct FlowGroup {
     pub port: u16,
     #[serde(with = "humantime_serde")]
     pub interval: Duration,
+    /// Each probe has a TCP connection of its own.
+    #[serde(default)]
+    pub short: bool,
     /// The source ignores its own rules for this flow, as a hostile node would.
     #[serde(default)]
     pub skip_egress_check: bool,

@@ -23,6 +23,8 @@ pub struct Change {
     /// The state that ends each repetition.
     #[serde(default)]
     pub wait: WaitState,
+    /// The cluster must refuse the request, with a message that contains this text.
+    pub refused: Option<String>,
     pub action: Action,
 }
 
@@ -50,6 +52,9 @@ pub enum Action {
         range: Ipv4Net,
         #[serde(default)]
         manual_retire: bool,
+        /// Permutes the nodes' host offsets at random.
+        #[serde(default)]
+        shuffle: bool,
         #[serde(default, with = "humantime_serde")]
         deadline: Option<Duration>,
     },
@@ -71,7 +76,8 @@ pub struct PolicyEdit {
     pub remove: OneOrMany<String>,
     pub toggle: OneOrMany<String>,
     pub retag: Vec<Retag>,
-    pub overlap: bool,
+    /// The default is the mesh-wide setting.
+    pub overlap: Option<bool>,
     #[serde(with = "humantime_serde")]
     pub deadline: Option<Duration>,
 }
@@ -110,6 +116,9 @@ pub struct Fault {
     pub disk_from: Trigger,
     /// For `degrade`.
     pub link: Option<Link>,
+    /// For `slow_disk`.
+    #[serde(default, with = "humantime_serde")]
+    pub latency: Option<Duration>,
     /// For `churn`.
     #[serde(default, with = "humantime_serde")]
     pub mean_online: Option<Duration>,
@@ -130,6 +139,8 @@ pub enum FaultKind {
     /// Silently drops the target's traffic.
     Partition,
     DiskFull,
+    /// Each write of the nodes takes longer.
+    SlowDisk,
     /// The nodes reach only each other.
     Isolate,
     /// The nodes stop reading their control connections.

@@ -4,9 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ceview_checker::{Event, HistoryWriter};
 use parking_lot::{Mutex, RwLock};
 
 use crate::host::messages::Impairment;
+use crate::network::Network;
+use crate::plan::Uplink;
 use crate::scenario::{Direction, Link, Protocol};
 
 const UDP_HEADER_BYTES: usize = 28;
@@ -20,8 +23,13 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Bounds the delay of a segment on a link that loses everything.
 const MAX_RETRANSMISSION_COUNT: u32 = 8;
 
-/// The partitioned controllers, each with the direction that it loses.
-pub type BlockedControllers = Arc<RwLock<Vec<(SocketAddr, Direction)>>>;
+/// What the links of one host share.
+pub struct Underlay {
+    pub network: Network,
+    pub history: HistoryWriter,
+    /// The partitioned controllers, each with the direction that it loses.
+    pub blocked_controllers: RwLock<Vec<(SocketAddr, Direction)>>,
+}
 
 /// One direction between this node and a controller or peer.
 #[derive(Clone, Copy)]
@@ -32,18 +40,19 @@ pub struct Path {
 }
 
 pub struct EmulatedLink {
-    conditions: Link,
+    pub(super) node: u32,
+    pub(super) uplink: Uplink,
     /// By the fault's occurrence.
     impairments: RwLock<Vec<(u32, Impairment)>>,
-    blocked_controllers: BlockedControllers,
+    underlay: Arc<Underlay>,
     /// When the queue of the rate limit is empty, indexed by `is_inbound`. TCP and UDP share it.
     drained_at: Mutex<[Instant; 2]>,
 }
 
 impl EmulatedLink {
-    pub fn new(conditions: Link, blocked_controllers: BlockedControllers) -> Self {
+    pub fn new(node: u32, uplink: Uplink, underlay: Arc<Underlay>) -> Self {
         let drained_at = Mutex::new([Instant::now(); 2]);
-        Self { conditions, impairments: RwLock::default(), blocked_controllers, drained_at }
+        Self { node, uplink, impairments: RwLock::default(), underlay, drained_at }
     }
 
     pub fn add_impairment(&self, occurrence: u32, impairment: Impairment) {
@@ -58,14 +67,29 @@ impl EmulatedLink {
         !self.impairments.read().is_empty()
     }
 
+    /// Returns the node at the real address `remote`, if it shares a LAN with this one.
+    pub(super) fn find_lan_peer(&self, remote: SocketAddr) -> Option<u32> {
+        let lan = self.uplink.lan.as_ref()?;
+        self.underlay.network.find_node(remote).filter(|&peer| lan.contains(peer))
+    }
+
+    /// Returns the real address of `peer`, if it shares a LAN with this node.
+    pub(super) fn find_lan_address(&self, peer: u32) -> Option<SocketAddr> {
+        self.uplink
+            .lan
+            .as_ref()?
+            .contains(peer)
+            .then(|| self.underlay.network.get_node_address(peer))
+    }
+
     /// Returns `None` if nothing passes on `path`.
     pub(super) fn get_conditions(&self, path: Path) -> Option<Link> {
         let is_control = path.protocol == Protocol::Tcp;
         let mut is_blocked = is_control
-            && self.blocked_controllers.read().iter().any(|(address, direction)| {
+            && self.underlay.blocked_controllers.read().iter().any(|(address, direction)| {
                 *address == path.remote && direction.includes(!path.is_inbound)
             });
-        let mut conditions = self.conditions;
+        let mut conditions = self.uplink.link;
         for (_, impairment) in self.impairments.read().iter() {
             match impairment {
                 Impairment::Partition { direction, links } => {
@@ -78,6 +102,11 @@ impl EmulatedLink {
                 }
                 Impairment::Degrade(degraded) => conditions = *degraded,
             }
+        }
+        if let Some(lan) = &self.uplink.lan
+            && self.find_lan_peer(path.remote).is_some()
+        {
+            conditions = lan.link;
         }
         is_blocked |= conditions.block_udp && !is_control;
         (!is_blocked).then_some(conditions)
@@ -95,8 +124,15 @@ impl EmulatedLink {
         if conditions.mtu.is_some_and(|mtu| size > mtu.into())
             || conditions.rate_kbit_s.is_some()
                 && self.get_drain_time(path) > now + MAX_QUEUEING_DELAY
-            || sample_loss(&conditions)
         {
+            return None;
+        }
+        if sample_loss(&conditions) {
+            let Underlay { network, history, .. } = &*self.underlay;
+            history.record(Event::DatagramLost {
+                node: self.node,
+                peer: network.find_node(path.remote),
+            });
             return None;
         }
         Some(self.serialize_packet(&conditions, path, size, now) + sample_delay(&conditions))

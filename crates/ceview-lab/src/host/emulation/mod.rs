@@ -3,6 +3,7 @@
 
 mod delay_queue;
 mod link;
+mod nat;
 mod tcp;
 mod udp;
 
@@ -15,7 +16,7 @@ use ceview_agent::platform::{ByteStream, DatagramSocket, DiskWrite, OperatingSys
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-pub use self::link::{BlockedControllers, EmulatedLink};
+pub use self::link::{EmulatedLink, Underlay};
 use self::tcp::EmulatedStream;
 use self::udp::EmulatedSocket;
 
