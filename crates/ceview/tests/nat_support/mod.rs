@@ -1,4 +1,8 @@
-//! Network namespaces, and sites behind nftables NAT.
+//! Network namespaces, and sites behind nftables NAT and firewalls.
+#![allow(dead_code, unused_imports, reason = "each test file uses a part of this module")]
+
+mod mesh;
+mod transfer;
 
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
@@ -6,7 +10,11 @@ use std::process::Command;
 
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
+pub use mesh::*;
+pub use transfer::*;
+
 pub const PUBLIC_IP: &str = "198.51.100.1";
+pub const PUBLIC_IPV6: &str = "2001:db8::1";
 
 /// Options of the `masquerade` statement. The default keeps a socket's port for all destinations.
 pub const PORT_RESTRICTED: &str = "";
@@ -20,7 +28,7 @@ pub fn run_script(script: &str) {
 pub fn enter_new_namespace() {
     // SAFETY: a new network namespace changes no file descriptor table.
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.expect("the test runs as root");
-    run_script("ip link set lo up");
+    run_script("ip link set lo up; echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad");
 }
 
 pub struct Namespace(File);
@@ -91,6 +99,60 @@ impl Site {
         );
         host.run(|| run_script(&host_script));
         Self { number, router, host }
+    }
+
+    /// Replaces the host's IPv4 address with an IPv6 address behind a stateful firewall.
+    pub fn switch_to_ipv6(&self) {
+        let number = self.number;
+        let [wan, lan] = [0, 1].map(|subnet| format!("2001:db8:{number}:{subnet}:"));
+        run_script(&format!(
+            "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+             ip address add fe80::1/64 dev site{number}
+             ip route add {wan}:/64 dev site{number}
+             ip route add {lan}:/64 via {wan}:2"
+        ));
+        let router_script = format!(
+            "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+             ip address add {wan}:2/64 dev wan
+             ip address add {lan}:1/64 dev lan
+             ip route add default via fe80::1 dev wan
+             nft 'add table ip6 site
+                  add chain ip6 site forward {{ type filter hook forward priority 0; }}
+                  add rule ip6 site forward iifname wan ct state new drop'"
+        );
+        self.router.run(|| run_script(&router_script));
+        let host_script = format!(
+            "ip -4 address flush dev eth0
+             ip address add {lan}:2/64 dev eth0
+             ip route add default via {lan}:1"
+        );
+        self.host.run(|| run_script(&host_script));
+    }
+
+    /// Makes the router drop larger packets without an ICMP error. No interface shows the limit.
+    pub fn limit_mtu(&self, mtu: usize) {
+        // Otherwise the router would see the batches of segmentation offload.
+        run_script(&format!("ip link set site{} gso_max_segs 1", self.number));
+        self.host.run(|| run_script("ip link set eth0 gso_max_segs 1"));
+        self.drop_packets("small", &format!("meta length > {mtu}"));
+    }
+
+    pub fn block_udp(&self) {
+        self.drop_packets("blocked", "meta l4proto udp");
+    }
+
+    pub fn unblock_udp(&self) {
+        self.router.run(|| run_script("nft delete table inet blocked"));
+    }
+
+    /// Makes the router drop the packets that match the nftables expression `condition`.
+    pub fn drop_packets(&self, table: &str, condition: &str) {
+        let script = format!(
+            "nft 'add table inet {table}
+                  add chain inet {table} forward {{ type filter hook forward priority 0; }}
+                  add rule inet {table} forward {condition} drop'"
+        );
+        self.router.run(|| run_script(&script));
     }
 
     /// Gives the router another public address, which also drops all of its mappings.
