@@ -47,3 +47,21 @@ still offline 15 s after its controller had restarted.
 The budget is the limit less 64. It covers listeners, accepted connections, connections and UDP sessions
 to exposed services, SOCKS5 associations, and clients of the status socket beyond eight. Host name lookups
 for `--expose` take descriptors and blocking threads too, so at most eight run at once.
+
+## One peer's share of an agent
+
+One peer's 18,000 source ports filled the session table of an exposed UDP port, and kept every other peer out for
+72 s after it had lost access. The descriptor budget had the same fault, for TCP too.
+
+| option | result |
+|---|---|
+| a fixed limit for each peer | Too low for a node with one busy client, or too high for one with many |
+| evict from the peer with the most | Fair at once, but it ends open flows, which P3 forbids |
+| a peer may hold three times what is free | Chosen. It evicts nothing, and one type serves both limits. A lone peer gets 75%, and it takes seven greedy peers to fill 16,384 sessions |
+
+## The memory of API bodies
+
+A 32 MiB settings body took 5.5 GB, and 300 unread node lists 2.6 GB. Most routes now take 256 KiB. For the rest,
+a semaphore of bytes was the first plan. A read-only token could have held all of it, by announcing a body or by
+not reading, and so have stopped rule changes. The budget is therefore part of the connection table, counts only
+bytes that exist, and evicts from the token that holds the most. These options were compared by reasoning.

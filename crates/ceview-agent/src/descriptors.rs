@@ -3,51 +3,41 @@
 //! (`journal/connection-limits.md`).
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
+
+use crate::log_limit::log_limited;
+use crate::quota::{Quota, QuotaPermit};
 
 /// The descriptors that the agent needs besides those of applications: about 20 of its own, those
 /// of host name lookups, and the clients of the status socket.
 pub const RESERVED_FILE_COUNT: usize = 64;
 /// A lookup takes up to two descriptors and a blocking thread, of which a redial needs one too.
 const MAX_LOOKUP_COUNT: usize = 8;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The limit on open files belongs to the process, so all of its nodes share one budget.
-static BUDGET: LazyLock<Budget> = LazyLock::new(Budget::new);
-
-struct Budget {
-    file_limit: usize,
-    permits: Semaphore,
-    warned_at: Mutex<Option<Instant>>,
-}
-
-impl Budget {
-    fn new() -> Self {
-        let file_limit = ceview_proto::get_open_file_limit();
-        let permit_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 4);
-        Self { file_limit, permits: Semaphore::new(permit_count), warned_at: Mutex::default() }
-    }
-}
 
 /// The right to hold one descriptor, until this is dropped.
-pub(crate) type DescriptorPermit = SemaphorePermit<'static>;
+pub(crate) type DescriptorPermit = QuotaPermit;
 
+/// Reserves a descriptor for a local application.
 pub(crate) fn reserve_descriptor() -> io::Result<DescriptorPermit> {
-    BUDGET.permits.try_acquire().map_err(|_| {
+    reserve_descriptor_for(None)
+}
+
+pub(crate) fn reserve_descriptor_for(peer: Option<Ipv4Addr>) -> io::Result<DescriptorPermit> {
+    // The limit on open files belongs to the process, so all of its nodes share one quota.
+    static BUDGET: LazyLock<(usize, Quota)> = LazyLock::new(|| {
+        let limit = ceview_proto::get_open_file_limit();
+        (limit, Quota::new(limit.saturating_sub(RESERVED_FILE_COUNT).max(limit / 4)))
+    });
+    let (file_limit, quota) = &*BUDGET;
+    quota.try_acquire(peer).ok_or_else(|| {
+        let holder = peer.map_or("applications".into(), |peer| format!("the flows of peer={peer}"));
         let message = format!(
-            "applications hold all of their share of open_file_limit={}; raise `ulimit -Hn`",
-            BUDGET.file_limit
+            "{holder} hold all of their share of open_file_limit={file_limit}; raise `ulimit -Hn`"
         );
-        let mut warned_at = BUDGET.warned_at.lock();
-        if warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL) {
-            *warned_at = Some(Instant::now());
-            tracing::warn!("refusing connections: {message}");
-        }
+        log_limited!(warn, "refusing connections: {message}");
         io::Error::other(message)
     })
 }

@@ -291,6 +291,39 @@ fn stopping_an_agent_resets_its_idle_connections() {
 }
 
 #[test]
+fn killing_an_agent_resets_its_applications_connections() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, server) = mesh.connect_to_service();
+    client.write_all(b"a").unwrap();
+    assert_eq!(read_array(&server).unwrap(), *b"a");
+    for (agent, end) in [(&mesh.server, server), (&mesh.client, client)] {
+        send_signal(agent.get_pid(), Signal::KILL);
+        assert_eq!(read_array::<1>(&end).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn peer_that_uses_many_source_ports_locks_no_other_peer_out() {
+    let mut mesh = Mesh::start(&["7"]);
+    mesh.server.restart_with_file_limit(128);
+    exchange_echo(&connect_tcp(mesh.forward)).unwrap();
+    let senders = Vec::from_iter((0..128).map(|_| connect_udp(mesh.forward)));
+    senders.iter().for_each(|sender| assert_eq!(sender.send(b"flood").unwrap(), 5));
+    wait_until(|| mesh.server.read_log(), |log| log.contains("open_file_limit=128"));
+
+    let forward = allocate_address();
+    let flags = [
+        format!("--forward=udp:{forward}=server:7"),
+        format!("--forward=tcp:{forward}=server:7"),
+        format!("--token={}", mesh.cluster.create_token("tag:client")),
+    ];
+    let other_peer = mesh.cluster.spawn_agent("other", &flags.each_ref().map(String::as_str));
+    other_peer.wait_until_forwarding();
+    assert_eq!(exchange_datagram(&connect_udp(forward), b"pallet"), b"pallet");
+    exchange_echo(&connect_tcp(forward)).unwrap();
+}
+
+#[test]
 fn dns_and_ping_follow_the_switch_step() {
     let mesh = Mesh::start(&["icmp:*"]);
     let old_address = get_address(&mesh.cluster, "server");

@@ -9,7 +9,8 @@ use super::Sockets;
 use super::server::accept_next;
 use super::splice::{connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
-use crate::descriptors::{look_up_host, reserve_descriptor};
+use crate::descriptors::{look_up_host, reserve_descriptor_for};
+use crate::log_limit::log_limited;
 
 /// Carries a local connection to `target` in the mesh.
 pub(super) async fn forward_client(
@@ -17,7 +18,8 @@ pub(super) async fn forward_client(
     sockets: Sockets,
     target: HostPort,
 ) -> io::Result<()> {
-    let mesh = connect_target(&sockets, &target).await.inspect_err(|_| reset_on_close(&client))?;
+    reset_on_close(&client);
+    let mesh = connect_target(&sockets, &target).await?;
     splice_streams(client, mesh).await
 }
 
@@ -27,9 +29,10 @@ pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: Hos
     while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
         let target = target.clone();
         clients.spawn(async move {
-            let _permit = reserve_descriptor().inspect_err(|_| mesh.abort())?;
+            let peer = Some(*mesh.peer_addr().ip());
+            let _permit = reserve_descriptor_for(peer).inspect_err(|_| mesh.abort())?;
             let service = connect_service(&target).await.inspect_err(|error| {
-                tracing::warn!(%target, %error, "cannot connect to the exposed service");
+                log_limited!(warn, %target, %error, "cannot connect to the exposed service");
                 mesh.abort();
             })?;
             service.set_nodelay(true)?;

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 use super::splice::reset_on_close;
 use crate::descriptors::reserve_descriptor;
+use crate::log_limit::log_limited;
 
 /// How long a client has to send its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,7 +53,7 @@ pub(super) async fn serve_connections<F>(
                 clients.spawn(serve_client(client).inspect(|_| drop(permit)));
             }
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
+                log_limited!(warn, %error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }

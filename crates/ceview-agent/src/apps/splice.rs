@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::Sockets;
 use super::target::HostPort;
+use crate::log_limit::log_limited;
 
 const CHUNK_SIZE: usize = 64 << 10;
 
@@ -19,7 +20,7 @@ pub(super) async fn connect_target(
     target: &HostPort,
 ) -> io::Result<ceview_stack::TcpStream> {
     let result = sockets.connect(&target.host, target.port).await;
-    result.inspect_err(|error| tracing::info!(%target, reason = %error, "connection refused"))
+    result.inspect_err(|error| log_limited!(info, %target, reason = %error, "connection refused"))
 }
 
 /// Copies in both directions until both have ended. An end of stream passes as a half-close.
@@ -27,6 +28,8 @@ pub(super) async fn splice_streams(
     local: tokio::net::TcpStream,
     mesh: ceview_stack::TcpStream,
 ) -> io::Result<()> {
+    // The kernel then also resets the connection if this process is killed.
+    reset_on_close(&local);
     let mut pair = Pair { local, mesh, is_complete: false };
     let peer = pair.mesh.peer_addr();
     let (local_reader, local_writer) = pair.local.split();
@@ -38,7 +41,7 @@ pub(super) async fn splice_streams(
     match &result {
         Ok(_) => pair.is_complete = true,
         Err(error) if is_refusal(error) => {
-            tracing::info!(%peer, reason = %error, "connection stopped")
+            log_limited!(info, %peer, reason = %error, "connection stopped")
         }
         Err(_) => {}
     }
@@ -59,8 +62,9 @@ struct Pair {
 
 impl Drop for Pair {
     fn drop(&mut self) {
-        if !self.is_complete {
-            reset_on_close(&self.local);
+        if self.is_complete {
+            let _ = socket2::SockRef::from(&self.local).set_linger(None);
+        } else {
             self.mesh.abort();
         }
     }

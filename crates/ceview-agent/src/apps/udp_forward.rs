@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::hash::Hash;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ use tokio::task::JoinSet;
 use super::Sockets;
 use super::server::receive_datagram;
 use super::target::HostPort;
-use crate::descriptors::{look_up_host, reserve_descriptor};
+use crate::descriptors::{look_up_host, reserve_descriptor_for};
+use crate::quota::Quota;
 
 pub(super) const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Datagrams of further clients are dropped until a session ends.
@@ -30,7 +31,7 @@ pub(super) type Payloads = mpsc::Receiver<Vec<u8>>;
 pub(super) async fn forward_port(listener: UdpSocket, sockets: Sockets, target: HostPort) {
     let listener = Arc::new(listener);
     let receive = || receive_datagram(&listener);
-    run_sessions(&target, receive, |client, payloads| {
+    let start_session = |client, payloads| {
         let (listener, sockets, target) = (listener.clone(), sockets.clone(), target.clone());
         async move {
             let mesh = sockets.connect_udp(&target.host, target.port).await?;
@@ -43,8 +44,8 @@ pub(super) async fn forward_port(listener: UdpSocket, sockets: Sockets, target: 
             )
             .await
         }
-    })
-    .await;
+    };
+    run_sessions(&target, receive, |_| None, start_session).await;
 }
 
 /// Carries datagrams from the mesh to `target` outside it, until the node stops.
@@ -52,10 +53,11 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
     let listener = Arc::new(listener);
     let receive =
         || async { listener.recv_from().await.map(|datagram| (datagram.payload, datagram.source)) };
-    run_sessions(&target, receive, |client, payloads| {
+    let get_peer = |client: &SocketAddrV4| Some(*client.ip());
+    let start_session = |client, payloads| {
         let (listener, target) = (listener.clone(), target.clone());
         async move {
-            let _permit = reserve_descriptor()?;
+            let _permit = reserve_descriptor_for(get_peer(&client))?;
             let service = connect_service(&target).await?;
             let (service, listener) = (&service, &listener);
             relay_datagrams(
@@ -66,8 +68,8 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
             )
             .await
         }
-    })
-    .await;
+    };
+    run_sessions(&target, receive, get_peer, start_session).await;
 }
 
 async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
@@ -82,9 +84,11 @@ async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
 }
 
 /// Passes each datagram from `receive` to the session of its client, which it starts if needed.
+/// `get_peer` names the peer whose share of the sessions a client uses.
 pub(super) async fn run_sessions<Client, Receive, Session>(
     target: impl Display,
     receive: impl Fn() -> Receive,
+    get_peer: impl Fn(&Client) -> Option<Ipv4Addr>,
     start_session: impl Fn(Client, Payloads) -> Session,
 ) where
     Client: Clone + Eq + Hash + Send + 'static,
@@ -93,6 +97,7 @@ pub(super) async fn run_sessions<Client, Receive, Session>(
 {
     let mut senders: HashMap<Client, mpsc::Sender<Vec<u8>>> = HashMap::default();
     let mut sessions = JoinSet::new();
+    let quota = Quota::new(MAX_SESSION_COUNT);
     loop {
         let (payload, client) = tokio::select! {
             received = receive() => match received {
@@ -111,12 +116,13 @@ pub(super) async fn run_sessions<Client, Receive, Session>(
             }
         };
         if senders.get(&client).is_none_or(mpsc::Sender::is_closed) {
-            if sessions.len() >= MAX_SESSION_COUNT {
-                continue;
-            }
+            let Some(permit) = quota.try_acquire(get_peer(&client)) else { continue };
             let (sender, payloads) = mpsc::channel(SESSION_QUEUE_LENGTH);
             let (key, session) = (client.clone(), start_session(client.clone(), payloads));
-            sessions.spawn(async move { (key, session.await) });
+            sessions.spawn(async move {
+                let _permit = permit;
+                (key, session.await)
+            });
             senders.insert(client.clone(), sender);
         }
         let _ = senders[&client].try_send(payload);

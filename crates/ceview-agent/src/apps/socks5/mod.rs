@@ -86,7 +86,8 @@ impl Association {
         let start_session = |target, payloads| {
             send_datagrams(self.sockets.clone(), self.mesh.clone(), target, payloads)
         };
-        run_sessions("SOCKS5 association", || self.receive_request(), start_session).await;
+        run_sessions("SOCKS5 association", || self.receive_request(), |_| None, start_session)
+            .await;
     }
 
     async fn receive_request(&self) -> io::Result<(Vec<u8>, HostPort)> {
