@@ -12,6 +12,7 @@ use ceview_node::{
     ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
 };
 use ceview_proto::{EnrollmentToken, create_private_directory};
+use ceview_tunnel::Entropy;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, watch};
@@ -131,7 +132,7 @@ impl Host {
             fallback_controllers,
             seed: rand::random(),
         };
-        let node = Node::new(client, link, rand::random(), read_now(), read_clocks().unix_ms);
+        let node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
         let task = Box::new(NodeTask::new(
             node,
             self.0.clone(),

@@ -1,11 +1,13 @@
 //! Runs the nodes of a host by class of work.
 //!
 //! tokio runs tasks in the order in which they wake. A step of a rotation or renumber wakes thousands
-//! of nodes at once, and each packet would wait for all of them. Here a node waits in one [`Lane`]
-//! for each class of work that it has, and one tokio task for each worker takes turns from the lanes.
+//! of nodes at once, and each packet would wait for all of them. Here a node waits in one queue for
+//! each [`WorkClass`] that it has, and one tokio task for each worker takes turns from the queues. A
+//! node runs on one worker at a time, and uses the others by adding jobs to the same queues.
 //! `journal/host-scheduler.md` has the measurements.
 
-mod lanes;
+mod jobs;
+mod run_queues;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -15,41 +17,60 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::task::{JoinSet, coop};
 
-pub use self::lanes::Lane;
-use self::lanes::{Entry, Lanes};
+pub use self::jobs::JobResults;
+pub use self::run_queues::WorkClass;
+use self::run_queues::{Entry, RunQueues, Turn};
 
 /// A runner then yields, so that tokio polls sockets and timers and runs the applications' tasks.
 const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// A set of the reasons for which a task wakes, one bit each.
-pub type Events = u8;
+pub type Events = u16;
 
 pub trait Task: Send {
     /// Handles a bounded amount of the work behind `events`. Returns `false` if the task has ended.
     fn run_turn(&mut self, events: Events) -> bool;
 
-    /// Returns for how many consecutive turns the task stays at the front of a lane.
+    /// Returns for how many consecutive turns the task stays at the front of a queue.
     fn get_weight(&self) -> u16;
 }
 
 /// Dropping it stops the runners.
 pub struct Scheduler {
     queue: Arc<Mutex<Queue>>,
-    _runners: JoinSet<()>,
+    runners: JoinSet<()>,
 }
 
 struct Queue {
-    lanes: Lanes<Arc<Slot>>,
+    work: RunQueues<Work>,
     idle_runners: Vec<Waker>,
+}
+
+enum Work {
+    Task(Arc<Slot>),
+    Job(Box<dyn FnOnce() + Send>),
+}
+
+fn wake_idle_runner(mut queue: MutexGuard<'_, Queue>) {
+    let runner = queue.idle_runners.pop();
+    drop(queue);
+    runner.into_iter().for_each(Waker::wake);
 }
 
 impl Scheduler {
     /// Spawns `runner_count` tasks on the current runtime.
     pub fn start(runner_count: usize) -> Self {
-        let lanes = Lanes::new(Instant::now());
-        let queue = Arc::new(Mutex::new(Queue { lanes, idle_runners: Vec::new() }));
+        let work = RunQueues::new(runner_count, Instant::now());
+        let queue = Arc::new(Mutex::new(Queue { work, idle_runners: Vec::new() }));
         let runners = (0..runner_count).map(|_| coop::unconstrained(run_turns(queue.clone())));
-        Self { _runners: runners.collect(), queue }
+        Self { runners: runners.collect(), queue }
+    }
+
+    /// Queues `job` for any runner. Like a turn, it should take well under a millisecond.
+    pub fn spawn_job(&self, class: WorkClass, job: impl FnOnce() + Send + 'static) {
+        let mut queue = self.queue.lock();
+        queue.work.push_back(class, Work::Job(Box::new(job)), Instant::now());
+        wake_idle_runner(queue);
     }
 
     /// Returns an empty slot, which collects events until it gets its task.
@@ -61,7 +82,8 @@ impl Scheduler {
 impl Drop for Scheduler {
     fn drop(&mut self) {
         // Each queued slot refers back to the queue.
-        self.queue.lock().lanes = Lanes::new(Instant::now());
+        let empty = RunQueues::new(self.runners.len(), Instant::now());
+        let _work = std::mem::replace(&mut self.queue.lock().work, empty);
     }
 }
 
@@ -70,10 +92,15 @@ async fn run_turns(queue: Arc<Mutex<Queue>>) {
         let mut next = Some(wait_for_entry(&queue).await);
         let mut now = Instant::now();
         let slice_end = now + TIME_SLICE;
-        while let Some((lane, entry)) = next {
-            entry.item.run_lane(lane, entry.queued_at);
+        while let Some((turn, entry)) = next {
+            match entry.item {
+                Work::Task(slot) => slot.run_class(turn.class, entry.queued_at),
+                Work::Job(job) => job(),
+            }
             now = Instant::now();
-            next = if now < slice_end { queue.lock().lanes.pop_next(now) } else { None };
+            let work = &mut queue.lock().work;
+            work.record_turn(turn, now);
+            next = if now < slice_end { work.pop_next(now) } else { None };
         }
         if now >= slice_end {
             tokio::task::yield_now().await;
@@ -81,10 +108,10 @@ async fn run_turns(queue: Arc<Mutex<Queue>>) {
     }
 }
 
-async fn wait_for_entry(queue: &Mutex<Queue>) -> (Lane, Entry<Arc<Slot>>) {
+async fn wait_for_entry(queue: &Mutex<Queue>) -> (Turn, Entry<Work>) {
     poll_fn(|context| {
         let mut queue = queue.lock();
-        let next = queue.lanes.pop_next(Instant::now());
+        let next = queue.work.pop_next(Instant::now());
         if next.is_none() {
             queue.idle_runners.push(context.waker().clone());
         }
@@ -93,7 +120,7 @@ async fn wait_for_entry(queue: &Mutex<Queue>) -> (Lane, Entry<Arc<Slot>>) {
     .await
 }
 
-/// One task and its position in each lane.
+/// One task and its position in each queue.
 pub struct Slot {
     queue: Arc<Mutex<Queue>>,
     state: Mutex<SlotState>,
@@ -104,14 +131,14 @@ struct SlotState {
     /// `None` during a turn, before the start and after the end.
     task: Option<Box<dyn Task>>,
     is_closed: bool,
-    lanes: [LaneState; Lane::ALL.len()],
+    classes: [ClassState; WorkClass::ALL.len()],
 }
 
 #[derive(Clone, Copy, Default)]
-struct LaneState {
+struct ClassState {
     events: Events,
     position: Position,
-    /// The turns since the task last joined the back of the lane.
+    /// The turns since the task last joined the back of the queue.
     turn_count: u16,
 }
 
@@ -120,7 +147,7 @@ enum Position {
     #[default]
     Absent,
     Queued,
-    /// Reached the front during another lane's turn, and runs right after it.
+    /// Reached the front during another class's turn, and runs right after it.
     Due,
 }
 
@@ -128,7 +155,7 @@ impl Slot {
     pub fn set_task(self: &Arc<Self>, task: Box<dyn Task>) {
         let mut state = self.state.lock();
         state.task = Some(task);
-        self.enqueue_ready_lanes(state, None);
+        self.enqueue_ready_classes(state, None);
     }
 
     /// Drops the task, at the latest when its current turn ends.
@@ -140,19 +167,19 @@ impl Slot {
         drop(state);
     }
 
-    pub fn add_events(self: &Arc<Self>, lane: Lane, events: Events) {
+    pub fn add_events(self: &Arc<Self>, class: WorkClass, events: Events) {
         let mut state = self.state.lock();
-        state.lanes[lane as usize].events |= events;
-        self.enqueue_ready_lanes(state, None);
+        state.classes[class as usize].events |= events;
+        self.enqueue_ready_classes(state, None);
     }
 
-    /// Runs the turn of `lane`, and then that of each lane that became due meanwhile.
-    fn run_lane(self: &Arc<Self>, lane: Lane, queued_at: Instant) {
+    /// Runs the turn of `class`, and then that of each class that became due meanwhile.
+    fn run_class(self: &Arc<Self>, class: WorkClass, queued_at: Instant) {
         let mut state = self.state.lock();
-        state.lanes[lane as usize].position = Position::Due;
+        state.classes[class as usize].position = Position::Due;
         let Some(mut task) = state.task.take() else { return };
-        // No lane is queued again before the loop ends, so each runs once at most.
-        while let Some(due) = state.lanes.iter_mut().find(|it| it.position == Position::Due) {
+        // No class is queued again before the loop ends, so each runs once at most.
+        while let Some(due) = state.classes.iter_mut().find(|it| it.position == Position::Due) {
             let events = std::mem::take(&mut due.events);
             due.position = Position::Absent;
             due.turn_count += 1;
@@ -164,34 +191,32 @@ impl Slot {
             }
         }
         state.task = Some(task);
-        self.enqueue_ready_lanes(state, Some(queued_at));
+        self.enqueue_ready_classes(state, Some(queued_at));
     }
 
     /// `previous_queued_at` is set after a turn, which can let the task keep its position.
-    fn enqueue_ready_lanes(
+    fn enqueue_ready_classes(
         self: &Arc<Self>,
         mut state: MutexGuard<'_, SlotState>,
         previous_queued_at: Option<Instant>,
     ) {
-        let SlotState { task: Some(task), lanes, .. } = &mut *state else { return };
-        for (lane, lane_state) in Lane::ALL.into_iter().zip(lanes) {
-            if lane_state.events == 0 {
-                lane_state.turn_count = 0;
-            } else if lane_state.position == Position::Absent {
-                lane_state.position = Position::Queued;
-                let turn_count = lane_state.turn_count;
+        let SlotState { task: Some(task), classes, .. } = &mut *state else { return };
+        for (class, class_state) in WorkClass::ALL.into_iter().zip(classes) {
+            if class_state.events == 0 {
+                class_state.turn_count = 0;
+            } else if class_state.position == Position::Absent {
+                class_state.position = Position::Queued;
+                let turn_count = class_state.turn_count;
                 let keeps_position = turn_count > 0 && turn_count < task.get_weight();
-                let mut queue = self.queue.lock();
+                let (mut queue, item) = (self.queue.lock(), Work::Task(self.clone()));
                 match previous_queued_at.filter(|_| keeps_position) {
-                    Some(queued_at) => queue.lanes.push_front(lane, self.clone(), queued_at),
+                    Some(queued_at) => queue.work.push_front(class, item, queued_at),
                     None => {
-                        lane_state.turn_count = 0;
-                        queue.lanes.push_back(lane, self.clone(), Instant::now());
+                        class_state.turn_count = 0;
+                        queue.work.push_back(class, item, Instant::now());
                     }
                 }
-                let runner = queue.idle_runners.pop();
-                drop(queue);
-                runner.into_iter().for_each(Waker::wake);
+                wake_idle_runner(queue);
             }
         }
     }

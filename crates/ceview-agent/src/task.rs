@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
 use self::commands::Lookup;
+use self::crypto::HandshakeJobs;
 use self::packets::DriverDrops;
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlSockets;
@@ -31,7 +32,7 @@ use crate::udp::ReceiveBuffer;
 use crate::wakers::{Source, Wakers};
 use crate::{AgentError, NodeConfig, NodeState, PacketBatch, PortEvent};
 
-/// A hub gets more consecutive turns than a leaf, because more nodes wait for it.
+/// A hub gets more consecutive turns and more jobs than a leaf, because more nodes wait for it.
 const MIN_WEIGHT: usize = 2;
 const MAX_WEIGHT: usize = 128;
 const PEERS_PER_EXTRA_WEIGHT: usize = 64;
@@ -72,8 +73,7 @@ impl Task for RunningNode {
     }
 
     fn get_weight(&self) -> u16 {
-        let peer_count = self.task.node.client().view().map_or(0, |view| view.peers.len());
-        (MIN_WEIGHT + peer_count / PEERS_PER_EXTRA_WEIGHT).min(MAX_WEIGHT) as u16
+        self.task.get_weight() as u16
     }
 }
 
@@ -94,6 +94,7 @@ pub struct NodeTask {
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
     lookups: Vec<Lookup>,
+    handshake_jobs: HandshakeJobs,
     drops: DriverDrops,
     is_connected: bool,
     /// A peer said that this node is cut off, and no controller has answered since.
@@ -128,6 +129,7 @@ impl NodeTask {
             timer_deadline: Some(now),
             write: None,
             lookups: Vec::new(),
+            handshake_jobs: HandshakeJobs::default(),
             drops: DriverDrops::default(),
             is_connected: false,
             has_cut_off_notice: false,
@@ -146,6 +148,11 @@ impl NodeTask {
         slot.0.set_task(Box::new(RunningNode { task: *self, _exit_guard, result: result.clone() }));
         let _ = dropped.await;
         result.get().cloned().expect("a node is dropped early only with this future")
+    }
+
+    fn get_weight(&self) -> usize {
+        let peer_count = self.node.client().view().map_or(0, |view| view.peers.len());
+        (MIN_WEIGHT + peer_count / PEERS_PER_EXTRA_WEIGHT).min(MAX_WEIGHT)
     }
 
     /// Handles a bounded amount of work from each source in `events`.
@@ -169,9 +176,7 @@ impl NodeTask {
             if is_timer_due {
                 self.handle_timeout(turn);
             }
-            if Source::Responses.is_in(events) || Source::Initiations.is_in(events) {
-                self.run_crypto_steps(turn, Source::Initiations.is_in(events));
-            }
+            self.poll_crypto(turn, events);
             self.finish_turn(turn);
         });
     }
@@ -182,7 +187,7 @@ impl NodeTask {
         self.start_write(turn.now);
         self.run_link_actions();
         self.send_messages(turn.now);
-        self.get_crypto_source().inspect(|&source| self.wakers.mark_ready(source));
+        self.schedule_crypto();
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete() && self.write.is_none();
             if is_complete || deadline <= turn.now.instant {

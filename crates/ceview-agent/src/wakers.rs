@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 
-use crate::scheduler::{Events, Lane, Slot};
+use crate::scheduler::{Events, Slot, WorkClass};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -15,28 +15,37 @@ pub enum Source {
     Commands,
     Store,
     Timer,
+    /// The results of the node's jobs.
+    Jobs,
+    Renewals,
     Responses,
-    Initiations,
+    Connections,
+    Background,
 }
 
 impl Source {
     /// The sources that wait for I/O or another task. A node marks the others ready itself.
-    const POLLED: [Self; 5] =
-        [Self::Control, Self::Socket, Self::Commands, Self::Store, Self::Timer];
+    const POLLED: [Self; 6] =
+        [Self::Control, Self::Socket, Self::Commands, Self::Store, Self::Timer, Self::Jobs];
 
     pub fn is_in(self, events: Events) -> bool {
         events & (1 << self as u8) != 0
     }
 
+    pub fn get_class(self) -> WorkClass {
+        match self {
+            Self::Control => WorkClass::Updates,
+            Self::Socket | Self::Commands | Self::Timer | Self::Jobs => WorkClass::Packets,
+            Self::Store => WorkClass::Acks,
+            Self::Renewals => WorkClass::Renewals,
+            Self::Responses => WorkClass::Responses,
+            Self::Connections => WorkClass::Connections,
+            Self::Background => WorkClass::Background,
+        }
+    }
+
     fn signal(self, slot: &Arc<Slot>) {
-        let lane = match self {
-            Self::Control => Lane::Updates,
-            Self::Socket | Self::Commands | Self::Timer => Lane::Packets,
-            Self::Store => Lane::Acks,
-            Self::Responses => Lane::Responses,
-            Self::Initiations => Lane::Initiations,
-        };
-        slot.add_events(lane, 1 << self as u8);
+        slot.add_events(self.get_class(), 1 << self as u8);
     }
 }
 
@@ -68,6 +77,10 @@ impl Wakers {
     /// Returns the context with which to poll `source`.
     pub fn get_context(&self, source: Source) -> Context<'_> {
         Context::from_waker(&self.by_source[source as usize])
+    }
+
+    pub fn clone_waker(&self, source: Source) -> Waker {
+        self.by_source[source as usize].clone()
     }
 
     /// Has `source` handled in a later turn.

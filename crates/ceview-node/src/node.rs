@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
 use ceview_model::{NodeId, NodeView, Prompt, ViewChange, WireguardKey};
-use ceview_tunnel::{Config, Context, DataPlane, Event, Output, PrivateKey};
+use ceview_tunnel::{
+    ComputedHandshakes, Config, Context, DataPlane, Entropy, Event, HandshakeBatch, HandshakeClass,
+    Output, PrivateKey,
+};
 use smol_str::SmolStr;
 
 use crate::link::ControlLink;
@@ -36,19 +39,21 @@ pub struct Now {
 /// 3. performs [`Self::poll_write`], and reports it with [`Self::handle_write_result`];
 /// 4. performs each [`Self::poll_link_action`], before any further input from the connection;
 /// 5. sends [`Self::poll_message`] until it returns `None`;
-/// 6. calls [`Self::step_handshake`] while [`Self::has_handshake_work`];
+/// 6. runs the handshakes as [`DataPlane`] describes;
 /// 7. calls [`Self::handle_timeout`] at [`Self::poll_timeout`].
 pub struct Node {
     client: ControlClient,
     link: ControlLink,
     /// Created with the first view.
     data_plane: Option<DataPlane>,
-    entropy: [u8; 32],
+    entropy: Entropy,
     /// A moment, and its time since the Unix epoch.
     wall_clock: (Instant, Duration),
     /// The keys and the forwarding state that the data plane was last given.
     installed_keys: Vec<WireguardKey>,
     is_forwarding: bool,
+    /// The view comes from the disk, and the node has not forwarded since.
+    has_restarted: bool,
     idle_timeout: Option<Duration>,
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
@@ -58,16 +63,17 @@ pub struct Node {
 }
 
 impl Node {
-    /// `entropy` must be fresh for each run. `unix_ms` is the wall clock at `now`.
+    /// `unix_ms` is the wall clock at `now`.
     pub fn new(
         client: ControlClient,
         link: LinkConfig,
-        entropy: [u8; 32],
+        entropy: Entropy,
         now: Now,
         unix_ms: u64,
     ) -> Self {
         let unix_time = Duration::from_millis(unix_ms.max(client.get_handshake_unix_ms()));
         let mut node = Self {
+            has_restarted: client.view().is_some(),
             client,
             link: ControlLink::new(link, now.instant),
             data_plane: None,
@@ -148,12 +154,39 @@ impl Node {
         self.data_plane.as_ref().is_some_and(DataPlane::has_handshake_work)
     }
 
-    /// See [`DataPlane::has_received_handshakes`].
-    pub fn has_received_handshakes(&self) -> bool {
-        self.data_plane.as_ref().is_some_and(DataPlane::has_received_handshakes)
+    pub fn has_handshakes(&self, class: HandshakeClass) -> bool {
+        self.data_plane.as_ref().is_some_and(|plane| plane.has_handshakes(class))
     }
 
-    /// Runs one handshake operation, which takes up to about 0.4 ms.
+    /// See [`DataPlane::take_handshakes`].
+    pub fn take_handshakes(
+        &mut self,
+        class: HandshakeClass,
+        max_step_count: usize,
+        now: Now,
+        output: &mut Output,
+    ) -> HandshakeBatch {
+        let mut batch = HandshakeBatch::default();
+        self.run_data_plane(now, output, |plane, context| {
+            batch = plane.take_handshakes(context, class, max_step_count)
+        });
+        batch
+    }
+
+    /// See [`DataPlane::finish_handshakes`].
+    pub fn finish_handshakes(
+        &mut self,
+        results: ComputedHandshakes,
+        now: Now,
+        output: &mut Output,
+    ) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.finish_handshakes(context, results)
+        });
+        self.saves_timestamp_at.get_or_insert(now.instant + TIMESTAMP_SAVE_DELAY);
+    }
+
+    /// See [`DataPlane::step_handshake`].
     pub fn step_handshake(&mut self, now: Now, output: &mut Output) {
         self.run_data_plane(now, output, DataPlane::step_handshake);
         self.saves_timestamp_at.get_or_insert(now.instant + TIMESTAMP_SAVE_DELAY);
@@ -284,7 +317,8 @@ impl Node {
 
     fn create_data_plane(&mut self, now: Now) {
         let (instant, unix_time) = self.wall_clock;
-        let config = Config { seed: self.entropy, unix_time: unix_time + (now.instant - instant) };
+        let config =
+            Config { entropy: self.entropy, unix_time: unix_time + (now.instant - instant) };
         self.data_plane = self.client.view().map(|view| DataPlane::new(config, view, now.instant));
     }
 
@@ -327,8 +361,12 @@ impl Node {
     fn update_forwarding(&mut self, now: Now, output: &mut Output) {
         let is_forwarding = self.client.check_forwarding(now.boot_ms).is_ok();
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
+            let has_restarted = std::mem::take(&mut self.has_restarted);
             self.run_unchecked(now, output, |plane, context| {
-                plane.set_forwarding(context, is_forwarding)
+                plane.set_forwarding(context, is_forwarding);
+                if has_restarted {
+                    plane.reconnect_peers(context.view);
+                }
             });
         }
     }

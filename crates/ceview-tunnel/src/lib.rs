@@ -1,18 +1,18 @@
 //! WireGuard sessions under two keys, the packet filter and address translation.
 //!
-//! [`DataPlane`] performs no I/O and reads no clock: its output is a function of its seed and its
-//! inputs. `docs/data-plane.md` describes the protocol.
+//! [`DataPlane`] performs no I/O and reads no clock: its output is a function of its [`Entropy`] and
+//! its inputs. `docs/data-plane.md` describes the protocol.
 
 mod confirmations;
 mod data_plane;
 mod directory;
-mod engine;
+mod entropy;
 mod event;
 mod filter;
 mod fragment;
-mod handshake_queue;
+mod handshake;
 mod idle;
-mod key;
+mod local_keys;
 mod output;
 mod packet;
 mod packet_queue;
@@ -23,9 +23,11 @@ mod transport;
 mod tunnel;
 mod upgrade;
 
+pub use ceview_wireguard::PrivateKey;
 pub use data_plane::{Config, Context, DataPlane};
+pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
-pub use key::PrivateKey;
+pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, StreamCommand, Transmit};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.

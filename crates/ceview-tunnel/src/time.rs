@@ -62,7 +62,7 @@ impl Backoff {
 /// Issues strictly increasing timestamps, which replay protection at the receiver requires.
 pub(crate) struct TimestampClock {
     pub origin: Instant,
-    pub origin_unix_time: Duration,
+    origin_unix_time: Duration,
     newest: Instant,
 }
 

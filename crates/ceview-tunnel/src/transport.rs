@@ -1,18 +1,20 @@
 //! The state that all tunnels on one socket share.
 
+use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use ceview_model::{NodeId, Peer};
+use ceview_wireguard::{CookieIssuer, SessionIndex};
 use foldhash::fast::FixedState;
-use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 
-use crate::engine::{CipherId, InitiationDigest, Keyring};
+use crate::entropy::RandomSource;
 use crate::fragment::Reassembler;
-use crate::handshake_queue::HandshakeQueue;
+use crate::handshake::{HandshakeQueue, InitiationDigest};
+use crate::local_keys::LocalKeys;
 use crate::relay::RelayClient;
 use crate::time::TimestampClock;
+use crate::tunnel::ChangeCounts;
 use crate::{Config, Context, Counters, HashMap};
 
 /// Starts the unauthenticated answer to a transport message for an unknown session. The receiver
@@ -39,8 +41,10 @@ impl Path {
 }
 
 pub(crate) struct Transport {
-    pub keyring: Keyring,
-    pub rng: StdRng,
+    pub local_keys: LocalKeys,
+    pub change_counts: ChangeCounts,
+    pub random: RandomSource,
+    pub cookies: CookieIssuer,
     /// Has a secret seed, for maps whose keys come from the network.
     pub hasher: FixedState,
     pub clock: TimestampClock,
@@ -48,28 +52,30 @@ pub(crate) struct Transport {
     pub relays: RelayClient,
     pub reassembler: Reassembler,
     pub counters: Counters,
-    /// The peer of each session, by its local ID and by the index that the peer chose for it.
-    pub peers_by_cipher: HashMap<CipherId, NodeId>,
-    pub peers_by_remote_index: HashMap<u32, NodeId>,
+    /// The peer of each session, by the index that each end chose for it.
+    pub peers_by_local_index: HashMap<SessionIndex, NodeId>,
+    pub peers_by_remote_index: HashMap<SessionIndex, NodeId>,
     /// The peer of each answered initiation whose session is not yet confirmed.
     pub peers_by_initiation: HashMap<InitiationDigest, NodeId>,
 }
 
 impl Transport {
     pub fn new(config: &Config, now: Instant) -> Self {
-        let mut rng = StdRng::from_seed(config.seed);
-        let hasher = FixedState::with_seed(rng.random());
+        let mut random = RandomSource::new(config.entropy);
+        let hasher = FixedState::with_seed(random.generate_value());
         Self {
-            keyring: Keyring::default(),
+            local_keys: LocalKeys::default(),
+            change_counts: ChangeCounts::default(),
+            cookies: CookieIssuer::new(random.generate_value()),
             clock: TimestampClock::new(now, config.unix_time),
             handshakes: HandshakeQueue::new(&hasher),
-            relays: RelayClient::new(rng.random()),
+            relays: RelayClient::new(random.generate_value()),
             reassembler: Reassembler::default(),
             counters: Counters::default(),
-            peers_by_cipher: HashMap::default(),
+            peers_by_local_index: HashMap::default(),
             peers_by_remote_index: HashMap::with_hasher(hasher.clone()),
             peers_by_initiation: HashMap::with_hasher(hasher.clone()),
-            rng,
+            random,
             hasher,
         }
     }
@@ -77,6 +83,17 @@ impl Transport {
     /// See [`RelayClient::select_relay`].
     pub fn get_relay_path(&self, peer: &Peer) -> Option<Path> {
         self.relays.select_relay(peer).map(|relay| Path::Relayed { relay, peer_id: peer.record.id })
+    }
+
+    /// Returns an unused index for a new session with `peer_id`.
+    pub fn allocate_index(&mut self, peer_id: NodeId) -> SessionIndex {
+        loop {
+            let index = SessionIndex(self.random.generate_value());
+            if let Entry::Vacant(entry) = self.peers_by_local_index.entry(index) {
+                entry.insert(peer_id);
+                return index;
+            }
+        }
     }
 
     /// Returns a buffer of `size` bytes that is sent on `path`. The caller overwrites all of it.
@@ -104,14 +121,14 @@ impl Transport {
         &mut self,
         context: &mut Context<'_>,
         path: Path,
-        receiver_index: u32,
+        receiver_index: SessionIndex,
     ) {
-        let datagram = [UNKNOWN_SESSION_TYPE, receiver_index.to_le_bytes()];
+        let datagram = [UNKNOWN_SESSION_TYPE, receiver_index.0];
         self.send_datagram(context, path, datagram.as_flattened());
     }
 }
 
 /// Returns the index in a datagram from [`Transport::send_unknown_session`].
-pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<u32> {
-    datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(u32::from_le_bytes)
+pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<SessionIndex> {
+    datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(SessionIndex)
 }

@@ -22,9 +22,9 @@ async fn task_with_more_work_keeps_its_position_for_its_weight() {
     let (scheduler, (sender, mut turns)) = (Scheduler::start(1), mpsc::unbounded_channel());
     for (name, weight) in [('h', 3), ('l', 1)] {
         let (slot, sender) = (scheduler.create_slot(), sender.clone());
-        slot.add_events(Lane::Responses, 1);
+        slot.add_events(WorkClass::Responses, 1);
         slot.clone().set_task(Box::new(TestTask(weight, move |_| {
-            slot.add_events(Lane::Responses, 1);
+            slot.add_events(WorkClass::Responses, 1);
             sender.send(name).is_ok()
         })));
     }
@@ -35,30 +35,31 @@ async fn task_with_more_work_keeps_its_position_for_its_weight() {
     assert_eq!(String::from_iter(names), "hhhlhhhl");
 }
 
-/// Each lane's event is raised again as soon as a turn has seen it, so events arrive while the
-/// task waits, runs, and is due in another lane.
+/// Each class's event is raised again as soon as a turn has seen it, so events arrive while the
+/// task waits, runs, and is due in another class.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn no_event_is_lost_or_starved_by_the_turns_of_other_lanes() {
+async fn no_event_is_lost_or_starved_by_the_turns_of_other_classes() {
     const ROUND_COUNT: u32 = 2000;
     let scheduler = Scheduler::start(4);
-    let (slot, counts) = (scheduler.create_slot(), Arc::new([const { AtomicU32::new(0) }; 5]));
+    let (slot, counts) =
+        (scheduler.create_slot(), Arc::new([const { AtomicU32::new(0) }; WorkClass::ALL.len()]));
     let seen_counts = counts.clone();
     slot.set_task(Box::new(TestTask(2, move |events: Events| {
         seen_counts[events.trailing_zeros() as usize].fetch_add(1, Ordering::Release);
         true
     })));
-    let raise_events = |lane: Lane| {
+    let raise_events = |class: WorkClass| {
         let (slot, counts) = (slot.clone(), counts.clone());
         async move {
             for round in 0..ROUND_COUNT {
-                slot.add_events(lane, 1 << lane as u8);
-                while counts[lane as usize].load(Ordering::Acquire) == round {
+                slot.add_events(class, 1 << class as u8);
+                while counts[class as usize].load(Ordering::Acquire) == round {
                     tokio::task::yield_now().await;
                 }
             }
         }
     };
-    let tasks: JoinSet<_> = Lane::ALL.map(raise_events).into_iter().collect();
+    let tasks: JoinSet<_> = WorkClass::ALL.map(raise_events).into_iter().collect();
     timeout(Duration::from_secs(120), tasks.join_all()).await.expect("an event was lost");
     assert!(counts.iter().all(|count| count.load(Ordering::Acquire) == ROUND_COUNT));
 }
@@ -69,7 +70,7 @@ async fn task_is_dropped_when_it_ends_or_its_slot_closes() {
     for is_closed in [false, true] {
         let (slot, (sender, mut turns)) = (scheduler.create_slot(), mpsc::unbounded_channel());
         slot.set_task(Box::new(TestTask(1, move |events| sender.send(events).is_err())));
-        slot.add_events(Lane::Packets, 1);
+        slot.add_events(WorkClass::Packets, 1);
         if is_closed {
             slot.close();
         } else {

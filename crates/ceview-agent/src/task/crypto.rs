@@ -1,46 +1,93 @@
-//! Handshake steps and key generation, which have the lowest priority on a host.
-
-use std::time::{Duration, Instant};
+//! Handshake steps and key generation.
+//!
+//! A node computes a few steps in its own turn. With more, it hands batches to the other workers
+//! and keeps forwarding meanwhile.
 
 use ceview_model::Generation;
 use ceview_node::{KeyPair, SecretKeys};
 use ceview_proto::IdentityKeyPair;
-use ceview_tunnel::PrivateKey;
+use ceview_tunnel::{ComputedHandshakes, HandshakeClass, PrivateKey};
 
 use super::{NodeTask, TurnContext};
+use crate::scheduler::{Events, JobResults};
 use crate::wakers::Source;
 
-/// No step starts after this much of a turn.
-const TIME_SLICE: Duration = Duration::from_micros(700);
+/// Keeps a batch near half a millisecond.
+const STEPS_PER_BATCH: usize = 6;
+/// The datagrams that this many results cause are fewer than a turn reads from the socket.
+const MAX_BATCHES_PER_TURN: usize = 8;
+
+const SOURCES: [(HandshakeClass, Source); HandshakeClass::ALL.len()] = [
+    (HandshakeClass::Renewal, Source::Renewals),
+    (HandshakeClass::Received, Source::Responses),
+    (HandshakeClass::Connection, Source::Connections),
+    (HandshakeClass::Background, Source::Background),
+];
+
+/// Indexed by `HandshakeClass`, so that no result waits behind a job of a later class.
+pub(super) type HandshakeJobs = [JobResults<ComputedHandshakes>; HandshakeClass::ALL.len()];
 
 impl NodeTask {
-    /// Returns the source of the node's most urgent public-key arithmetic, if it has any.
-    pub(super) fn get_crypto_source(&self) -> Option<Source> {
-        if self.node.has_received_handshakes() || self.node.client().get_key_request().is_some() {
-            return Some(Source::Responses);
+    /// Asks for a turn for each class of arithmetic that can start now.
+    pub(super) fn schedule_crypto(&self) {
+        if self.node.client().get_key_request().is_some() {
+            self.wakers.mark_ready(Source::Responses);
         }
-        self.node.has_handshake_work().then_some(Source::Initiations)
+        for (class, source) in SOURCES {
+            if self.can_start_batch(class) {
+                self.wakers.mark_ready(source);
+            }
+        }
     }
 
-    /// Runs steps for one time slice. A turn for initiations serves responses first.
-    pub(super) fn run_crypto_steps(&mut self, turn: &mut TurnContext<'_>, may_initiate: bool) {
-        let slice_end = Instant::now() + TIME_SLICE;
-        while self.get_crypto_source().is_some_and(|it| may_initiate || it == Source::Responses)
-            && Instant::now() < slice_end
+    /// Takes the finished batches, and starts new ones for the sources in `events`.
+    pub(super) fn poll_crypto(&mut self, turn: &mut TurnContext<'_>, events: Events) {
+        if Source::Responses.is_in(events)
+            && let Some(request) = self.node.client().get_key_request()
         {
-            match self.node.client().get_key_request() {
-                Some(request) => self.node.add_keys(generate_keys(request)),
-                None => self.node.step_handshake(turn.now, turn.output),
-            }
-            // What is ready to send does not wait for more arithmetic.
-            self.flush_output(turn);
+            self.node.add_keys(generate_keys(request));
         }
+        for (class, source) in SOURCES {
+            if Source::Jobs.is_in(events) {
+                self.finish_batches(turn, class);
+            }
+            if source.is_in(events) {
+                self.start_batches(turn, class, source);
+            }
+        }
+    }
+
+    fn can_start_batch(&self, class: HandshakeClass) -> bool {
+        self.node.has_handshakes(class)
+            && self.handshake_jobs[class as usize].count_pending() < self.get_weight()
+    }
+
+    fn start_batches(&mut self, turn: &mut TurnContext<'_>, class: HandshakeClass, source: Source) {
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            if !self.can_start_batch(class) {
+                return;
+            }
+            let batch = self.node.take_handshakes(class, STEPS_PER_BATCH, turn.now, turn.output);
+            let jobs = &mut self.handshake_jobs[class as usize];
+            if jobs.count_pending() == 0 && !self.node.has_handshakes(class) {
+                return self.node.finish_handshakes(batch.compute_results(), turn.now, turn.output);
+            }
+            let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+            jobs.spawn_job(scheduler, source.get_class(), waker, || batch.compute_results());
+        }
+    }
+
+    fn finish_batches(&mut self, turn: &mut TurnContext<'_>, class: HandshakeClass) {
+        for _ in 0..MAX_BATCHES_PER_TURN {
+            let Some(results) = self.handshake_jobs[class as usize].take_result() else { return };
+            self.node.finish_handshakes(results, turn.now, turn.output);
+        }
+        self.wakers.mark_ready(Source::Jobs);
     }
 }
 
 fn generate_keys(request: Generation) -> KeyPair {
-    let (wireguard, identity) =
-        (PrivateKey::from_bytes(rand::random()), IdentityKeyPair::generate());
+    let (wireguard, identity) = (PrivateKey::generate(), IdentityKeyPair::generate());
     KeyPair {
         request,
         wireguard_key: wireguard.public_key(),

@@ -10,7 +10,7 @@ use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
 };
-use ceview_tunnel::{Event, Output, PrivateKey};
+use ceview_tunnel::{Entropy, Event, Output, PrivateKey};
 use rand::RngExt;
 
 use super::INITIAL_UNIX_MS;
@@ -295,7 +295,7 @@ impl Machine {
         let node = Node::new(
             client,
             link,
-            environment.random.random(),
+            Entropy::Seeded(environment.random.random()),
             self.get_now(),
             self.clock.unix_ms,
         );

@@ -4,16 +4,12 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use ceview_model::NodeId;
+use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
-use super::{Context, DataPlane, PeerState};
+use super::{Context, DataPlane};
 use crate::DropReason;
-use crate::engine::{
-    CipherId, HandshakeResponse, Message, OpenedInitiation, SealedInitiation, TransportData,
-    read_index,
-};
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::fragment::Fragment;
-use crate::handshake_queue::{Job, QueuedResponse, Received};
 use crate::packet::{Packet, Payload};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::relay::{Frame, Hop};
@@ -56,29 +52,6 @@ impl DataPlane {
         self.poll_relays(context);
     }
 
-    pub fn has_handshake_work(&self) -> bool {
-        !self.transport.handshakes.is_empty() || self.transport.relays.has_key_work()
-    }
-
-    /// Returns whether some of the handshake work continues a handshake that is under way.
-    pub fn has_received_handshakes(&self) -> bool {
-        self.transport.handshakes.has_received()
-    }
-
-    /// Runs one queued handshake operation, which takes up to about 0.4 ms. No other method but
-    /// [`Self::set_private_keys`] does elliptic-curve arithmetic.
-    pub fn step_handshake(&mut self, context: &mut Context<'_>) {
-        self.shed_backlog(context);
-        if self.transport.relays.has_key_work() {
-            self.transport.relays.derive_key(context, &self.transport.keyring);
-        } else if let Some(job) = self.transport.handshakes.pop_job()
-            && let Err(reason) = self.run_job(context, job)
-        {
-            self.transport.counters.count_drop(reason);
-        }
-        self.poll_relays(context);
-    }
-
     /// Handles a whole message at once, and a fragmented one with its last fragment.
     fn reassemble_message(
         &mut self,
@@ -108,31 +81,33 @@ impl DataPlane {
             }
             return Ok(());
         }
-        match self.transport.keyring.parse_message(path.get_next_hop(), bytes, now)? {
+        match Message::parse(bytes).ok_or(DropReason::InvalidDatagram)? {
             Message::Transport(header) => self.handle_transport(context, path, header, bytes),
-            Message::Initiation(initiation) => self.queue_initiation(context, path, initiation),
-            Message::Response(message) => self.queue_response(path, read_index(bytes), message),
-            Message::Cookie(cookie) => {
-                let peer_id = self.find_session_peer(cookie.tunnel_id())?;
-                self.update_tunnel(context, peer_id, |tunnel, _| tunnel.accept_cookie(cookie, now));
+            Message::Initiation(initiation) => self.handle_initiation(context, path, initiation),
+            Message::Response(response) => self.handle_response(path, response),
+            Message::CookieReply(reply) => {
+                let peer_id = self.find_session_peer(reply.receiver_index)?;
+                self.update_tunnel(context, peer_id, |tunnel, context| {
+                    tunnel.handle_cookie_reply(context, path, reply);
+                });
                 Ok(())
             }
         }
     }
 
-    fn find_session_peer(&self, id: CipherId) -> Result<NodeId, DropReason> {
-        self.transport.peers_by_cipher.get(&id).copied().ok_or(DropReason::UnknownSession)
+    pub(super) fn find_session_peer(&self, index: SessionIndex) -> Result<NodeId, DropReason> {
+        self.transport.peers_by_local_index.get(&index).copied().ok_or(DropReason::UnknownSession)
     }
 
     fn handle_transport(
         &mut self,
         context: &mut Context<'_>,
         path: Path,
-        header: TransportData,
+        header: TransportHeader,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
-        let peer_id = self.find_session_peer(header.tunnel_id()).inspect_err(|_| {
-            self.transport.send_unknown_session(context, path, read_index(datagram));
+        let peer_id = self.find_session_peer(header.receiver_index).inspect_err(|_| {
+            self.transport.send_unknown_session(context, path, header.receiver_index);
         })?;
         let (state, peer) = (self.peers.get_mut(&peer_id))
             .zip(context.view.peers.get(&peer_id))
@@ -203,107 +178,5 @@ impl DataPlane {
             }
         }
         Ok(())
-    }
-
-    fn queue_initiation(
-        &mut self,
-        context: &mut Context<'_>,
-        path: Path,
-        initiation: Box<SealedInitiation>,
-    ) -> Result<(), DropReason> {
-        let digest = initiation.compute_digest();
-        if let Some(&peer_id) = self.transport.peers_by_initiation.get(&digest) {
-            self.update_tunnel(context, peer_id, |tunnel, context| {
-                tunnel.repeat_response(context, path, digest);
-            });
-            return Ok(());
-        }
-        // A stale copy in the queue would hide this retransmission.
-        self.shed_backlog(context);
-        let list_known_sources = || {
-            let announced = context.view.peers.values().flat_map(|peer| &peer.endpoints.direct);
-            let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
-            let relayed = context.view.peers.iter().filter_map(|(&peer_id, peer)| {
-                Some(Path::Relayed { relay: self.transport.relays.select_relay(peer)?, peer_id })
-            });
-            announced.copied().map(Path::Direct).chain(relayed).chain(observed)
-        };
-        // Any peer can announce itself as a relay and then claim any sender. Only a controller
-        // is believed.
-        let is_authenticated = matches!(path, Path::Relayed { relay, .. } if self.transport.relays.is_controller(relay));
-        let handshakes = &mut self.transport.handshakes;
-        let is_queued = handshakes.push_initiation(
-            path,
-            is_authenticated,
-            digest,
-            initiation,
-            context.now,
-            list_known_sources,
-        );
-        is_queued.then_some(()).ok_or(DropReason::HandshakeOverload)
-    }
-
-    fn shed_backlog(&mut self, context: &Context<'_>) {
-        let shed_count = self.transport.handshakes.shed_backlog(context.now);
-        self.transport.counters.count_drops(DropReason::HandshakeOverload, shed_count);
-    }
-
-    fn queue_response(
-        &mut self,
-        path: Path,
-        sender_index: u32,
-        message: HandshakeResponse,
-    ) -> Result<(), DropReason> {
-        let peer_id = self.find_session_peer(message.tunnel_id())?;
-        // An initiation that was sent on several paths is answered on each of them.
-        if self.peers.get_mut(&peer_id).is_some_and(|state| state.tunnel.admit_response(&message)) {
-            let response = QueuedResponse { peer_id, path, sender_index, message };
-            self.transport.handshakes.push_response(response);
-        }
-        Ok(())
-    }
-
-    fn run_job(&mut self, context: &mut Context<'_>, job: Job) -> Result<(), DropReason> {
-        match job {
-            Job::Initiate(peer_id, priority) => {
-                self.update_tunnel(context, peer_id, |tunnel, context| {
-                    tunnel.run_initiate_job(context, priority);
-                });
-                Ok(())
-            }
-            Job::AcceptResponse(response) => self
-                .update_tunnel(context, response.peer_id, |tunnel, context| {
-                    tunnel.accept_response(context, response)
-                })
-                .unwrap_or(Err(DropReason::UnknownSession)),
-            Job::OpenInitiation(Received { path, digest, expires_at, initiation }) => {
-                if expires_at <= context.now {
-                    return Err(DropReason::HandshakeOverload);
-                }
-                let keyring = &mut self.transport.keyring;
-                let initiation =
-                    keyring.open_initiation(path.get_next_hop(), &initiation, context.now)?;
-                self.answer_initiation(context, Received { path, digest, expires_at, initiation })
-            }
-            Job::AnswerInitiation(received) => self.answer_initiation(context, received),
-        }
-    }
-
-    /// Holds the initiation if its key is unknown, or if the node does not forward yet.
-    fn answer_initiation(
-        &mut self,
-        context: &mut Context<'_>,
-        received: Received<OpenedInitiation>,
-    ) -> Result<(), DropReason> {
-        let peer_id = self.directory.find_by_key(received.initiation.keys.remote);
-        let Some(peer_id) = peer_id.filter(|_| self.can_forward(context.view)) else {
-            let has_evicted = self.transport.handshakes.hold_early(received);
-            return if has_evicted { Err(DropReason::UnknownKey) } else { Ok(()) };
-        };
-        self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.transport));
-        self.update_tunnel(context, peer_id, |tunnel, context| {
-            tunnel.answer_initiation(context, received)
-        })
-        .unwrap_or(Err(DropReason::UnknownKey))
     }
 }

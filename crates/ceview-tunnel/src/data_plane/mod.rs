@@ -1,9 +1,11 @@
 //! The interface of the data plane, and the state that it keeps for each active peer.
 
 mod compromised;
+mod handshakes;
 mod inbound;
 mod old_flows;
 mod outbound;
+mod refresh;
 mod suspension;
 mod timers;
 mod view_change;
@@ -13,7 +15,6 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, NodeView};
-use rand::RngExt;
 use smallvec::SmallVec;
 
 use crate::confirmations::ConfirmationBatch;
@@ -24,15 +25,14 @@ use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
 use crate::relay::{Hop, NetworkFault, Underlay};
 use crate::transport::Transport;
-use crate::tunnel::{Tunnel, TunnelContext, get_replaced_key};
-use crate::{Counters, HashMap, Output, PeerStatus, PrivateKey};
+use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
+use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
+use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;
 
 pub struct Config {
-    /// Fresh entropy for each data plane and each start. A repeated seed repeats ephemeral keys,
-    /// which is safe only in tests.
-    pub seed: [u8; 32],
+    pub entropy: Entropy,
     /// The time since the Unix epoch at creation: the later of the wall clock and the persisted
     /// [`DataPlane::get_timestamp_high_water`]. Peers reject handshakes if it goes backwards.
     pub unix_time: Duration,
@@ -52,7 +52,8 @@ pub struct Context<'a> {
 ///
 /// 1. drains the [`Output`]. It does so before it acknowledges a later generation, because the
 ///    packets in it were filtered by the rules of their time (R4);
-/// 2. calls [`Self::step_handshake`] while [`Self::has_handshake_work`], between batches of packets;
+/// 2. computes the batches of [`Self::take_handshakes`] on any thread and passes the results to
+///    [`Self::finish_handshakes`], or calls [`Self::step_handshake`], which does all three;
 /// 3. arms a timer for [`Self::poll_timeout`].
 ///
 /// A new data plane has no keys and does not forward.
@@ -73,6 +74,7 @@ pub struct DataPlane {
     old_local_key_peer_count: usize,
     rule_version: RuleVersion,
     revocation_sweep: RevocationSweep,
+    refresh_sweep: RefreshSweep,
     queue_budget: QueueBudget,
     /// Holds an outbound packet during its translation.
     translation_buffer: Vec<u8>,
@@ -125,6 +127,7 @@ impl DataPlane {
             old_local_key_peer_count: 0,
             rule_version: RuleVersion::default(),
             revocation_sweep: RevocationSweep::default(),
+            refresh_sweep: RefreshSweep::default(),
             queue_budget: QueueBudget::default(),
             translation_buffer: Vec::new(),
             is_forwarding: false,
@@ -143,22 +146,22 @@ impl DataPlane {
     /// generated but not yet seen there. [`Self::handle_view_change`] erases a retired key by
     /// itself, and the driver must not pass that key again.
     pub fn set_private_keys(&mut self, context: &mut Context<'_>, keys: &[PrivateKey]) {
-        let Transport { keyring, rng, clock, .. } = &mut self.transport;
-        keyring.retain(|held| keys.iter().any(|key| key.public_key() == held));
-        for key in keys {
-            if !keyring.contains(key.public_key()) {
-                keyring.insert(key, rng.random(), clock);
-            }
-        }
+        let local_keys = &mut self.transport.local_keys;
+        local_keys.retain(|held| keys.iter().any(|key| key.public_key() == held));
+        keys.iter().for_each(|key| local_keys.insert(key));
         self.handle_local_keys_change(context);
+        self.sweep_tunnels(context);
         self.poll_relays(context);
     }
 
     /// Starts or stops all traffic (R17, R19). Stopping drops the sessions and keeps the flows.
     pub fn set_forwarding(&mut self, context: &mut Context<'_>, is_forwarding: bool) {
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
-            self.update_all_tunnels(context, |_, _| {});
-            self.release_early_initiations();
+            match is_forwarding {
+                true => self.release_early_initiations(context),
+                false => self.announce_local_change(LocalChange::ForwardingStopped),
+            }
+            self.sweep_tunnels(context);
             self.poll_relays(context);
         }
     }
@@ -287,14 +290,19 @@ impl DataPlane {
     }
 
     fn can_confirm(&self, view: &NodeView, owner: NodeId) -> bool {
-        let is_old_key_in_use = if owner == view.local.id {
-            self.old_local_key_peer_count > 0
-                || !self.transport.keyring.contains(view.local.keys.active())
-        } else {
-            self.peers.get(&owner).is_some_and(|state| state.is_on_old_remote_key)
+        let old_key = view.get_record(owner).and_then(|record| get_replaced_key(&record.keys));
+        let Some(old_key) = old_key else { return false };
+        let is_on_old_key = |state: &PeerState| {
+            state.tunnel.has_live_session(|keys| keys.local == old_key || keys.remote == old_key)
         };
-        !is_old_key_in_use
-            && view.get_record(owner).is_some_and(|record| get_replaced_key(&record.keys).is_some())
+        if owner != view.local.id {
+            return self.peers.get(&owner).is_none_or(|state| !is_on_old_key(state));
+        }
+        // The count covers only the tunnels that the sweep has reached.
+        let is_count_complete = self.refresh_sweep.due_at.is_none();
+        self.old_local_key_peer_count == 0
+            && self.transport.local_keys.contains(view.local.keys.active())
+            && (is_count_complete || self.peers.values().all(|state| !is_on_old_key(state)))
     }
 
     /// Calls `action` on the tunnel of an active peer, and then polls that peer.
@@ -305,20 +313,11 @@ impl DataPlane {
         action: impl FnOnce(&mut Tunnel, &mut TunnelContext<'_, '_>) -> T,
     ) -> Option<T> {
         let (state, peer) = self.peers.get_mut(&peer_id).zip(context.view.peers.get(&peer_id))?;
-        let transport = &mut self.transport;
-        let result =
-            action(&mut state.tunnel, &mut TunnelContext { node: context, transport, peer });
+        let tunnel_context =
+            &mut TunnelContext { node: context, transport: &mut self.transport, peer };
+        state.tunnel.refresh(tunnel_context);
+        let result = action(&mut state.tunnel, tunnel_context);
         self.poll_peer(context, peer_id);
         Some(result)
-    }
-
-    fn update_all_tunnels(
-        &mut self,
-        context: &mut Context<'_>,
-        action: impl Fn(&mut Tunnel, &mut TunnelContext<'_, '_>),
-    ) {
-        for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
-            self.update_tunnel(context, peer_id, &action);
-        }
     }
 }

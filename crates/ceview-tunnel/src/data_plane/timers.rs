@@ -7,7 +7,7 @@ use ceview_model::NodeId;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::FilterContext;
 use crate::time::Deadline;
-use crate::tunnel::{TunnelContext, get_replaced_key};
+use crate::tunnel::{LocalChange, TunnelContext, get_replaced_key};
 use crate::{DropReason, Event};
 
 /// Bounds the time of one `handle_timeout` call on a hub.
@@ -55,6 +55,7 @@ impl DataPlane {
             self.idle.poll_timeout(),
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
+            self.refresh_sweep.due_at,
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -68,6 +69,7 @@ impl DataPlane {
             };
             self.poll_peer(context, peer_id);
         }
+        self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.suspensions.reset_expired(context);
         let Self { transport, peerings, .. } = self;
@@ -79,10 +81,13 @@ impl DataPlane {
         if !idle_peers.is_empty() {
             context.output.events.push(Event::PeersIdle(idle_peers));
         }
-        let mut owners = self.confirmations.take_due(now);
-        owners.retain(|&owner| self.can_confirm(view, owner));
-        if !owners.is_empty() {
-            context.output.events.push(Event::KeysConfirmed(owners));
+        // A candidate that fails now is proposed again only if the sweep has seen its old sessions.
+        if self.refresh_sweep.due_at.is_none() {
+            let mut owners = self.confirmations.take_due(now);
+            owners.retain(|&owner| self.can_confirm(view, owner));
+            if !owners.is_empty() {
+                context.output.events.push(Event::KeysConfirmed(owners));
+            }
         }
         self.poll_relays(context);
     }
@@ -90,8 +95,8 @@ impl DataPlane {
     /// Ends each public call that can send a datagram.
     pub(super) fn poll_relays(&mut self, context: &mut Context<'_>) {
         if self.transport.relays.take_has_moved() {
-            let now = context.now;
-            self.update_all_tunnels(context, |tunnel, _| tunnel.handle_path_change(now));
+            self.announce_local_change(LocalChange::Address);
+            self.sweep_tunnels(context);
         }
         self.transport.relays.poll(context, &mut self.transport.clock);
         let working_tunnels =

@@ -3,7 +3,7 @@
 use ceview_model::{EditedServices, NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
-use crate::tunnel::{Tunnel, get_replaced_key};
+use crate::tunnel::{LocalChange, get_replaced_key};
 
 /// A record before and after a view change. `None` marks a node that is not a peer.
 struct Edit<'a> {
@@ -40,6 +40,11 @@ impl DataPlane {
             self.update_local_indexes(previous, &view.local);
         }
         self.update_indexes(context, &edits);
+        if previous_local.is_some_and(|previous| {
+            previous.keys != view.local.keys || previous.is_cut_off != view.local.is_cut_off
+        }) {
+            self.handle_local_keys_change(context);
+        }
         let mut resumed_peers = Vec::new();
         for edit in &edits {
             match (edit.previous, edit.current) {
@@ -65,40 +70,30 @@ impl DataPlane {
         }
 
         resumed_peers.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
-        let affects_all_tunnels = previous_local.is_some_and(|previous| {
-            previous.keys != view.local.keys || previous.is_cut_off != view.local.is_cut_off
-        });
-        if affects_all_tunnels {
-            self.handle_local_keys_change(context);
-        }
         for edit in edits.iter().filter(|edit| edit.id != view.local.id) {
-            self.handle_peer_edit(context, edit, affects_all_tunnels);
+            self.handle_peer_edit(context, edit);
         }
         if !edits.is_empty() {
-            self.release_early_initiations();
+            self.sweep_tunnels(context);
+            self.release_early_initiations(context);
         }
         self.poll_relays(context);
     }
 
-    pub(super) fn handle_local_keys_change(&mut self, context: &mut Context<'_>) {
+    pub(super) fn handle_local_keys_change(&mut self, context: &Context<'_>) {
         self.transport.relays.handle_keys_change();
-        self.update_all_tunnels(context, Tunnel::handle_keys_change);
+        self.announce_local_change(match context.view.local.is_cut_off {
+            true => LocalChange::ForwardingStopped,
+            false => LocalChange::Keys,
+        });
         if get_replaced_key(&context.view.local.keys).is_some() {
             self.confirmations.push(context.view.local.id, context.now);
         }
     }
 
-    pub(super) fn release_early_initiations(&mut self) {
-        if self.is_forwarding {
-            self.transport
-                .handshakes
-                .release_early(|key| self.directory.find_by_key(key).is_some());
-        }
-    }
-
     fn update_local_indexes(&mut self, previous: &NodeRecord, current: &NodeRecord) {
         self.transport
-            .keyring
+            .local_keys
             .retain(|key| current.keys.contains(key) || !previous.keys.contains(key));
         if current.addresses.iter().any(|address| !previous.addresses.contains(address)) {
             self.directory.forget_retired();
@@ -117,6 +112,12 @@ impl DataPlane {
         for edit in edits.iter().filter(|edit| edit.id != context.view.local.id) {
             let Some(current) = edit.current else { continue };
             self.directory.insert_new(edit.previous, current);
+            if edit.previous.is_none_or(|previous| previous.keys != current.keys) {
+                self.announce_remote_keys(edit.id);
+                if get_replaced_key(&current.keys).is_some() {
+                    self.confirmations.push(edit.id, context.now);
+                }
+            }
             if edit.previous.is_none() {
                 self.idle.record_use(edit.id, context.now);
             }
@@ -136,17 +137,8 @@ impl DataPlane {
         }
     }
 
-    /// `is_polled` tells that the tunnel has already seen the new keys.
-    fn handle_peer_edit(&mut self, context: &mut Context<'_>, edit: &Edit<'_>, is_polled: bool) {
+    fn handle_peer_edit(&mut self, context: &mut Context<'_>, edit: &Edit<'_>) {
         let Some(current) = edit.current else { return self.poll_peer(context, edit.id) };
-        if edit.previous.is_none_or(|previous| previous.keys != current.keys) {
-            if !is_polled {
-                self.update_tunnel(context, current.id, Tunnel::handle_keys_change);
-            }
-            if get_replaced_key(&current.keys).is_some() {
-                self.confirmations.push(current.id, context.now);
-            }
-        }
         if current.is_cut_off {
             self.update_tunnel(context, current.id, |tunnel, context| {
                 tunnel.close_with_notice(context);

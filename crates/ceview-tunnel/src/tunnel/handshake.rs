@@ -2,93 +2,107 @@
 
 use std::time::Instant;
 
+use ceview_wireguard::{Cipher, CookieReply, Initiator, Response, Timestamp};
+
 use super::reachability::{Arrival, PathScope};
-use super::session::{INITIATION_REUSE_TIME, Session, State};
+use super::session::{Attempt, INITIATION_REUSE_TIME, Session, State};
 use super::{Tunnel, TunnelContext};
 use crate::DropReason;
-use crate::engine::{CookieReply, HandshakeResponse, InitiationDigest, KeyPair, OpenedInitiation};
-use crate::handshake_queue::{QueuedResponse, Received};
+use crate::handshake::{AnsweredInitiation, InitiationDigest, Job, ReceivedResponse};
+use crate::local_keys::StaticKeys;
 use crate::time::Backoff;
 use crate::transport::{Path, Transport};
 
 /// Bounds the memory that a peer can take by handshaking without pause.
 const MAX_SESSION_COUNT: usize = 8;
 
-/// Bounds the work that forged responses from an observer of the initiation can cause.
+/// Bound the work and the datagrams that an observer of a handshake can cause with forged answers.
 const MAX_QUEUED_RESPONSE_COUNT: u8 = 4;
+const MAX_COOKIE_RETRY_COUNT: u8 = 4;
 
 impl Tunnel {
     /// Returns whether [`Self::send_initiation`] would only retransmit.
-    pub(super) fn has_initiation(&self, keys: KeyPair, now: Instant) -> bool {
-        self.find_initiated_index(keys, now).is_some_and(|index| {
-            matches!(self.sessions[index].state, State::Initiated { initiation: Some(_), .. })
-        })
+    pub(super) fn has_initiation(&self, keys: StaticKeys, now: Instant) -> bool {
+        self.find_initiated_index(keys, now).is_some()
     }
 
-    /// Sends an initiation on the current path, and unless `is_path_trusted` on all the others.
+    /// Sends an initiation on the current path, and unless `is_path_trusted` on all the others. A
+    /// new one is sent when its job has been computed.
     ///
     /// A retransmission repeats the same bytes. It costs neither end a Diffie-Hellman operation,
     /// and a response to any copy completes the handshake, however long the round trip is.
     pub(super) fn send_initiation(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
-        keys: KeyPair,
+        keys: StaticKeys,
         is_path_trusted: bool,
     ) {
         let now = context.node.now;
-        let has_session = self.can_send(now);
-        let index = self.find_initiated_index(keys, now).or_else(|| {
-            let session = Session::create(context, keys, self.count_event())?;
-            Some(self.insert_session(context.transport, session))
+        if let Some(index) = self.find_initiated_index(keys, now) {
+            return self.transmit_initiation(context, index, is_path_trusted);
+        }
+        let local_key = context.transport.local_keys.get_private_key(keys.local);
+        let Some(local_key) = local_key.cloned() else { return };
+        let index = context.transport.allocate_index(context.peer.record.id);
+        // A peer that demanded a cookie for the previous attempt is probably still under load.
+        let cookie = self.sessions.iter_mut().rev().find_map(|it| it.get_attempt()?.cookie);
+        let attempt = Attempt { is_path_trusted, cookie, ..Attempt::default() };
+        let state = State::Initiated(Box::new(attempt));
+        let session = Session::new(context, index, keys, state, self.count_event());
+        let transport = &mut *context.transport;
+        self.insert_session(transport, session);
+        transport.clock.issue_timestamp(now);
+        transport.counters.initiation_count += 1;
+        transport.handshakes.jobs.push(Job::CreateInitiation {
+            local_key,
+            remote_key: keys.remote,
+            index,
+            timestamp: Timestamp::from_unix_time(transport.clock.get_high_water()),
+            ephemeral: transport.random.create_ephemeral_source(),
         });
-        let Some(Session {
-            cipher, state: State::Initiated { initiation, send_count, .. }, ..
-        }) = index.map(|index| &mut self.sessions[index])
-        else {
-            return;
-        };
-        let initiation = initiation.get_or_insert_with(|| {
-            context.transport.counters.initiation_count += 1;
-            cipher.create_initiation(context.transport.clock.issue_timestamp(now))
-        });
-        *send_count += 1;
-        let scope = if is_path_trusted {
-            PathScope::Current
-        } else if has_session || *send_count == 1 {
-            PathScope::Published
-        } else {
-            self.reachability.handle_silence(context);
-            PathScope::AllRelays
-        };
-        for path in self.reachability.list_paths(context, scope) {
-            context.transport.send_datagram(context.node, path, initiation);
+    }
+
+    /// Takes the result of a `Job::CreateInitiation`.
+    pub fn send_first_initiation(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        initiator: Initiator,
+    ) {
+        let (local, remote) = initiator.get_static_keys();
+        if let Some(index) = self.find_index(initiator.get_initiation().sender_index)
+            && let session = &mut self.sessions[index]
+            && session.keys == (StaticKeys { local, remote })
+            && let State::Initiated(attempt) = &mut session.state
+        {
+            (attempt.initiator, session.created_at) = (Some(initiator), context.node.now);
+            let is_path_trusted = attempt.is_path_trusted;
+            self.transmit_initiation(context, index, is_path_trusted);
         }
     }
 
-    pub fn answer_initiation(
+    pub fn send_response(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
-        received: Received<OpenedInitiation>,
-    ) -> Result<(), DropReason> {
-        let Received { path, digest, initiation, .. } = received;
-        let session = Session::create(context, initiation.keys, self.count_event());
-        let mut session = session.ok_or(DropReason::UnknownKey)?;
-        let remote_index = initiation.get_sender_index();
-        let Some(response) = session.cipher.create_response(initiation, context.node.now) else {
-            session.destroy(context.transport);
-            // This is a replay, or the peer has restarted with an old disk and an earlier clock. In
-            // that case only a handshake from this end can succeed.
-            self.record_activity(context.node.now);
-            self.reachability.start_probe(context.node.now);
-            return Err(DropReason::InvalidDatagram);
-        };
+        keys: StaticKeys,
+        answered: AnsweredInitiation,
+    ) {
+        let (path, digest) = (answered.received.path, answered.received.digest);
+        let index = context.transport.allocate_index(context.peer.record.id);
+        let (response, cipher) = answered.responder.into_session(index);
         // The initiation may be a replay, so `path` does not become the tunnel's path yet.
-        context.transport.send_datagram(context.node, path, &response);
+        context.transport.send_datagram(context.node, path, response.as_datagram());
         context.transport.peers_by_initiation.insert(digest, context.peer.record.id);
-        session.set_remote_index(context, remote_index);
-        session.state = State::Responded { digest, response };
+        let state = State::Responded { digest, response: Box::new(response) };
+        let mut session = Session::new(context, index, keys, state, self.count_event());
+        session.set_cipher(context, cipher);
         self.insert_session(context.transport, session);
-        Ok(())
+    }
+
+    /// Handles a replay, or an initiation from a peer that has restarted with an old disk and an
+    /// earlier clock. In that case only a handshake from this end can succeed.
+    pub fn handle_old_initiation(&mut self, now: Instant) {
+        self.record_activity(now);
+        self.reachability.start_probe(now);
     }
 
     /// Answers a retransmitted initiation with the stored response.
@@ -102,74 +116,108 @@ impl Tunnel {
             if let State::Responded { digest, response } = &session.state
                 && *digest == repeated_digest
             {
-                context.transport.send_datagram(context.node, path, response);
+                context.transport.send_datagram(context.node, path, response.as_datagram());
             }
         }
     }
 
-    /// Returns whether to queue `response`, which then has to reach [`Self::accept_response`].
-    pub fn admit_response(&mut self, response: &HandshakeResponse) -> bool {
-        let index = self.find_index(response.tunnel_id());
-        match index.map(|index| &mut self.sessions[index].state) {
-            Some(State::Initiated { queued_response_count: count, .. })
-                if *count < MAX_QUEUED_RESPONSE_COUNT =>
-            {
-                *count += 1;
-                true
-            }
-            _ => false,
+    /// Returns the handshake that `response` answers if it is worth a job, whose result then has to
+    /// reach [`Self::accept_response`].
+    pub fn admit_response(&mut self, response: &Response) -> Option<Initiator> {
+        let index = self.find_index(response.body.receiver_index)?;
+        let attempt = self.sessions[index].get_attempt()?;
+        let initiator = attempt.initiator.clone()?;
+        // An initiation that was sent on several paths is answered on each of them.
+        if attempt.queued_response_count >= MAX_QUEUED_RESPONSE_COUNT
+            || attempt.last_response_mac.replace(response.mac1) == Some(response.mac1)
+        {
+            return None;
         }
+        attempt.queued_response_count += 1;
+        Some(initiator)
     }
 
+    /// Takes the result of a `Job::AcceptResponse`.
     pub fn accept_response(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
-        response: QueuedResponse,
+        received: &ReceivedResponse,
+        cipher: Option<Cipher>,
     ) -> Result<(), DropReason> {
         let (now, keyed_order) = (context.node.now, self.count_event());
-        // Another response may have completed the handshake while this one was queued.
-        let Some(index) = self.find_index(response.message.tunnel_id()) else { return Ok(()) };
-        let session = &mut self.sessions[index];
-        let State::Initiated { send_count, queued_response_count, .. } = &mut session.state else {
+        // The session may have been removed, or completed by another response.
+        let Some(index) = self.find_index(received.message.body.receiver_index) else {
             return Ok(());
         };
-        *queued_response_count = queued_response_count.saturating_sub(1);
-        if !session.cipher.accept_response(response.message, now) {
-            return Err(DropReason::InvalidDatagram);
+        let session = &mut self.sessions[index];
+        let State::Initiated(attempt) = &mut session.state else { return Ok(()) };
+        if attempt.initiator.as_ref() != Some(&received.initiator) {
+            return Ok(());
         }
+        attempt.queued_response_count -= 1;
+        let cipher = cipher.ok_or(DropReason::InvalidDatagram)?;
         // After a retransmission it is unknown which copy was answered.
-        if *send_count == 1 {
+        if attempt.send_count == 1 {
             self.round_trip_time = Some(now - session.created_at);
         }
         session.state = State::Keyed { pings: Backoff::default() };
         (session.created_at, session.keyed_order) = (now, keyed_order);
-        session.set_remote_index(context, response.sender_index);
-        let arrival = Arrival { path: response.path, is_newest: true, is_ping: false };
+        session.set_cipher(context, cipher);
+        let arrival = Arrival { path: received.path, is_newest: true, is_ping: false };
         self.reachability.record_receive(arrival, now);
         Ok(())
     }
 
-    /// Makes the next initiation carry the cookie that plain WireGuard demands under load.
-    pub fn accept_cookie(&mut self, cookie: CookieReply, now: Instant) {
-        if let Some(index) = self.find_index(cookie.tunnel_id())
-            && let Session { cipher, state: State::Initiated { initiation, .. }, .. } =
-                &mut self.sessions[index]
-            && cipher.accept_cookie(cookie, now)
+    /// Repeats a handshake message on `path` with the cookie that the peer demands under load.
+    pub fn handle_cookie_reply(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        path: Path,
+        reply: &CookieReply,
+    ) {
+        let Some(index) = self.find_index(reply.receiver_index) else { return };
+        let session = &mut self.sessions[index];
+        if let Some(datagram) = session.accept_cookie(reply)
+            && session.cookie_retry_count < MAX_COOKIE_RETRY_COUNT
         {
-            *initiation = None;
+            session.cookie_retry_count += 1;
+            context.transport.send_datagram(context.node, path, &datagram);
         }
     }
 
-    fn find_initiated_index(&self, keys: KeyPair, now: Instant) -> Option<usize> {
+    /// Sends nothing while the initiation is being computed.
+    fn transmit_initiation(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        index: usize,
+        is_path_trusted: bool,
+    ) {
+        let has_session = self.can_send(context.node.now);
+        let State::Initiated(attempt) = &mut self.sessions[index].state else { return };
+        let Some(initiation) = attempt.build_initiation() else { return };
+        attempt.send_count += 1;
+        let scope = if is_path_trusted {
+            PathScope::Current
+        } else if has_session || attempt.send_count == 1 {
+            PathScope::Published
+        } else {
+            self.reachability.handle_silence(context);
+            PathScope::AllRelays
+        };
+        for path in self.reachability.list_paths(context, scope) {
+            context.transport.send_datagram(context.node, path, initiation.as_datagram());
+        }
+    }
+
+    fn find_initiated_index(&self, keys: StaticKeys, now: Instant) -> Option<usize> {
         self.sessions.iter().position(|session| {
-            matches!(session.state, State::Initiated { .. })
+            matches!(session.state, State::Initiated(_))
                 && session.keys == keys
                 && now < session.created_at + INITIATION_REUSE_TIME
         })
     }
 
-    /// Returns the index of `session`.
-    fn insert_session(&mut self, transport: &mut Transport, session: Session) -> usize {
+    fn insert_session(&mut self, transport: &mut Transport, session: Session) {
         if self.sessions.len() >= MAX_SESSION_COUNT {
             let ranks = self.sessions.iter().map(|old| (old.is_confirmed(), old.started_order));
             let evicted_order = ranks.min().map(|(_, order)| order);
@@ -177,6 +225,5 @@ impl Tunnel {
         }
         self.sessions.reserve_exact(1);
         self.sessions.push(session);
-        self.sessions.len() - 1
     }
 }

@@ -2,30 +2,30 @@
 
 use ceview_model::{Keys, WireguardKey};
 
-use crate::engine::{KeyPair, Keyring};
+use crate::local_keys::{LocalKeys, StaticKeys};
 
 pub(super) struct KeyChoice {
-    pub preferred: KeyPair,
+    pub preferred: StaticKeys,
     /// The pair with the older local key, which is the only one that a straggler knows.
-    pub fallback: Option<KeyPair>,
+    pub fallback: Option<StaticKeys>,
 }
 
 impl KeyChoice {
-    /// `current` holds the keys of the session in use. Returns `None` if `keyring` has no key of
+    /// `current` holds the keys of the session in use. Returns `None` if `local_keys` has no key of
     /// `local`.
     pub fn new(
-        keyring: &Keyring,
+        local_keys: &LocalKeys,
         local: &Keys,
         remote: &Keys,
-        current: Option<KeyPair>,
+        current: Option<StaticKeys>,
     ) -> Option<Self> {
         let remote = select_newest(remote, current.map(|keys| keys.remote));
         let newest = select_newest(local, current.map(|keys| keys.local));
         let oldest = get_replaced_key(local).unwrap_or(local.active());
         let mut pairs = std::iter::once(newest)
             .chain((oldest != newest).then_some(oldest))
-            .filter(|&key| keyring.contains(key))
-            .map(|local| KeyPair { local, remote });
+            .filter(|&key| local_keys.contains(key))
+            .map(|local| StaticKeys { local, remote });
         Some(Self { preferred: pairs.next()?, fallback: pairs.next() })
     }
 }

@@ -10,22 +10,25 @@ mod message;
 mod path_mtu;
 mod reachability;
 mod receive;
+mod refresh;
 mod schedule;
 mod session;
 
 use std::time::{Duration, Instant};
 
 use ceview_model::{Generation, Peer};
+use ceview_wireguard::{SessionIndex, get_datagram_size};
 
 pub(crate) use key_choice::get_replaced_key;
 use message::{Announcement, TunnelMessage};
 use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
 use reachability::Reachability;
 pub(crate) use receive::Plaintext;
+pub(crate) use refresh::{ChangeCounts, LocalChange};
 use schedule::Schedule;
 use session::Session;
 
-use crate::engine::{CipherId, KeyPair, get_datagram_size};
+use crate::local_keys::StaticKeys;
 use crate::time::Deadline;
 use crate::transport::{Path, Transport};
 use crate::{Context, PeerStatus};
@@ -63,6 +66,9 @@ pub(crate) struct Tunnel {
     /// The peer's claim that the local node is cut off holds until this instant, or until the local
     /// view reaches this epoch and generation.
     refused_until: Option<(Instant, (u64, Generation))>,
+    /// What [`Self::refresh`] has seen, and has yet to see.
+    change_counts: ChangeCounts,
+    has_new_remote_keys: bool,
     /// Something happened that can bring the result of [`Self::poll`] forward.
     needs_poll: bool,
 }
@@ -92,7 +98,7 @@ impl Tunnel {
         self.reachability.path
     }
 
-    pub fn has_live_session(&self, predicate: impl Fn(KeyPair) -> bool) -> bool {
+    pub fn has_live_session(&self, predicate: impl Fn(StaticKeys) -> bool) -> bool {
         self.sessions.iter().any(|session| session.is_live() && predicate(session.keys))
     }
 
@@ -112,6 +118,7 @@ impl Tunnel {
     /// Sends an IP packet. Returns false if it has to wait for a session.
     pub fn send_packet(&mut self, context: &mut TunnelContext<'_, '_>, packet: &[u8]) -> bool {
         let now = context.node.now;
+        self.refresh(context);
         self.record_activity(now);
         let (Some(index), Some(path)) = (self.find_sending_index(now), self.get_path()) else {
             self.needs_poll = true;
@@ -133,8 +140,9 @@ impl Tunnel {
         }
         // The receiver's replay window discards all but the first copy.
         let mut datagram = vec![0; size];
-        let is_encrypted = session.cipher.encrypt(packet, now, |_| &mut datagram);
-        for &path in paths.as_deref().unwrap_or(&[path]).iter().filter(|_| is_encrypted) {
+        let Some(cipher) = &mut session.cipher else { return false };
+        cipher.write_encrypted(packet, &mut datagram);
+        for &path in paths.as_deref().unwrap_or(&[path]) {
             if size > max_size {
                 context.transport.send_fragments(context.node, path, &datagram, max_size);
             }
@@ -143,20 +151,15 @@ impl Tunnel {
                 context.node.output.end_transmit();
             }
         }
-        is_encrypted
+        true
     }
 
     /// Removes invalid sessions, sends what is due, and records the next timer in `deadline`.
     pub fn poll(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
-        let keyring = &context.transport.keyring;
-        let is_invalid = |session: &mut Session| {
-            !keyring.contains(session.keys.local)
-                || !context.peer.record.keys.contains(session.keys.remote)
-                || deadline.has_passed(session.get_expiry())
-        };
-        for session in self.sessions.extract_if(.., is_invalid).collect::<Vec<_>>() {
-            session.destroy(context.transport);
-        }
+        self.refresh(context);
+        self.remove_sessions(context.transport, |session| {
+            deadline.has_passed(session.get_expiry())
+        });
         self.poll_reachability(context, deadline);
         self.poll_schedule(context, deadline, false);
         if self.sessions.is_empty() {
@@ -170,6 +173,7 @@ impl Tunnel {
     pub fn close(&mut self, transport: &mut Transport) {
         self.remove_sessions(transport, |_| true);
         self.last_packet_at = None;
+        self.schedule.cancel_reconnect();
     }
 
     /// Tells the peer that it is cut off, and closes the tunnel (R18).
@@ -190,13 +194,18 @@ impl Tunnel {
         best.map(|(index, _)| index)
     }
 
-    fn find_index(&self, id: CipherId) -> Option<usize> {
-        self.sessions.iter().position(|session| session.cipher.get_id() == id)
+    fn find_index(&self, local_index: SessionIndex) -> Option<usize> {
+        self.sessions.iter().position(|session| session.local_index == local_index)
     }
 
-    fn remove_sessions(&mut self, transport: &mut Transport, predicate: impl Fn(&Session) -> bool) {
+    fn remove_sessions(
+        &mut self,
+        transport: &mut Transport,
+        mut predicate: impl FnMut(&Session) -> bool,
+    ) {
         let removed = self.sessions.extract_if(.., |session| predicate(session));
         removed.for_each(|session| session.destroy(transport));
+        self.sessions.shrink_to_fit();
     }
 
     fn send_message(&mut self, context: &mut TunnelContext<'_, '_>, message: TunnelMessage) {

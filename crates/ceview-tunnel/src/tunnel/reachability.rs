@@ -207,7 +207,7 @@ impl Reachability {
 impl Tunnel {
     /// Tries all paths again, because an address of either end has changed.
     pub fn handle_path_change(&mut self, now: Instant) {
-        self.schedule.expedite();
+        self.schedule.expedite_retries();
         self.reachability.hole_punches = Backoff::default();
         if self.is_active(now) {
             self.reachability.probe = None;

@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use ceview_wireguard::{SessionIndex, TransportHeader};
+
 use super::message::{TunnelMessage, is_ip_packet};
 use super::reachability::Arrival;
-use super::session::{CONFIRMATION_TIMEOUT, State};
+use super::session::{CONFIRMATION_TIMEOUT, REJECT_AFTER_TIME, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
-use crate::engine::{TransportData, read_counter};
 use crate::transport::Path;
 use crate::{DropReason, Event};
 
@@ -28,23 +29,30 @@ impl Tunnel {
         &mut self,
         context: &mut TunnelContext<'_, '_>,
         path: Path,
-        header: TransportData,
+        header: TransportHeader,
         datagram: &[u8],
     ) -> Result<Plaintext, DropReason> {
         let now = context.node.now;
-        let index = self.find_index(header.tunnel_id()).ok_or(DropReason::UnknownSession)?;
+        self.refresh(context);
+        let index = self.find_index(header.receiver_index).ok_or(DropReason::UnknownSession)?;
         let session = &mut self.sessions[index];
-        let buffer = context.node.output.stage_packet(datagram.len());
-        let length = session.cipher.decrypt(header, datagram, buffer, now);
-        let plaintext = &buffer[..length.ok_or(DropReason::InvalidDatagram)?];
+        // The timer that removes an expired session can be late.
+        let is_expired = now >= session.created_at + REJECT_AFTER_TIME;
+        let cipher = session.cipher.as_mut().filter(|_| !is_expired);
+        let cipher = cipher.ok_or(DropReason::InvalidDatagram)?;
+        let payload = &datagram[TransportHeader::SIZE..];
+        let buffer = context.node.output.stage_packet(payload.len());
+        buffer.copy_from_slice(payload);
+        let is_newest = cipher.is_newest(header);
+        let plaintext = (cipher.get_keys().decrypt_payload(header, buffer))
+            .filter(|_| cipher.accept_counter(header))
+            .ok_or(DropReason::InvalidDatagram)?;
         let packet_length = is_ip_packet(plaintext).then_some(plaintext.len());
         let message = TunnelMessage::decode(plaintext);
 
-        let counter = read_counter(datagram);
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
-        let arrival = Arrival { path, is_newest: counter >= session.next_counter, is_ping };
-        session.next_counter = session.next_counter.max(counter.saturating_add(1));
+        let arrival = Arrival { path, is_newest, is_ping };
         let has_switched_path = self.reachability.record_receive(arrival, now);
         self.advance_sessions(context, index, path, is_ping);
         self.needs_poll |= has_switched_path;
@@ -71,11 +79,13 @@ impl Tunnel {
 
     /// Handles the unauthenticated claim that the peer has no session with `remote_index`. The
     /// session stays in use until a new one works, so a false claim costs only a handshake.
-    pub fn handle_unknown_session(&mut self, remote_index: u32, now: Instant) {
+    pub fn handle_unknown_session(&mut self, remote_index: SessionIndex, now: Instant) {
         // A peer that rejects every new session must not cause handshakes without pause.
         let min_age = self.get_retry_interval();
         for session in &mut self.sessions {
-            if session.remote_index == Some(remote_index) && now >= session.created_at + min_age {
+            if session.get_remote_index() == Some(remote_index)
+                && now >= session.created_at + min_age
+            {
                 self.needs_poll |= !std::mem::replace(&mut session.is_suspect, true);
             }
         }
@@ -93,7 +103,7 @@ impl Tunnel {
         match &mut self.sessions[index].state {
             State::Draining { until } => return *until = drain_end.max(*until),
             State::Responded { .. } | State::Keyed { .. } => self.confirm(context, index, path),
-            State::Initiated { .. } | State::Confirmed { .. } => {}
+            State::Initiated(_) | State::Confirmed { .. } => {}
         }
         // An initiator pings a new session before it trusts it. Anything else shows that the peer
         // has left the replaced sessions.

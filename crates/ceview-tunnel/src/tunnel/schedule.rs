@@ -10,8 +10,8 @@ use super::key_choice::{KeyChoice, get_replaced_key};
 use super::message::TunnelMessage;
 use super::session::{REKEY_AFTER_TIME, SEND_TIMEOUT, Session, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
-use crate::engine::KeyPair;
-use crate::handshake_queue::Priority;
+use crate::HandshakeClass;
+use crate::local_keys::StaticKeys;
 use crate::time::{Backoff, Deadline};
 
 /// The busier end renews within this window before `REKEY_AFTER_TIME`.
@@ -26,15 +26,21 @@ const ROTATING_END_DELAY: Duration = Duration::from_secs(4);
 const STABLE_END_DELAY: Duration = Duration::from_secs(1);
 
 /// The less busy end initiates after the takeover delay, which is a few times what the busier end
-/// needs for all of its tunnels. It asks for the upgrade after a third of that delay.
+/// needs for all of its tunnels.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const TAKEOVER_DELAY_PER_PEER: Duration = Duration::from_millis(1);
 const MAX_TAKEOVER_DELAY: Duration = Duration::from_secs(30);
+/// It asks for the upgrade after these fractions of that delay. An overloaded hub loses some of the
+/// requests, and must not be sent initiations for that.
+const UPGRADE_REQUEST_FRACTIONS: [f64; 4] = [0.33, 0.6, 0.75, 0.9];
 /// A `DeferUpgrade` restarts the takeover delay after this time.
 const UPGRADE_DEFERRAL: Duration = Duration::from_secs(10);
 
 /// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
 const MAX_UPGRADE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// How long a restarted node offers a peer a new session.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// From this round on, silence is more than a lost datagram or a short backlog.
 const PERSISTENT_FAILURE_ROUND: u32 = 3;
@@ -47,21 +53,34 @@ enum Goal {
     Renew,
     /// A session uses a key that is being replaced.
     Upgrade,
+    /// The node has restarted, and the peer may still send on a session from before.
+    Reconnect,
+}
+
+impl Goal {
+    fn get_class(self) -> HandshakeClass {
+        match self {
+            Self::Connect => HandshakeClass::Connection,
+            Self::Renew => HandshakeClass::Renewal,
+            Self::Upgrade | Self::Reconnect => HandshakeClass::Background,
+        }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// For `Goal::Connect` and `Goal::Renew`.
+    /// For every goal but `Goal::Upgrade`.
     retries: Backoff,
     upgrade: Option<Upgrade>,
-    /// Indexed by `Priority`.
-    is_queued: [bool; 2],
+    reconnects_until: Option<Instant>,
+    /// Indexed by `HandshakeClass`.
+    is_queued: [bool; HandshakeClass::ALL.len()],
 }
 
 struct Upgrade {
     needed_at: Instant,
     jitter: f64,
-    is_requested: bool,
+    request_count: usize,
     retries: Backoff,
 }
 
@@ -75,8 +94,12 @@ impl Schedule {
         self.retries.due_at = Some(instant);
     }
 
+    pub fn cancel_reconnect(&mut self) {
+        self.reconnects_until = None;
+    }
+
     /// Makes pending retries due now, because the reason for their failure may be gone.
-    pub fn expedite(&mut self) {
+    pub fn expedite_retries(&mut self) {
         let upgrade_retries = self.upgrade.as_mut().map(|upgrade| &mut upgrade.retries);
         for retries in upgrade_retries.into_iter().chain([&mut self.retries]) {
             retries.due_at = None;
@@ -86,7 +109,7 @@ impl Schedule {
     /// Waits again before the next request and the takeover, because the busier end is only slow.
     pub fn defer_upgrade(&mut self, now: Instant) {
         if let Some(upgrade) = &mut self.upgrade {
-            (upgrade.needed_at, upgrade.is_requested) = (now + UPGRADE_DEFERRAL, false);
+            (upgrade.needed_at, upgrade.request_count) = (now + UPGRADE_DEFERRAL, 0);
         }
     }
 
@@ -106,27 +129,44 @@ impl Schedule {
 }
 
 impl Tunnel {
-    /// Restarts the schedule, because the keys of either end have changed.
-    pub fn handle_keys_change(&mut self, context: &mut TunnelContext<'_, '_>) {
+    /// Removes the sessions on retired keys, and restarts the schedule.
+    pub(super) fn handle_keys_change(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let is_retired = |session: &mut Session| {
+            !context.transport.local_keys.contains(session.keys.local)
+                || !context.peer.record.keys.contains(session.keys.remote)
+        };
+        for session in self.sessions.extract_if(.., is_retired).collect::<Vec<_>>() {
+            session.destroy(context.transport);
+        }
         // An unanswered initiation does not delay a key confirmation, so it must not become a
         // session on the old key afterwards.
         let local = get_replaced_key(&context.node.view.local.keys);
         let remote = get_replaced_key(&context.peer.record.keys);
         self.remove_sessions(context.transport, |session| {
-            matches!(session.state, State::Initiated { .. })
+            matches!(session.state, State::Initiated(_))
                 && (Some(session.keys.local) == local || Some(session.keys.remote) == remote)
         });
         self.schedule.upgrade = None;
         self.schedule.retries = Backoff::default();
     }
 
-    /// Runs a `Job::Initiate`. The caller polls the tunnel afterwards.
-    pub fn run_initiate_job(&mut self, context: &mut TunnelContext<'_, '_>, priority: Priority) {
-        self.schedule.is_queued[priority as usize] = false;
+    /// Creates the jobs for which the tunnel has waited in the queue. The caller then polls it.
+    pub fn start_queued_handshake(
+        &mut self,
+        context: &mut TunnelContext<'_, '_>,
+        class: HandshakeClass,
+    ) {
+        self.schedule.is_queued[class as usize] = false;
         self.poll_schedule(context, &mut Deadline::new(context.node.now), true);
     }
 
-    /// Sends the initiations that are due. Unless `may_compute`, it queues a job for new ones.
+    /// Creates the job for `Goal::Reconnect`, unless there is a session. The caller then polls.
+    pub fn start_reconnect(&mut self, context: &mut TunnelContext<'_, '_>) {
+        self.schedule.reconnects_until = Some(context.node.now + RECONNECT_TIMEOUT);
+        self.poll_schedule(context, &mut Deadline::new(context.node.now), true);
+    }
+
+    /// Sends the initiations that are due. Unless `may_compute`, it queues the tunnel for new ones.
     pub(super) fn poll_schedule(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
@@ -135,7 +175,7 @@ impl Tunnel {
     ) {
         let Some(goal) = self.select_goal(context, deadline) else {
             self.schedule.retries = Backoff::default();
-            let is_initiated = |session: &Session| matches!(session.state, State::Initiated { .. });
+            let is_initiated = |session: &Session| matches!(session.state, State::Initiated(_));
             return self.remove_sessions(context.transport, is_initiated);
         };
         if goal == Goal::Upgrade {
@@ -147,10 +187,16 @@ impl Tunnel {
         }
         let key_pairs = self.list_key_pairs(context, goal, retries.round);
         if !may_compute && !key_pairs.iter().all(|&keys| self.has_initiation(keys, deadline.now)) {
-            let priority =
-                if goal == Goal::Connect { Priority::Urgent } else { Priority::Background };
-            if !std::mem::replace(&mut self.schedule.is_queued[priority as usize], true) {
-                context.transport.handshakes.push_initiate(context.peer.record.id, priority);
+            let class = goal.get_class();
+            if !std::mem::replace(&mut self.schedule.is_queued[class as usize], true) {
+                let current = self.find_sending_index(deadline.now);
+                let sends_until = current
+                    .map_or(deadline.now, |index| self.sessions[index].created_at + SEND_TIMEOUT);
+                context.transport.handshakes.push_tunnel(
+                    context.peer.record.id,
+                    class,
+                    sends_until,
+                );
             }
             return;
         }
@@ -158,7 +204,7 @@ impl Tunnel {
             if goal == Goal::Upgrade { MAX_UPGRADE_INTERVAL } else { MAX_RETRY_INTERVAL };
         let first_interval = self.get_retry_interval();
         self.schedule.get_retries(goal).take_round(deadline, first_interval, max_interval);
-        let is_path_trusted = goal != Goal::Connect && retries.round == 0;
+        let is_path_trusted = matches!(goal, Goal::Renew | Goal::Upgrade) && retries.round == 0;
         for keys in key_pairs {
             self.send_initiation(context, keys, is_path_trusted);
         }
@@ -178,7 +224,7 @@ impl Tunnel {
         let outdated_jitter = self.find_outdated_session(context).map(|session| session.jitter);
         self.schedule.upgrade = outdated_jitter.map(|jitter| {
             let retries = Backoff::default();
-            let upgrade = Upgrade { needed_at: now, jitter, is_requested: false, retries };
+            let upgrade = Upgrade { needed_at: now, jitter, request_count: 0, retries };
             self.schedule.upgrade.take().unwrap_or(upgrade)
         });
         let is_confirming =
@@ -189,7 +235,10 @@ impl Tunnel {
         let current = self.find_sending_index(now).map(|index| &self.sessions[index]);
         let Some(current) = current.filter(|session| !session.is_suspect) else {
             let is_needed = self.is_active(now) || (current.is_some() && outdated_jitter.is_some());
-            return (is_needed && !self.is_peer_connecting(deadline)).then_some(Goal::Connect);
+            self.schedule.reconnects_until.take_if(|until| deadline.has_passed(*until));
+            let reconnect = self.schedule.reconnects_until.map(|_| Goal::Reconnect);
+            let goal = is_needed.then_some(Goal::Connect).or(reconnect);
+            return goal.filter(|_| !self.is_peer_connecting(deadline));
         };
         let renewal_age = if self.is_busier_end(context) {
             REKEY_AFTER_TIME - RENEWAL_WINDOW.mul_f64(current.jitter)
@@ -206,7 +255,7 @@ impl Tunnel {
     fn find_outdated_session(&self, context: &TunnelContext<'_, '_>) -> Option<&Session> {
         let local_keys = &context.node.view.local.keys;
         let local = get_replaced_key(local_keys)
-            .filter(|_| context.transport.keyring.contains(local_keys.active()));
+            .filter(|_| context.transport.local_keys.contains(local_keys.active()));
         let remote = get_replaced_key(&context.peer.record.keys);
         self.sessions.iter().find(|session| {
             session.is_confirmed()
@@ -246,8 +295,11 @@ impl Tunnel {
         }
         let delay = TAKEOVER_DELAY + TAKEOVER_DELAY_PER_PEER * self.remote_peer_count.unwrap_or(0);
         let delay = delay.min(MAX_TAKEOVER_DELAY).mul_f64(1.0 + upgrade.jitter);
-        if !upgrade.is_requested && deadline.has_passed(due_at + delay / 3) {
-            upgrade.is_requested = true;
+        let due_fractions = UPGRADE_REQUEST_FRACTIONS
+            .iter()
+            .take_while(|&&fraction| deadline.has_passed(due_at + delay.mul_f64(fraction)));
+        let due_count = due_fractions.count();
+        if std::mem::replace(&mut upgrade.request_count, due_count) < due_count {
             self.send_message(context, TunnelMessage::RequestUpgrade);
         }
         deadline.has_passed(due_at + delay)
@@ -259,16 +311,16 @@ impl Tunnel {
         context: &TunnelContext<'_, '_>,
         goal: Goal,
         round: u32,
-    ) -> SmallVec<[KeyPair; 2]> {
+    ) -> SmallVec<[StaticKeys; 2]> {
         let current =
             self.find_sending_index(context.node.now).map(|index| self.sessions[index].keys);
         let (local, remote) = (&context.node.view.local.keys, &context.peer.record.keys);
         let Some(KeyChoice { preferred, fallback }) =
-            KeyChoice::new(&context.transport.keyring, local, remote, current)
+            KeyChoice::new(&context.transport.local_keys, local, remote, current)
         else {
             return SmallVec::new();
         };
-        let is_fallback_due = |fallback: &KeyPair| match current {
+        let is_fallback_due = |fallback: &StaticKeys| match current {
             // The fallback has to improve on the current keys.
             Some(current) if goal == Goal::Upgrade => {
                 round >= PERSISTENT_FAILURE_ROUND

@@ -2,17 +2,21 @@
 
 use std::time::{Duration, Instant};
 
-use rand::RngExt;
+use ceview_wireguard::{
+    Cipher, Cookie, CookieReply, Initiation, Initiator, Mac, Response, SessionIndex,
+    get_datagram_size,
+};
 
 use super::TunnelContext;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
-use crate::engine::{Cipher, InitiationDigest, KeyPair};
+use crate::handshake::InitiationDigest;
+use crate::local_keys::StaticKeys;
 use crate::time::Backoff;
 use crate::transport::{Path, Transport};
 
 /// From the WireGuard specification.
 pub(super) const REKEY_AFTER_TIME: Duration = Duration::from_secs(120);
-const REJECT_AFTER_TIME: Duration = Duration::from_secs(180);
+pub(super) const REJECT_AFTER_TIME: Duration = Duration::from_secs(180);
 
 /// The peer may have derived the keys several seconds earlier, and rejects them that much earlier.
 pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(165);
@@ -25,11 +29,32 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Longer than the 10 s after which plain WireGuard answers a `Ping` with a keepalive.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);
 
+/// The initiator's side of a handshake.
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// `None` while the initiation is being computed.
+    pub initiator: Option<Initiator>,
+    /// The first copy takes only the current path.
+    pub is_path_trusted: bool,
+    pub cookie: Option<Cookie>,
+    pub send_count: u32,
+    pub queued_response_count: u8,
+    pub last_response_mac: Option<Mac>,
+}
+
+impl Attempt {
+    pub fn build_initiation(&self) -> Option<Initiation> {
+        let mut initiation = *self.initiator.as_ref()?.get_initiation();
+        self.cookie.inspect(|cookie| initiation.set_cookie(cookie));
+        Some(initiation)
+    }
+}
+
 pub(super) enum State {
-    /// Waits for a response. `initiation` is `None` when the peer has demanded a cookie.
-    Initiated { initiation: Option<Box<[u8]>>, send_count: u32, queued_response_count: u8 },
+    /// Waits for a response.
+    Initiated(Box<Attempt>),
     /// Waits for the initiator's first transport message.
-    Responded { digest: InitiationDigest, response: Box<[u8]> },
+    Responded { digest: InitiationDigest, response: Box<Response> },
     /// The initiator has the keys, and pings until a transport message arrives.
     Keyed { pings: Backoff },
     /// Both directions work (R11).
@@ -39,8 +64,10 @@ pub(super) enum State {
 }
 
 pub(super) struct Session {
-    pub cipher: Cipher,
-    pub keys: KeyPair,
+    pub local_index: SessionIndex,
+    /// `None` in `State::Initiated`.
+    pub cipher: Option<Cipher>,
+    pub keys: StaticKeys,
     pub state: State,
     /// When the handshake started, and later when it derived the transport keys.
     pub created_at: Instant,
@@ -49,37 +76,62 @@ pub(super) struct Session {
     pub keyed_order: u32,
     /// The peer seems to have lost this session.
     pub is_suspect: bool,
-    pub remote_index: Option<u32>,
-    /// One more than the highest counter received.
-    pub next_counter: u64,
+    pub cookie_retry_count: u8,
     /// Uniform in `0.0..1.0`. Spreads the timers of sessions that were created together.
     pub jitter: f64,
 }
 
 impl Session {
-    /// Returns `None` if `keys` are unusable.
-    pub fn create(context: &mut TunnelContext<'_, '_>, keys: KeyPair, order: u32) -> Option<Self> {
-        let (transport, now) = (&mut *context.transport, context.node.now);
-        let is_in_use = |id| transport.peers_by_cipher.contains_key(&id);
-        let cipher = transport.keyring.create_cipher(keys, is_in_use, now)?;
-        transport.peers_by_cipher.insert(cipher.get_id(), context.peer.record.id);
-        Some(Self {
-            cipher,
+    /// `local_index` comes from [`Transport::allocate_index`].
+    pub fn new(
+        context: &mut TunnelContext<'_, '_>,
+        local_index: SessionIndex,
+        keys: StaticKeys,
+        state: State,
+        order: u32,
+    ) -> Self {
+        Self {
+            local_index,
+            cipher: None,
             keys,
-            state: State::Initiated { initiation: None, send_count: 0, queued_response_count: 0 },
-            created_at: now,
+            state,
+            created_at: context.node.now,
             started_order: order,
             keyed_order: order,
             is_suspect: false,
-            remote_index: None,
-            next_counter: 0,
-            jitter: transport.rng.random(),
-        })
+            cookie_retry_count: 0,
+            jitter: context.transport.random.generate_value(),
+        }
     }
 
-    pub fn set_remote_index(&mut self, context: &mut TunnelContext<'_, '_>, index: u32) {
-        self.remote_index = Some(index);
-        context.transport.peers_by_remote_index.insert(index, context.peer.record.id);
+    pub fn set_cipher(&mut self, context: &mut TunnelContext<'_, '_>, cipher: Cipher) {
+        let remote_index = self.cipher.insert(cipher).get_remote_index();
+        context.transport.peers_by_remote_index.insert(remote_index, context.peer.record.id);
+    }
+
+    pub fn get_attempt(&mut self) -> Option<&mut Attempt> {
+        let State::Initiated(attempt) = &mut self.state else { return None };
+        Some(attempt)
+    }
+
+    pub fn get_remote_index(&self) -> Option<SessionIndex> {
+        self.cipher.as_ref().map(Cipher::get_remote_index)
+    }
+
+    /// If `reply` answers the session's handshake message, adds the cookie to it and returns it.
+    pub fn accept_cookie(&mut self, reply: &CookieReply) -> Option<Vec<u8>> {
+        match &mut self.state {
+            State::Initiated(attempt) => {
+                let mac1 = attempt.build_initiation()?.mac1;
+                attempt.cookie = Some(reply.decrypt_cookie(self.keys.remote, &mac1)?);
+                Some(attempt.build_initiation()?.as_datagram().to_vec())
+            }
+            State::Responded { response, .. } => {
+                response.set_cookie(&reply.decrypt_cookie(self.keys.remote, &response.mac1)?);
+                Some(response.as_datagram().to_vec())
+            }
+            State::Keyed { .. } | State::Confirmed { .. } | State::Draining { .. } => None,
+        }
     }
 
     pub fn set_state(&mut self, transport: &mut Transport, state: State) {
@@ -90,8 +142,8 @@ impl Session {
 
     /// Removes the session from the indexes of `transport`, and erases its keys.
     pub fn destroy(self, transport: &mut Transport) {
-        transport.peers_by_cipher.remove(&self.cipher.get_id());
-        if let Some(index) = self.remote_index {
+        transport.peers_by_local_index.remove(&self.local_index);
+        if let Some(index) = self.get_remote_index() {
             transport.peers_by_remote_index.remove(&index);
         }
         if let State::Responded { digest, .. } = self.state {
@@ -102,7 +154,7 @@ impl Session {
     pub fn get_expiry(&self) -> Instant {
         let rejected_at = self.created_at + REJECT_AFTER_TIME;
         match self.state {
-            State::Initiated { .. } => self.created_at + RESPONSE_TIMEOUT,
+            State::Initiated(_) => self.created_at + RESPONSE_TIMEOUT,
             State::Responded { .. } | State::Keyed { .. } => self.created_at + CONFIRMATION_TIMEOUT,
             State::Confirmed { .. } => rejected_at,
             State::Draining { until } => until.min(rejected_at),
@@ -115,7 +167,7 @@ impl Session {
 
     /// Returns whether packets may be flowing on the session, in the sense of R12.
     pub fn is_live(&self) -> bool {
-        !matches!(self.state, State::Initiated { .. } | State::Responded { .. })
+        !matches!(self.state, State::Initiated(_) | State::Responded { .. })
     }
 
     pub fn can_send(&self, now: Instant) -> bool {
@@ -129,9 +181,11 @@ impl Session {
         path: Path,
         plaintext: &[u8],
     ) -> bool {
-        let TunnelContext { transport, node, .. } = context;
-        let now = node.now;
-        self.cipher.encrypt(plaintext, now, |size| transport.allocate_datagram(node, path, size))
+        let Some(cipher) = &mut self.cipher else { return false };
+        let size = get_datagram_size(plaintext.len());
+        let datagram = context.transport.allocate_datagram(context.node, path, size);
+        cipher.write_encrypted(plaintext, datagram);
+        true
     }
 
     pub fn send_message(

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use ceview_tunnel::DropReason;
-use zeroize::Zeroizing;
 
 use crate::support::packets::build_udp;
 use crate::support::{ECHO_PORT, Network, get_old_address, millis, seconds};
@@ -124,28 +123,6 @@ fn handshake_completes_on_a_slow_link() {
 }
 
 #[test]
-fn initiation_is_repeated_with_the_cookie_that_a_loaded_peer_demands() {
-    let mut network = Network::new_pair(10);
-    let private_key = Zeroizing::new(*network[1].private_keys[0].as_bytes());
-    let mut responder = sanstun::Interface::new(Zeroizing::new([1; 32]), network.now, seconds(0))
-        .with_static_private(private_key.into())
-        .with_handshake_limit(0);
-    network[1].is_reachable = false;
-    network.send(0, &build_request(0, 1));
-    let mut receive_initiation = |network: &mut Network| {
-        network.capture = Some(Vec::new());
-        network.run_for(millis(150));
-        let sent = network.capture.take().unwrap().pop().unwrap();
-        responder.receive(sent.source, &sent.bytes, network.now).unwrap()
-    };
-    let sanstun::Received::SendCookieReply(cookie) = receive_initiation(&mut network) else {
-        panic!("expected a cookie reply");
-    };
-    network.inject(network[1].socket_address, network[0].socket_address, &cookie);
-    assert!(matches!(receive_initiation(&mut network), sanstun::Received::Message(_)));
-}
-
-#[test]
 fn flood_of_foreign_and_replayed_initiations_starves_no_peer() {
     // Node 3 is not a peer of node 0. Node 4 is a peer whose initiations were recorded.
     let mut network = Network::new(6, 5);
@@ -234,7 +211,7 @@ fn timestamp_high_water_follows_initiations() {
 }
 
 #[test]
-fn a_peer_that_poses_as_a_relay_cannot_fill_the_lane_of_known_sources() {
+fn a_peer_that_poses_as_a_relay_cannot_vouch_for_the_senders_that_it_claims() {
     const INITIATION_COUNT: usize = 1400;
     // Node 2 is not a peer of node 0, and supplies distinct initiations.
     let mut network = Network::new(6, 3);
@@ -262,8 +239,8 @@ fn a_peer_that_poses_as_a_relay_cannot_fill_the_lane_of_known_sources() {
             let frame = [&[0x85, 0, 0, 0], &forged_id.to_le_bytes(), &datagram.bytes[..]].concat();
             plane.handle_datagram(context, relay, &frame);
         }
-        // 64 are queued before sources are classified, and 1,024 as from unknown sources.
+        // 64 are queued, and the others have to come back with a cookie.
         let count = plane.get_counters().get_drop_count(DropReason::HandshakeOverload);
-        assert_eq!((count - initial_count) as usize, INITIATION_COUNT - 64 - 1024);
+        assert_eq!((count - initial_count) as usize, INITIATION_COUNT - 64);
     });
 }

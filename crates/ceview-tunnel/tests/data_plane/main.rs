@@ -2,7 +2,9 @@
 
 mod addresses;
 mod filter;
+mod floods;
 mod handshakes;
+mod hub;
 mod keys;
 mod nat;
 mod overload;

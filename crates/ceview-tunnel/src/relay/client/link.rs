@@ -8,7 +8,8 @@ use ceview_model::NodeId;
 
 use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
 use super::table::RelayAddresses;
-use crate::engine::get_datagram_size;
+use ceview_wireguard::get_datagram_size;
+
 use crate::fragment::Fragment;
 use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header};
 use crate::time::{Deadline, TimestampClock};

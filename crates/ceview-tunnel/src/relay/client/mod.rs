@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use ceview_model::{Endpoints, NodeId, Peer};
 
 use super::{Frame, Hop};
-use crate::engine::Keyring;
+use crate::local_keys::LocalKeys;
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, Event};
 use health::Health;
@@ -274,7 +274,7 @@ impl RelayClient {
         true
     }
 
-    /// Must be called when the node's keys or its keyring have changed.
+    /// Must be called when the node's keys or its private keys have changed.
     pub fn handle_keys_change(&mut self) {
         self.links.iter_mut().for_each(Link::forget_key);
         self.needs_poll = !self.links.is_empty();
@@ -285,9 +285,9 @@ impl RelayClient {
     }
 
     /// Runs one Diffie-Hellman operation.
-    pub fn derive_key(&mut self, context: &Context<'_>, keyring: &Keyring) {
+    pub fn derive_key(&mut self, context: &Context<'_>, local_keys: &LocalKeys) {
         let private_key =
-            context.view.local.keys.iter().find_map(|key| keyring.get_private_key(key));
+            context.view.local.keys.iter().find_map(|key| local_keys.get_private_key(key));
         if let Some(link) = self.links.iter_mut().find(|link| link.has_key_work()) {
             link.derive_key(private_key);
             self.needs_poll = true;

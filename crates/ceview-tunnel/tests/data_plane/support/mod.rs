@@ -15,7 +15,7 @@ use ceview_model::{
     Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
 };
 use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
-use ceview_tunnel::{Context, DataPlane, Event, Output, PrivateKey, StreamCommand};
+use ceview_tunnel::{Context, DataPlane, Entropy, Event, Output, PrivateKey, StreamCommand};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -180,7 +180,8 @@ impl Network {
     /// Replaces the node's data plane, which loses its sessions and flows.
     pub fn restart(&mut self, index: usize) {
         let unix_time = seconds(1_800_000_000) + (self.now - self.started_at);
-        let config = ceview_tunnel::Config { seed: self.rng.random(), unix_time };
+        let config =
+            ceview_tunnel::Config { entropy: Entropy::Seeded(self.rng.random()), unix_time };
         self[index].data_plane = DataPlane::new(config, &self[index].view, self.now);
         self.install_keys(index);
         self.call(index, |data_plane, context| data_plane.set_forwarding(context, true));

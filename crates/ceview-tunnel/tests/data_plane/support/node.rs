@@ -9,7 +9,9 @@ use ceview_model::{
     Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, NodeView,
     Operation, Update, ViewChange,
 };
-use ceview_tunnel::{Config, DataPlane, DropReason, Event, PeerStatus, PrivateKey, RefusalReason};
+use ceview_tunnel::{
+    Config, DataPlane, DropReason, Entropy, Event, PeerStatus, PrivateKey, RefusalReason,
+};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -64,7 +66,7 @@ impl Node {
         let (rules, peers) = (vec![build_echo_rule()].into(), Default::default());
         let view = NodeView { head: Head::default(), local, key_request: None, rules, peers };
         let socket_address = SocketAddr::from(([192, 0, 2, 1], 10_000 + index as u16));
-        let config = Config { seed: rng.random(), unix_time: Duration::ZERO };
+        let config = Config { entropy: Entropy::Seeded(rng.random()), unix_time: Duration::ZERO };
         Self {
             data_plane: DataPlane::new(config, &view, now),
             view,

@@ -1,0 +1,81 @@
+//! The elliptic-curve arithmetic of handshakes, as values that borrow nothing from a data plane.
+
+use ceview_model::{NodeId, WireguardKey};
+use ceview_wireguard::{
+    Cipher, EphemeralSource, Initiator, PrivateKey, Responder, Response, SessionIndex, Timestamp,
+};
+
+use super::ReceivedInitiation;
+use crate::transport::Path;
+
+/// A response with a valid MAC1, and the handshake that it claims to answer.
+pub(crate) struct ReceivedResponse {
+    pub peer_id: NodeId,
+    pub path: Path,
+    pub initiator: Initiator,
+    pub message: Response,
+}
+
+/// An authentic initiation whose response has been computed and not sent.
+pub(crate) struct AnsweredInitiation {
+    pub received: Box<ReceivedInitiation>,
+    pub responder: Responder,
+}
+
+pub(crate) enum Job {
+    CreateInitiation {
+        local_key: PrivateKey,
+        remote_key: WireguardKey,
+        index: SessionIndex,
+        timestamp: Timestamp,
+        ephemeral: EphemeralSource,
+    },
+    AnswerInitiation {
+        local_key: PrivateKey,
+        received: Box<ReceivedInitiation>,
+        ephemeral: EphemeralSource,
+    },
+    AcceptResponse(Box<ReceivedResponse>),
+}
+
+/// `None` marks an unusable key or a forged message.
+pub(crate) enum JobResult {
+    Initiation(Option<Initiator>),
+    Answer(Box<ReceivedInitiation>, Option<Responder>),
+    Session(Box<ReceivedResponse>, Option<Cipher>),
+}
+
+impl Job {
+    fn compute_result(self) -> JobResult {
+        match self {
+            Self::CreateInitiation { local_key, remote_key, index, timestamp, ephemeral } => {
+                let initiator =
+                    Initiator::new(&local_key, remote_key, index, timestamp, &ephemeral);
+                JobResult::Initiation(initiator)
+            }
+            Self::AnswerInitiation { local_key, received, ephemeral } => {
+                let responder = Responder::new(&local_key, &received.message, &ephemeral);
+                JobResult::Answer(received, responder)
+            }
+            Self::AcceptResponse(received) => {
+                let cipher = received.initiator.accept_response(&received.message);
+                JobResult::Session(received, cipher)
+            }
+        }
+    }
+}
+
+/// Handshake steps that any thread can compute while the data plane keeps running.
+#[must_use = "the handshakes wait until the results reach `DataPlane::finish_handshakes`"]
+#[derive(Default)]
+pub struct HandshakeBatch(pub(crate) Vec<Job>);
+
+#[must_use = "the handshakes wait until this reaches `DataPlane::finish_handshakes`"]
+pub struct ComputedHandshakes(pub(crate) Vec<JobResult>);
+
+impl HandshakeBatch {
+    /// Takes 50 to 100 µs for each step.
+    pub fn compute_results(self) -> ComputedHandshakes {
+        ComputedHandshakes(self.0.into_iter().map(Job::compute_result).collect())
+    }
+}

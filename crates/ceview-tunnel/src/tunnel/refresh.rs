@@ -1,0 +1,48 @@
+//! Lets a tunnel find out what has changed since it last ran.
+
+use super::{Tunnel, TunnelContext};
+
+/// A change that concerns every tunnel of a node.
+#[derive(Clone, Copy)]
+pub(crate) enum LocalChange {
+    Keys,
+    Address,
+    ForwardingStopped,
+}
+
+/// Indexed by [`LocalChange`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct ChangeCounts([u32; 3]);
+
+impl ChangeCounts {
+    pub fn record_change(&mut self, change: LocalChange) {
+        self.0[change as usize] = self.0[change as usize].wrapping_add(1);
+    }
+}
+
+impl Tunnel {
+    pub fn mark_remote_keys_changed(&mut self) {
+        self.has_new_remote_keys = true;
+    }
+
+    /// Must precede every other use of the tunnel. It is cheap when nothing has changed.
+    pub fn refresh(&mut self, context: &mut TunnelContext<'_, '_>) {
+        let current = context.transport.change_counts;
+        if self.change_counts == current && !self.has_new_remote_keys {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.change_counts, current);
+        let has_changed =
+            |change: LocalChange| previous.0[change as usize] != current.0[change as usize];
+        if has_changed(LocalChange::ForwardingStopped) {
+            self.close(context.transport);
+        }
+        if std::mem::take(&mut self.has_new_remote_keys) || has_changed(LocalChange::Keys) {
+            self.handle_keys_change(context);
+        }
+        if has_changed(LocalChange::Address) {
+            self.handle_path_change(context.node.now);
+        }
+        self.needs_poll = true;
+    }
+}
