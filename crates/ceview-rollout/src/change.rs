@@ -1,5 +1,6 @@
 //! What every change has, whatever its kind: an ID, a state and a deadline.
 
+mod deadlines;
 mod enforcement;
 
 use std::collections::BTreeSet;
@@ -10,6 +11,7 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use self::deadlines::Deadlines;
 pub(crate) use self::enforcement::Enforcements;
 use crate::common::Common;
 use crate::invariant::ensure;
@@ -71,6 +73,9 @@ pub struct Change {
     /// The reason that the operator gave.
     #[serde(with = "ceview_model::encoding::added")]
     pub message: Option<SmolStr>,
+    /// The names of the nodes that the deadline has cut off.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub cut_off_nodes: BTreeSet<SmolStr>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -138,6 +143,7 @@ impl ChangeLog {
             started_unix_ms: None,
             enforced_unix_ms: None,
             ended_unix_ms: None,
+            cut_off_nodes: BTreeSet::new(),
             message: None,
         };
         self.all.insert(id, Arc::new(change));
@@ -196,6 +202,15 @@ impl ChangeLog {
         self.find_open(id)?;
         self.get_mut(id).is_cut_off_approved = true;
         Ok(())
+    }
+
+    pub fn set_deadline(&mut self, id: ChangeId, deadline: ClusterTime) {
+        let change = self.get_mut(id);
+        (change.deadline, change.is_cut_off_held) = (deadline, false);
+    }
+
+    pub fn record_cut_offs(&mut self, id: ChangeId, names: impl Iterator<Item = SmolStr>) {
+        self.get_mut(id).cut_off_nodes.extend(names);
     }
 
     /// Returns the previous value.

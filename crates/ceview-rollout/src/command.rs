@@ -202,6 +202,11 @@ pub enum Action {
     /// Makes the state version 3. Every controller must support that version, because an earlier
     /// release stops at this entry.
     UpgradeToVersion3,
+    /// Moves the deadline of the open change `id` to `deadline` from now.
+    SetDeadline {
+        id: ChangeId,
+        deadline: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,16 @@ impl Common {
         self.generations.get_pending(generation).is_disjoint(self.members.reachable())
     }
 
+    /// Returns whether a change with `deadline` need not wait any longer for acknowledgements of the
+    /// retire step `generation`. No node is cut off for those, so the wait ends by itself (R18).
+    pub fn is_retirement_settled(&self, generation: Generation, deadline: ClusterTime) -> bool {
+        let is_overdue =
+            |emitted_at| self.now() >= deadline.max(emitted_at + self.settings.step_timeout);
+        self.is_enforced(generation)
+            || !self.version.counts_all_lateness()
+                && self.generations.get_emitted_at(generation).is_some_and(is_overdue)
+    }
+
     pub fn insert_node(&mut self, node: Node) {
         self.peerings.insert_node(node.id());
         self.generations.insert_node(node.id());

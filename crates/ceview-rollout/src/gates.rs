@@ -23,10 +23,16 @@ pub enum Gate {
     LeaseOutlivesCutOff,
     /// A lease is usable only from the generation of its grant (R19).
     LeaseGeneration,
+    /// A deadline does not count the time that a node's controller is silent (R18).
+    ControllerFailover,
+    /// A node that resyncs with fresh keys keeps its old one for peers that missed its cut-off (R12).
+    ResyncAcked,
+    /// A rotation stays open for the nodes that have to finish an earlier one first (R6).
+    QueuedRotation,
 }
 
 impl Gate {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 13] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
@@ -37,6 +43,9 @@ impl Gate {
         Self::PeersConfirmed,
         Self::LeaseOutlivesCutOff,
         Self::LeaseGeneration,
+        Self::ControllerFailover,
+        Self::ResyncAcked,
+        Self::QueuedRotation,
     ];
 
     /// Returns `condition`, unless a test has removed this gate.

@@ -8,6 +8,7 @@ mod admission;
 mod changes;
 mod cleanup;
 mod cut_off;
+mod deadlines;
 mod enrollment;
 mod format;
 mod invariants;
@@ -36,7 +37,7 @@ pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub use self::policy_history::PolicySnapshot;
 use crate::address_pool::AddressPool;
-use crate::change::{ChangeLog, Enforcements};
+use crate::change::{ChangeLog, Deadlines, Enforcements};
 use crate::common::Common;
 use crate::events::EventLog;
 use crate::peering::Prepeering;
@@ -76,6 +77,8 @@ pub struct Mesh {
     events: EventLog,
     next_timer_check_at: ClusterTime,
     next_sweep_at: ClusterTime,
+    #[serde(with = "ceview_model::encoding::added")]
+    deadlines: Deadlines,
 }
 
 impl Mesh {
@@ -89,7 +92,7 @@ impl Mesh {
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
-                if self.common.members.record_batch(*replica, *sequence, now) {
+                if self.common.members.record_batch(*replica, *sequence, now, self.common.version) {
                     self.apply_reports(*replica, reports, observer);
                 }
                 Reply::Applied
@@ -117,7 +120,8 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
+        let (timeout, version) = (self.settings().replica_timeout, self.common.version);
+        self.common.members.expire_replicas(now, timeout, version, observer);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.expire_leases(observer);
@@ -131,6 +135,8 @@ impl Mesh {
         self.advance_enforcements();
         self.forget_dropped_peerings();
         self.reconcile_peerings(observer);
+        let retirements = self.rotations.draft_resync_retirements(&self.common);
+        self.common.publish_unless_empty(retirements, observer);
         true
     }
 
@@ -192,7 +198,7 @@ impl Mesh {
         let peerings = self.common.peerings.get(node_id).iter().filter(|(_, it)| !it.is_dropped);
         NodeView {
             head: self.head(),
-            local: record.clone(),
+            local: self.rotations.to_local_record(record),
             key_request: self.rotations.keys().get_phase(node_id).get_request(),
             rules: rules.filter(|rule| rule.involves(record.as_subject())).cloned().collect(),
             peers: peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))).collect(),

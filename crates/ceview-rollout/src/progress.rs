@@ -6,7 +6,7 @@ use ceview_model::{ChangeId, NodeId, Service};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterTime;
+use crate::{ClusterTime, FormatVersion};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -61,6 +61,11 @@ pub struct PendingResponse {
 impl PendingResponse {
     pub(crate) fn new(node_id: NodeId, kind: ResponseKind, since: ClusterTime) -> Self {
         Self { node_id, kind, since, late_since: Some(since) }
+    }
+
+    /// Marks the response to a step that gates no safety, so that no node is cut off for it.
+    pub(crate) fn exempt_from_deadline(self, version: FormatVersion) -> Self {
+        Self { late_since: self.late_since.filter(|_| version.counts_all_lateness()), ..self }
     }
 }
 

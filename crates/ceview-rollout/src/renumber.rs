@@ -235,8 +235,8 @@ impl Renumber {
         Some(draft_addresses(&self.participants, common, get_next))
     }
 
-    pub fn is_finished(&self, common: &Common) -> bool {
-        self.retire.is_some_and(|retire| common.is_enforced(retire))
+    pub fn is_finished(&self, deadline: ClusterTime, common: &Common) -> bool {
+        self.retire.is_some_and(|retire| common.is_retirement_settled(retire, deadline))
     }
 
     /// The gate of R15.

@@ -4,22 +4,24 @@
 
 mod keys;
 mod progress;
+mod resync;
 mod waves;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
+use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, NodeKeys};
+pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
+pub(crate) use self::resync::Readmission;
 use crate::clock::WaveTimer;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, InvariantError, PublicKeys, Refusal};
+use crate::{ClusterTime, Gate, InvariantError, PublicKeys, Refusal};
 
 /// The sets index the rotation's nodes by their [`KeyPhase`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +38,9 @@ pub(crate) struct Rotation {
     retire_timer: WaveTimer,
     switch_waves: Vec<Generation>,
     retire_waves: Vec<Generation>,
+    /// The nodes that have to finish an earlier rotation or a resync before they generate keys.
+    #[serde(with = "ceview_model::encoding::added")]
+    queued: RoaringBitmap,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +52,11 @@ struct AcceptWave {
 
 impl Rotation {
     fn iter_unswitched(&self) -> impl Iterator<Item = &RoaringBitmap> {
-        self.accepting.iter().map(|wave| &wave.nodes).chain([&self.generating, &self.offered])
+        self.accepting.iter().map(|wave| &wave.nodes).chain([
+            &self.queued,
+            &self.generating,
+            &self.offered,
+        ])
     }
 
     fn iter_sets(&self) -> impl Iterator<Item = &RoaringBitmap> {
@@ -57,7 +66,7 @@ impl Rotation {
     /// A node that starts accepting joins the newest accept wave.
     fn insert(&mut self, node_id: NodeId, phase: &KeyPhase) {
         let set = match phase {
-            KeyPhase::Stable | KeyPhase::Missed { .. } => return,
+            KeyPhase::Stable | KeyPhase::Missed(_) | KeyPhase::Resynced { .. } => return,
             KeyPhase::Generating { .. } => &mut self.generating,
             KeyPhase::Offered { .. } => &mut self.offered,
             KeyPhase::Accepting { .. } => {
@@ -73,7 +82,7 @@ impl Rotation {
 
     fn contains(&self, NodeId(id): NodeId, phase: &KeyPhase) -> bool {
         match phase {
-            KeyPhase::Stable | KeyPhase::Missed { .. } => false,
+            KeyPhase::Stable | KeyPhase::Missed(_) | KeyPhase::Resynced { .. } => false,
             KeyPhase::Generating { .. } => self.generating.contains(id),
             KeyPhase::Offered { .. } => self.offered.contains(id),
             KeyPhase::Accepting { .. } => self.accepting.iter().any(|wave| wave.nodes.contains(id)),
@@ -98,11 +107,13 @@ impl Rotation {
 pub(crate) struct Rotations {
     keys: KeyTable,
     open: BTreeMap<ChangeId, Rotation>,
+    /// The nodes in [`KeyPhase::Resynced`].
+    resynced: RoaringBitmap,
 }
 
 impl Rotations {
     pub fn from_parts(keys: KeyTable, open: BTreeMap<ChangeId, Rotation>) -> Self {
-        Self { keys, open }
+        Self { keys, open, resynced: RoaringBitmap::new() }
     }
 
     pub fn keys(&self) -> &KeyTable {
@@ -128,11 +139,17 @@ impl Rotations {
     }
 
     pub fn delete_node(&mut self, node_id: NodeId) {
+        self.resynced.remove(node_id.0);
         self.keys.replace(node_id, None);
     }
 
     /// Opens rotation `id`, and returns the generation that asks `node_ids` for new keys.
-    pub fn draft_start(&mut self, id: ChangeId, node_ids: Vec<NodeId>, common: &Common) -> Draft {
+    pub fn draft_start(
+        &mut self,
+        id: ChangeId,
+        mut node_ids: Vec<NodeId>,
+        common: &Common,
+    ) -> Draft {
         let (request, now) = (common.generations.get_next_generation(), common.now());
         let rotation = Rotation {
             request,
@@ -147,13 +164,22 @@ impl Rotations {
             retire_timer: WaveTimer::new(now),
             switch_waves: Vec::new(),
             retire_waves: Vec::new(),
+            queued: RoaringBitmap::new(),
         };
         self.open.insert(id, rotation);
         for &node_id in &node_ids {
-            match common.members[node_id].is_active() {
-                true => self.set_phase(node_id, KeyPhase::Generating { rotation: id, request }),
-                false => self.mark_missed(node_id, request),
+            let is_stable = matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
+            match (common.members[node_id].is_active(), is_stable) {
+                (true, true) => {
+                    self.set_phase(node_id, KeyPhase::Generating { rotation: id, request })
+                }
+                (true, false) => _ = self.get_rotation_mut(id).queued.insert(node_id.0),
+                (false, _) => self.mark_missed(node_id, request, true),
             }
+        }
+        node_ids.retain(|node_id| !self.open[&id].queued.contains(node_id.0));
+        if Gate::QueuedRotation.is_removed() {
+            self.get_rotation_mut(id).queued.clear();
         }
         let mut draft = Draft::default();
         draft.send_shared(node_ids, Operation::SetKeyRequest(Some(request)));
@@ -164,7 +190,7 @@ impl Rotations {
     /// because peers may already be using those keys.
     pub fn draft_abort(&mut self, id: ChangeId) -> Result<Draft, Refusal> {
         let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
-        if skipped.is_empty() {
+        if std::mem::take(&mut self.get_rotation_mut(id).queued).is_empty() && skipped.is_empty() {
             let message = format!("every node of change {id} already has its new keys");
             return Err(Refusal::conflict(message)
                 .with_help(format!("`ceview change show {id}` says what it waits for")));
@@ -212,67 +238,22 @@ impl Rotations {
 
     /// Takes a node that is no longer active out of its own rotation and those of its peers.
     pub fn deactivate_node(&mut self, node_id: NodeId, common: &Common) {
-        if self.keys.get_phase(node_id).get_rotation().is_some() {
-            self.mark_missed(node_id, common.generations.get_next_generation());
+        let dequeued = self.open.values_mut().map(|rotation| rotation.queued.remove(node_id.0));
+        let was_queued = dequeued.filter(|&was_queued| was_queued).count() > 0;
+        if was_queued || self.keys.get_phase(node_id).get_rotation().is_some() {
+            // Version 2 cannot store the flag, and reads it as set.
+            let is_superseded = was_queued || common.version.drops_old_key_at_resync();
+            self.mark_missed(node_id, common.generations.get_next_generation(), is_superseded);
         }
         for &peer in common.peerings.get(node_id).keys() {
             self.remove_pending_confirmation(peer, node_id);
         }
     }
 
-    /// Replaces the keys of a cut-off node that missed a rotation with those of `offer`. Returns
-    /// `false` if it needs new keys, and `offer` has none that answer its request.
-    pub fn draft_readmission(
-        &mut self,
-        draft: &mut Draft,
-        node_id: NodeId,
-        offer: Option<&(Generation, PublicKeys)>,
-        common: &Common,
-    ) -> bool {
-        let Some(request) = self.keys.get_phase(node_id).get_request() else { return true };
-        let offer =
-            offer.filter(|(answered, keys)| *answered == request && self.keys.are_unused(keys));
-        let Some(&(_, keys)) = offer else { return false };
-        self.set_keys(node_id, NodeKeys::new(keys, common.now()));
-        self.draft_record_keys(draft, node_id, common);
-        true
-    }
-
-    /// Continues the rotation of a node that came back with only one of its two key pairs.
-    pub fn discard_lost_keys(
-        &mut self,
-        draft: &mut Draft,
-        node_id: NodeId,
-        held_keys: &[IdentityKey],
-        common: &Common,
-    ) {
-        let phase = self.keys.get_phase(node_id);
-        let (Some(rotation), Some(new_keys)) = (phase.get_rotation(), phase.get_new_keys()) else {
-            return;
-        };
-        if self.keys.iter_identity_keys(node_id).all(|key| held_keys.contains(&key)) {
-            return;
-        }
-        if held_keys.contains(&new_keys.identity) {
-            // The node retired its old keys in a history that the controllers lost (R21).
-            self.get_rotation_mut(rotation).retired_count += 1;
-            self.set_keys(node_id, NodeKeys::new(new_keys, common.now()));
-        } else {
-            let request = common.generations.get_next_generation();
-            self.set_phase(node_id, KeyPhase::Generating { rotation, request });
-        }
-        self.draft_record_keys(draft, node_id, common);
-    }
-
     /// Brings the record of `node_id` in line with its phase.
     fn draft_record_keys(&self, draft: &mut Draft, node_id: NodeId, common: &Common) {
         let keys = Arc::new(self.get_node_keys(node_id).to_record_keys());
         draft.edit_record(&common.peerings, Operation::SetKeys(node_id, keys));
-    }
-
-    fn mark_missed(&mut self, node_id: NodeId, request: Generation) {
-        let new_keys = self.keys.get_phase(node_id).get_new_keys();
-        self.set_phase(node_id, KeyPhase::Missed { request, new_keys });
     }
 
     fn set_phase(&mut self, node_id: NodeId, phase: KeyPhase) {
@@ -286,6 +267,10 @@ impl Rotations {
         if let Some(id) = keys.phase.get_rotation() {
             self.get_rotation_mut(id).insert(node_id, &keys.phase);
         }
+        match keys.phase {
+            KeyPhase::Resynced { .. } => self.resynced.insert(node_id.0),
+            _ => self.resynced.remove(node_id.0),
+        };
         self.keys.replace(node_id, Some(keys));
     }
 
@@ -302,12 +287,26 @@ impl Rotations {
         for id in common.members.list_ids(|node| node.is_member()) {
             ensure!(self.keys.get(id).is_some(), "member node_id={id} has no keys");
         }
+        let resynced =
+            self.keys.iter().filter(|(_, it)| matches!(it.phase, KeyPhase::Resynced { .. }));
+        ensure!(
+            resynced.map(|(id, _)| id.0).eq(&self.resynced),
+            "resynced differs from the phases"
+        );
         let mut rotating_count = 0;
+        for (id, Rotation { queued, .. }) in &self.open {
+            let is_busy = |node_id| !matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
+            ensure!(
+                queued.is_subset(common.members.active()) && iter_ids(queued).all(is_busy),
+                "a queued node of rotation {id} waits for nothing"
+            );
+            rotating_count += queued.len();
+        }
         for (id, keys @ NodeKeys { phase, .. }) in self.keys.iter() {
             let is_consistent = common.members.get(id).is_some_and(|node| match node.is_active() {
                 true => {
                     node.record.keys == keys.to_record_keys()
-                        && !matches!(phase, KeyPhase::Missed { .. })
+                        && !matches!(phase, KeyPhase::Missed(_))
                 }
                 false => phase.get_rotation().is_none(),
             });

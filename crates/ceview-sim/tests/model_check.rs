@@ -30,6 +30,9 @@ fn removing_any_gate_breaks_a_promise() {
                 ("addresses", "share no addresses")
             }
             Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),
+            Gate::ResyncAcked => ("keys-resync", "share no keys"),
+            Gate::QueuedRotation => ("keys-superseded", "a key from before"),
+            Gate::ControllerFailover => ("addresses-silent-controller", "R18"),
         };
         let configuration = configurations.iter().find(|it| it.name == name).unwrap();
         let Err(counterexample) = check_configuration(configuration, Some(gate)) else {

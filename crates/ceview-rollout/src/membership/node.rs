@@ -71,6 +71,9 @@ pub struct Node {
     pub(crate) membership: Membership,
     /// The node's incarnation starts with a snapshot of this generation or a later one.
     pub(crate) snapshot_generation: Generation,
+    /// Until this time, the failure of the node's controller explains its silence (R18).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) failover_ends_at: ClusterTime,
 }
 
 impl Node {
@@ -87,6 +90,7 @@ impl Node {
             status: NodeStatus::default(),
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
+            failover_ends_at: ClusterTime::default(),
         }
     }
 

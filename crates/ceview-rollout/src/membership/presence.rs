@@ -6,13 +6,28 @@ use ceview_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Members, Replicas};
-use crate::{ClusterTime, Notice, Observer, ReplicaId};
+use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+
+/// A replica that has not reported for this long may have failed.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest heartbeat timeout, after which every node has left a silent controller.
+const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
     last_report_at: ClusterTime,
     last_sequence: u64,
     node_count: u32,
+}
+
+impl ReplicaPresence {
+    fn is_reporting(&self, now: ClusterTime) -> bool {
+        now < self.last_report_at + MAX_REPORT_INTERVAL
+    }
+}
+
+fn excuses_failover(version: FormatVersion) -> bool {
+    !version.counts_all_lateness() && !Gate::ControllerFailover.is_removed()
 }
 
 impl Members {
@@ -26,11 +41,55 @@ impl Members {
     }
 
     /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
-    pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
+    pub fn record_batch(
+        &mut self,
+        replica: ReplicaId,
+        sequence: u64,
+        now: ClusterTime,
+        version: FormatVersion,
+    ) -> bool {
+        let was_silent = |it: &ReplicaPresence| {
+            it.node_count > 0 && now > it.last_report_at + MAX_REPORT_INTERVAL
+        };
+        if excuses_failover(version) && self.replicas.get(&replica).is_some_and(was_silent) {
+            // A replica that was frozen resumes with its connections.
+            for node_id in self.list_ids(|node| node.replica == Some(replica)) {
+                self.nodes[node_id].failover_ends_at = now;
+            }
+        }
         let presence = self.replicas.entry(replica).or_default();
         presence.last_report_at = now;
         presence.last_sequence = presence.last_sequence.max(sequence);
         presence.last_sequence == sequence
+    }
+
+    /// Returns the time until which a controller's failure explains the silence of `node`. That is
+    /// `now` while its controller is silent.
+    pub fn get_failover_end(
+        &self,
+        node: &Node,
+        now: ClusterTime,
+        version: FormatVersion,
+    ) -> ClusterTime {
+        let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
+        match excuses_failover(version) && presence.is_some_and(|it| !it.is_reporting(now)) {
+            true => now,
+            false => node.failover_ends_at,
+        }
+    }
+
+    /// Records that `replica` serves `node_id`, which ends any failover.
+    pub fn connect(
+        &mut self,
+        node_id: NodeId,
+        replica: ReplicaId,
+        now: ClusterTime,
+        version: FormatVersion,
+        observer: &mut dyn Observer,
+    ) {
+        let failover_end = self.get_failover_end(&self.nodes[node_id], now, version);
+        self.nodes[node_id].failover_ends_at = failover_end.min(now);
+        self.set_presence(node_id, Some(replica), now, observer);
     }
 
     pub fn set_presence(
@@ -60,7 +119,7 @@ impl Members {
     /// Returns whether every replica that serves nodes has reported within the last second.
     pub fn are_replicas_reporting(&self, now: ClusterTime) -> bool {
         let mut serving = self.replicas.values().filter(|presence| presence.node_count > 0);
-        serving.all(|presence| now < presence.last_report_at + Duration::from_secs(1))
+        serving.all(|presence| presence.is_reporting(now))
     }
 
     /// Marks the nodes of silent replicas offline.
@@ -68,12 +127,16 @@ impl Members {
         &mut self,
         now: ClusterTime,
         timeout: Duration,
+        version: FormatVersion,
         observer: &mut dyn Observer,
     ) {
         let expired = self.replicas.extract_if(.., |_, it| now >= it.last_report_at + timeout);
         for (replica, _) in expired.collect::<Vec<_>>() {
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
                 self.set_presence(node_id, None, now, observer);
+                if excuses_failover(version) {
+                    self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
+                }
             }
         }
     }

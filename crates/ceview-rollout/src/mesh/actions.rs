@@ -9,7 +9,7 @@ use ceview_model::control::ClusterInfo;
 
 use crate::events::format_quantity;
 use crate::requests::Outcome;
-use crate::settings::validate_settings;
+use crate::settings::{format_duration, validate_settings};
 use crate::{
     Action, ChangeKind, EventKind, Mesh, Notice, Observer, Refusal, Request, Settings, TokenScope,
 };
@@ -110,6 +110,12 @@ impl Mesh {
             Action::ApproveCutOff(id) => {
                 self.changes.approve_cut_off(*id)?;
                 (Some(*id), format!("approve the cut-offs at the deadline of change {id}"))
+            }
+            &Action::SetDeadline { id, deadline } => {
+                self.changes.find_open(id)?;
+                self.set_deadline(id, deadline);
+                let deadline = format_duration(deadline);
+                (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
             }
             Action::ConfirmDown(name) => {
                 self.confirm_down(name, observer)?;

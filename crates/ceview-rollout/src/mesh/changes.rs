@@ -53,10 +53,14 @@ impl Mesh {
         description: String,
         deadline: Option<Duration>,
     ) -> ChangeId {
-        let deadline = self.now() + deadline.unwrap_or(self.settings().offline_deadline);
+        let duration = deadline.unwrap_or(self.settings().offline_deadline);
+        let deadline = self.now() + duration;
         let unix_ms = self.common.clock.unix_ms();
         let id = self.changes.insert(kind, actor, description.clone(), deadline, unix_ms);
         self.log_event(EventKind::Audit { actor: actor.clone() }, Some(id), description);
+        if !self.common.version.counts_all_lateness() {
+            self.deadlines.restart(id, duration);
+        }
         if let Some(evicted) = self.changes.evict_oldest() {
             self.enforcements.remove(evicted);
         }
@@ -86,6 +90,7 @@ impl Mesh {
         if self.changes.get(id).kind != ChangeKind::Policy && self.enforcements.remove(id) {
             self.mark_enforced(id);
         }
+        self.deadlines.remove(id);
         self.changes.mark_ended(id, self.common.clock.unix_ms());
         self.log_change_state(id);
     }

@@ -1,17 +1,13 @@
-//! Cuts off nodes at lease expiry and at deadlines, and lets them resync (R18, R21).
+//! Cuts off nodes, and lets them resync (R18, R21).
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, Operation};
-use roaring::RoaringBitmap;
+use ceview_model::{Generation, IdentityKey, Keys, NodeId, Operation};
 
 use crate::generations::Draft;
 use crate::membership::Membership;
-use crate::node_map::iter_ids;
+use crate::rotation::Readmission;
 use crate::{CutOffReason, EventKind, Gate, Mesh, NodeState, Observer, PublicKeys, Refusal};
-
-/// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
-const MASS_CUT_OFF_COUNT: u64 = 100;
 
 impl Mesh {
     pub(super) fn expire_leases(&mut self, observer: &mut dyn Observer) {
@@ -19,37 +15,6 @@ impl Mesh {
         let expired =
             self.common.members.list_ids(|node| node.is_active() && now >= node.cut_off_at);
         self.cut_off_nodes(&expired, CutOffReason::LeaseExpired, observer);
-    }
-
-    pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
-        let now = self.now();
-        let overdue = self.iter_open_changes().filter(|change| now >= change.deadline);
-        for id in overdue.map(|change| change.id).collect::<Vec<_>>() {
-            let late_nodes = self.list_late_nodes(id);
-            let is_held = late_nodes.len() > MASS_CUT_OFF_COUNT
-                && late_nodes.len() * 2 > self.common.members.active().len()
-                && !self.changes.get(id).is_cut_off_approved;
-            let was_held = self.changes.set_cut_off_held(id, is_held);
-            if !is_held {
-                let node_ids: Vec<_> = iter_ids(&late_nodes).collect();
-                self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
-            } else if !was_held {
-                let count = late_nodes.len();
-                let message = format!("the deadline of change {id} would cut off {count} nodes");
-                self.log_event(EventKind::CutOffHeld, Some(id), message);
-            }
-        }
-    }
-
-    /// Lists the active nodes that have been late for change `id` for the whole grace period.
-    fn list_late_nodes(&self, id: ChangeId) -> RoaringBitmap {
-        let (now, grace) = (self.now(), self.common.settings.grace);
-        let responses = self.list_pending_responses(id).into_iter();
-        responses
-            .filter(|response| response.late_since.is_some_and(|since| now >= since + grace))
-            .filter(|response| self.common.members[response.node_id].is_active())
-            .map(|response| response.node_id.0)
-            .collect()
     }
 
     pub(super) fn confirm_down(
@@ -77,7 +42,7 @@ impl Mesh {
         Ok(())
     }
 
-    fn cut_off_nodes(
+    pub(super) fn cut_off_nodes(
         &mut self,
         node_ids: &[NodeId],
         reason: CutOffReason,
@@ -107,19 +72,22 @@ impl Mesh {
         membership: Membership,
         observer: &mut dyn Observer,
     ) {
+        self.deadlines.record_departure(node_id, &self.changes, &self.common);
         let (now, head, common) = (self.now(), self.head(), &mut self.common);
         common.members.deactivate(node_id, membership, now, &common.settings, observer);
         common.generations.trim_backlog(node_id, head.generation);
         self.rotations.deactivate_node(node_id, common);
     }
 
-    /// Starts a new incarnation of `node_id` at the generation that `draft` becomes.
+    /// Starts a new incarnation of `node_id` at the generation that `draft` becomes. Appends the
+    /// node to `owed_rotations` if it returns with keys that a rotation has to replace.
     pub(super) fn resync_node(
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,
         held_keys: &[IdentityKey],
         offer: Option<&(Generation, PublicKeys)>,
+        owed_rotations: &mut Vec<NodeId>,
         observer: &mut dyn Observer,
     ) {
         let node = &self.common.members[node_id];
@@ -129,11 +97,14 @@ impl Mesh {
         }
         if node.is_active() {
             self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
-        } else if self.rotations.draft_readmission(draft, node_id, offer, &self.common) {
+        } else {
+            match self.rotations.draft_readmission(draft, node_id, held_keys, offer, &self.common) {
+                Readmission::Refused => return,
+                Readmission::Granted => {}
+                Readmission::RotationOwed => owed_rotations.push(node_id),
+            }
             self.common.members.activate(node_id);
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
-        } else {
-            return;
         }
         draft.add_to_hash(&node_id);
         self.common.start_incarnation(node_id, observer);

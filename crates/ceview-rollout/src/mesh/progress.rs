@@ -13,8 +13,7 @@ impl Mesh {
         let mut progress =
             Progress { pending_responses: self.list_pending_responses(id), ..Progress::default() };
         let enforce_step = || {
-            let pending_count =
-                change.generation.map_or(0, |it| self.common.generations.get_pending(it).len());
+            let pending_count = self.deadlines.count_unacked(change, &self.common);
             let total_count = change.audience_count;
             vec![StepProgress {
                 name: "enforce",
@@ -35,7 +34,10 @@ impl Mesh {
                 progress.steps = self.get_open_renumber().list_steps(&self.common);
                 progress.hold = self.get_open_renumber().get_hold();
             }
-            ChangeKind::KeyRotation => progress.steps = self.rotations.list_steps(id),
+            ChangeKind::KeyRotation => {
+                progress.steps = self.rotations.list_steps(id);
+                progress.hold = self.rotations.find_predecessor(id).map(Hold::EarlierChange);
+            }
             ChangeKind::Revocation => progress.steps = enforce_step(),
         }
         if change.is_cut_off_held && !change.is_cut_off_approved {
@@ -54,9 +56,7 @@ impl Mesh {
         if counts_leases && node.replica.is_none() {
             return node.lease.expires_at;
         }
-        let cut_off_at = response
-            .late_since
-            .map(|since| change.deadline.max(since + self.common.settings.grace));
+        let cut_off_at = self.get_cut_off_time(id, response);
         cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
     }
 

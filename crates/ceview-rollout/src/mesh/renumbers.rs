@@ -94,6 +94,7 @@ impl Mesh {
         renumber.start_reverting(plan, &self.common);
         self.publish_target_addresses(policies, observer);
         self.changes.mark_aborting(id);
+        self.restart_deadline(id);
         Ok(())
     }
 
@@ -118,7 +119,7 @@ impl Mesh {
                 self.common.publish(draft, observer);
             }
         }
-        let is_finished = renumber.is_finished(&self.common);
+        let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);
         if is_enforced {
             self.mark_enforced(id);
         }

@@ -15,7 +15,7 @@ impl Mesh {
     ) {
         let now = self.now();
         let mut peerings = PeeringDraft::default();
-        let mut resyncs = Draft::default();
+        let (mut resyncs, mut owed_rotations) = (Draft::default(), Vec::new());
         for &(node_id, ref report) in reports {
             let Some(node) = self.common.members.get(node_id) else { continue };
             match report {
@@ -28,9 +28,13 @@ impl Mesh {
                 // These overwrite, so a replica that the node has left must not deliver them late.
                 Report::Status(_) | Report::SetEndpoints(_)
                     if node.replica.is_some_and(|current| current != replica) => {}
-                Report::Online => {
-                    self.common.members.set_presence(node_id, Some(replica), now, observer)
-                }
+                Report::Online => self.common.members.connect(
+                    node_id,
+                    replica,
+                    now,
+                    self.common.version,
+                    observer,
+                ),
                 &Report::Ack { epoch, generation } => {
                     let head = self.head();
                     if epoch == head.epoch && (node.acked..=head.generation).contains(&generation) {
@@ -94,10 +98,18 @@ impl Mesh {
                     .get(*node_id)
                     .is_some_and(|node| node.incarnation == *incarnation)
             {
-                self.resync_node(&mut resyncs, *node_id, held_keys, offer.as_deref(), observer);
+                self.resync_node(
+                    &mut resyncs,
+                    *node_id,
+                    held_keys,
+                    offer.as_deref(),
+                    &mut owed_rotations,
+                    observer,
+                );
             }
         }
         self.common.publish_unless_empty(resyncs, observer);
+        self.start_owed_rotation(owed_rotations, observer);
     }
 
     fn set_endpoints(

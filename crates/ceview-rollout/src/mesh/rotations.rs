@@ -5,6 +5,7 @@ use std::time::Duration;
 use ceview_model::{ChangeId, NodeId};
 use smol_str::SmolStr;
 
+use crate::events::format_quantity;
 use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
 
 impl Mesh {
@@ -37,7 +38,9 @@ impl Mesh {
             return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
         }
         for node in node_ids.iter().map(|&node_id| &self.common.members[node_id]) {
-            if let Some(open) = self.get_rotation(node.id()) {
+            if let Some(open) = self.get_rotation(node.id())
+                && self.common.version.refuses_second_rotation()
+            {
                 let message =
                     format!("change {open} is still rotating the keys of {}", node.name());
                 let help = format!("`ceview change show {open}` says what it waits for");
@@ -70,6 +73,28 @@ impl Mesh {
         }
     }
 
+    /// Rotates nodes that resynced with superseded keys. The rotation that they missed may be
+    /// complete already, so the peers that need those keys get only the grace period.
+    pub(super) fn start_owed_rotation(
+        &mut self,
+        node_ids: Vec<NodeId>,
+        observer: &mut dyn Observer,
+    ) {
+        if !node_ids.is_empty() {
+            let description = format!(
+                "rotate the keys of {} after a resync",
+                format_quantity(node_ids.len(), "node")
+            );
+            let id = self.save_change(
+                ChangeKind::KeyRotation,
+                &"ceview".into(),
+                description,
+                Some(Duration::ZERO),
+            );
+            self.start_rotation(id, node_ids, observer);
+        }
+    }
+
     fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
         let draft = self.rotations.draft_start(id, node_ids, &self.common);
         let request = self.common.publish(draft, observer);
@@ -84,11 +109,15 @@ impl Mesh {
         let draft = self.rotations.draft_abort(id)?;
         self.common.publish(draft, observer);
         self.changes.mark_aborting(id);
+        self.restart_deadline(id);
         Ok(())
     }
 
     pub(super) fn advance_rotations(&mut self, observer: &mut dyn Observer) {
         for id in self.rotations.iter_ids().collect::<Vec<_>>() {
+            if let Some(draft) = self.rotations.draft_request_wave(id, &self.common) {
+                self.common.publish(draft, observer);
+            }
             if let Some(draft) = self.rotations.draft_accept_wave(id, &self.common) {
                 self.common.publish(draft, observer);
             }
@@ -99,7 +128,7 @@ impl Mesh {
             if let Some(draft) = self.rotations.draft_retire_wave(id, &self.common) {
                 self.common.publish(draft, observer);
             }
-            self.rotations.forget_acked_waves(id, &self.common);
+            self.rotations.forget_acked_waves(id, self.changes.get(id).deadline, &self.common);
             if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
                 self.mark_enforced(id);
             }

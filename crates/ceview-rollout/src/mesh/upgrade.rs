@@ -29,7 +29,9 @@ use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::requests::RequestCache;
 use crate::revocation::{OpenRevocations, Revocations, RevokedPeers};
-use crate::rotation::{KeyIndex, KeyPhase, KeySwitch, KeyTable, NodeKeys, Rotation, Rotations};
+use crate::rotation::{
+    KeyIndex, KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys, Rotation, Rotations,
+};
 use crate::rule_change::RuleChanges;
 use crate::tokens::{TokenCleanup, Tokens};
 use crate::{
@@ -38,6 +40,22 @@ use crate::{
 
 /// Each predicate names one way in which version 2 behaves differently.
 impl FormatVersion {
+    /// A deadline cuts a node off for any missing response, also a retire acknowledgement or one
+    /// that a controller's failure delayed. Each response gets its own grace period, an abort keeps
+    /// the deadline, and a change does not record whom it cut off.
+    pub(crate) fn counts_all_lateness(self) -> bool {
+        self == Self::V2
+    }
+
+    /// A node that resyncs with fresh keys drops its old key at once, even if a peer needs it.
+    pub(crate) fn drops_old_key_at_resync(self) -> bool {
+        self == Self::V2
+    }
+
+    pub(crate) fn refuses_second_rotation(self) -> bool {
+        self == Self::V2
+    }
+
     /// An entry carries the whole policy, and a renumber parses the saved ones inside `apply`.
     pub(crate) fn logs_whole_policies(self) -> bool {
         self == Self::V2
@@ -72,6 +90,9 @@ impl Mesh {
         self.policies = PolicyStoreV2::new(self).into_store(self);
         self.text_history_v2 = TextHistoryV2::default();
         self.common.members.expire_reachable(self.now());
+        for change in self.changes.iter_open() {
+            self.deadlines.restart(change.id, self.common.settings.offline_deadline);
+        }
         true
     }
 }
@@ -164,7 +185,12 @@ impl NodeV2 {
     fn take_key_phase(&mut self) -> Result<KeyPhase, DecodeError> {
         Ok(match (self.rotation, self.key_request, self.new_keys, self.key_switch.take()) {
             (None, None, None, None) => KeyPhase::Stable,
-            (None, Some(request), new_keys, None) => KeyPhase::Missed { request, new_keys },
+            (None, Some(request), new_keys, None) => KeyPhase::Missed(MissedRotation {
+                request,
+                new_keys,
+                old_keys: None,
+                is_superseded: true,
+            }),
             (Some(rotation), Some(request), None, None) => {
                 KeyPhase::Generating { rotation, request }
             }
@@ -267,6 +293,7 @@ impl TryFrom<MeshV2> for Mesh {
         let keys = KeyTable::from_parts(keys, stored.key_index);
         let mut mesh = Self {
             common,
+            deadlines: Default::default(),
             rotations: Rotations::from_parts(keys, stored.rotations),
             revocations: Revocations::from_parts(stored.revocations, stored.revoked_peers),
             cluster: stored.cluster,

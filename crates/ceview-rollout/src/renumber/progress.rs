@@ -7,7 +7,9 @@ use crate::{Hold, PendingResponse, ResponseKind, StepProgress};
 impl Renumber {
     pub fn list_pending_responses(&self, common: &Common) -> Vec<PendingResponse> {
         if let Some(retire) = self.retire {
-            return common.generations.list_pending_acks(retire, Some(common.members.reachable()));
+            let acks =
+                common.generations.list_pending_acks(retire, Some(common.members.reachable()));
+            return acks.into_iter().map(|ack| ack.exempt_from_deadline(common.version)).collect();
         }
         let waves = self.waves.iter();
         let mut responses: Vec<_> = waves

@@ -12,12 +12,7 @@ use crate::{ClusterTime, InvariantError, PublicKeys};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum KeyPhase {
     Stable,
-    /// The node became inactive during a rotation, or was when one started. It has to answer
-    /// `request` when it resyncs. `new_keys` are those that it had offered before.
-    Missed {
-        request: Generation,
-        new_keys: Option<PublicKeys>,
-    },
+    Missed(MissedRotation),
     Generating {
         rotation: ChangeId,
         request: Generation,
@@ -37,6 +32,26 @@ pub(crate) enum KeyPhase {
         new_keys: PublicKeys,
         switch: KeySwitch,
     },
+    /// The node resynced with fresh keys in `generation`. Its own view keeps the WireGuard key of
+    /// `old_keys` for the peers that have not heard of its cut-off (R12). No other view gets that key.
+    Resynced {
+        old_keys: PublicKeys,
+        generation: Generation,
+        unaware_peers: RoaringBitmap,
+    },
+}
+
+/// The node became inactive during a rotation, or was when one started.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MissedRotation {
+    /// The node has to answer this when it resyncs.
+    pub request: Generation,
+    /// What the node had offered before.
+    pub new_keys: Option<PublicKeys>,
+    /// What the node still kept from an earlier resync.
+    pub old_keys: Option<PublicKeys>,
+    /// A rotation started after the node's newest keys were requested.
+    pub is_superseded: bool,
 }
 
 /// A switched key whose predecessor is not retired yet.
@@ -51,7 +66,7 @@ pub(crate) struct KeySwitch {
 impl KeyPhase {
     pub fn get_rotation(&self) -> Option<ChangeId> {
         match *self {
-            Self::Stable | Self::Missed { .. } => None,
+            Self::Stable | Self::Missed(_) | Self::Resynced { .. } => None,
             Self::Generating { rotation, .. }
             | Self::Offered { rotation, .. }
             | Self::Accepting { rotation, .. }
@@ -62,8 +77,11 @@ impl KeyPhase {
     /// Returns the key request in the node's view.
     pub fn get_request(&self) -> Option<Generation> {
         match *self {
-            Self::Stable | Self::Accepting { .. } | Self::Switched { .. } => None,
-            Self::Missed { request, .. }
+            Self::Stable
+            | Self::Resynced { .. }
+            | Self::Accepting { .. }
+            | Self::Switched { .. } => None,
+            Self::Missed(MissedRotation { request, .. })
             | Self::Generating { request, .. }
             | Self::Offered { request, .. } => Some(request),
         }
@@ -71,8 +89,8 @@ impl KeyPhase {
 
     pub fn get_new_keys(&self) -> Option<PublicKeys> {
         match *self {
-            Self::Stable | Self::Generating { .. } => None,
-            Self::Missed { new_keys, .. } => new_keys,
+            Self::Stable | Self::Generating { .. } | Self::Resynced { .. } => None,
+            Self::Missed(missed) => missed.new_keys,
             Self::Offered { new_keys, .. }
             | Self::Accepting { new_keys, .. }
             | Self::Switched { new_keys, .. } => Some(new_keys),
@@ -110,7 +128,8 @@ impl NodeKeys {
             }
             KeyPhase::Switched { new_keys, .. } => Keys::Switched { old, new: new_keys.wireguard },
             KeyPhase::Stable
-            | KeyPhase::Missed { .. }
+            | KeyPhase::Missed(_)
+            | KeyPhase::Resynced { .. }
             | KeyPhase::Generating { .. }
             | KeyPhase::Offered { .. } => Keys::Single(old),
         }

@@ -1,4 +1,4 @@
-//! Drafts the accept, switch and retire waves of an open rotation.
+//! Drafts the request, accept, switch and retire waves of an open rotation.
 
 use ceview_model::{ChangeId, NodeId, Operation};
 use roaring::RoaringBitmap;
@@ -8,9 +8,29 @@ use crate::change::Enforcements;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
-use crate::{Gate, PublicKeys};
+use crate::{ClusterTime, Gate, PublicKeys};
 
 impl Rotations {
+    /// Asks the queued nodes that have finished their earlier rotation for new keys.
+    pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
+        let mut ready = &self.open[&id].queued - &self.resynced;
+        self.open
+            .range(..id)
+            .flat_map(|(_, earlier)| earlier.iter_sets())
+            .for_each(|set| ready -= set);
+        if ready.is_empty() {
+            return None;
+        }
+        let request = common.generations.get_next_generation();
+        for node_id in iter_ids(&ready) {
+            self.get_rotation_mut(id).queued.remove(node_id.0);
+            self.set_phase(node_id, KeyPhase::Generating { rotation: id, request });
+        }
+        let mut draft = Draft::default();
+        draft.send_shared(iter_ids(&ready).collect(), Operation::SetKeyRequest(Some(request)));
+        Some(draft)
+    }
+
     pub fn draft_accept_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
         let (now, step_timeout) = (common.now(), common.settings.step_timeout);
         let rotation = self.get_rotation_mut(id);
@@ -86,10 +106,10 @@ impl Rotations {
         Some(draft)
     }
 
-    pub fn forget_acked_waves(&mut self, id: ChangeId, common: &Common) {
+    pub fn forget_acked_waves(&mut self, id: ChangeId, deadline: ClusterTime, common: &Common) {
         let rotation = self.get_rotation_mut(id);
         rotation.switch_waves.retain(|&wave| !common.generations.get_pending(wave).is_empty());
-        rotation.retire_waves.retain(|&wave| !common.is_enforced(wave));
+        rotation.retire_waves.retain(|&wave| !common.is_retirement_settled(wave, deadline));
     }
 
     pub fn is_enforced(&self, id: ChangeId, enforcements: &Enforcements, common: &Common) -> bool {

@@ -22,8 +22,6 @@ fn retire_waits_for_an_offline_peer_and_only_for_keys_that_it_uses() {
     assert!(matches!(fleet.get_record("server-1").keys, Keys::Switched { .. }));
     assert!(!fleet.get_record("scanner-2").keys.contains(old_key));
 
-    let again = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
-    assert!(fleet.operate(again).unwrap_err().message.contains(&format!("change {id}")));
     fleet.bring_online("scanner-1");
     fleet.run_for(Duration::from_secs(3));
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
@@ -123,4 +121,74 @@ fn a_node_cannot_claim_the_wireguard_key_of_another() {
     assert_eq!(fleet.get_record("scanner-1").keys, old_keys);
     fleet.report("scanner-1", Report::OfferKeys { request, keys: Box::new(make_keys(u128::MAX)) });
     assert_ne!(fleet.get_record("scanner-1").keys, old_keys);
+}
+
+#[test]
+fn a_second_rotation_replaces_the_keys_of_the_first_and_its_deadline_applies() {
+    for returns in [true, false] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        let first = rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
+        let exposed_keys = fleet.get_record("server-1").keys;
+        let selection = NodeSelection::Node("server-1".into());
+        let second = rotate(&mut fleet, selection, Some(Duration::from_secs(20)));
+        assert_eq!(fleet.get_state(second), ChangeState::Running);
+        assert_eq!(fleet.list_awaited(second), ["scanner-1"]);
+        assert_eq!(fleet.mesh.get_progress(second).hold, Some(Hold::EarlierChange(first)));
+        if returns {
+            fleet.bring_online("scanner-1");
+        }
+        fleet.run_for(Duration::from_secs(20));
+        assert_eq!([first, second].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+        assert!(!exposed_keys.contains(fleet.get_record("server-1").keys.active()));
+        assert_eq!(fleet.get_record("scanner-1").is_cut_off, !returns);
+    }
+}
+
+/// Resyncs the cut-off node `name`, which holds `keys`, with an offer of `make_keys(u128::MAX)`.
+fn resync_with_offer(fleet: &mut Fleet, name: &str, keys: Keys) {
+    let held_keys = keys.iter().map(|key| ceview_model::IdentityKey(key.0)).collect();
+    let request = fleet.mesh.build_view(fleet.get_id(name)).key_request.unwrap();
+    let offer = Some(Box::new((request, make_keys(u128::MAX))));
+    fleet.report(name, Report::Resync { incarnation: 1, held_keys, offer });
+    fleet.load_snapshot(name);
+    fleet.run_for(Duration::from_secs(1));
+}
+
+#[test]
+fn a_resynced_node_keeps_its_old_key_only_for_a_peer_that_missed_the_cut_off() {
+    let mut fleet = Fleet::new_site();
+    let old_keys = fleet.get_record("server-1").keys;
+    fleet.take_offline("server-1");
+    fleet.take_offline("scanner-1");
+    rotate(&mut fleet, NodeSelection::Node("server-1".into()), Some(Duration::ZERO));
+    fleet.run_for(Duration::from_secs(10));
+    resync_with_offer(&mut fleet, "server-1", old_keys);
+    let (old, new) = (old_keys.active(), make_keys(u128::MAX).wireguard);
+    assert_eq!(fleet.get_view("server-1").local.keys, Keys::Switched { old, new });
+    assert_eq!(fleet.get_record("server-1").keys, Keys::Single(new));
+    fleet.bring_online("scanner-1");
+    fleet.run_for(Duration::from_secs(1));
+    assert_eq!(fleet.get_view("server-1").local.keys, Keys::Single(new));
+}
+
+#[test]
+fn a_node_that_was_cut_off_after_its_switch_resumes_with_both_keys() {
+    for is_superseded in [false, true] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
+        let keys = fleet.get_record("server-1").keys;
+        fleet.take_offline("server-1");
+        fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
+        if is_superseded {
+            rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
+        }
+        resync_with_offer(&mut fleet, "server-1", keys);
+        assert_eq!(fleet.get_view("server-1").local.keys, keys);
+        fleet.run_for(Duration::from_secs(15));
+        let final_keys = fleet.get_view("server-1").local.keys;
+        assert_eq!(final_keys.iter().any(|key| keys.contains(key)), !is_superseded);
+        assert_eq!(fleet.get_record("scanner-1").is_cut_off, is_superseded);
+    }
 }

@@ -12,6 +12,7 @@ use crate::{Grant, Operation, RuleChange, Selector, Slot};
 #[derive(Clone, Copy, Debug, Default, Hash)]
 pub struct Budget {
     pub ticks: u8,
+    pub silent_ticks: u8,
     pub heartbeats: u8,
     pub disconnects: u8,
     pub crashes: u8,
@@ -172,6 +173,10 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
         ),
         new("keys-deadline", &[Rotate(Some(1))], budget!(ticks: 2)).with_deadline(),
+        new("keys-resync", &[Rotate(Some(0))], budget!(ticks: 3, disconnects: 1)).with_deadline(),
+        new("keys-superseded", &[Rotate(Some(0)), Rotate(Some(0))], budget!(ticks: 1)),
+        new("addresses-silent-controller", &renumber, budget!(ticks: 1, silent_ticks: 1))
+            .with_deadline(),
         new("addresses", &renumber, budget!(ticks: 2, disconnects: 1)),
         new("addresses-abort", &abort_renumber, budget!(ticks: 1, disconnects: 1)),
         new(
@@ -224,6 +229,19 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             budget!(ticks: 1, failovers: 1, rollbacks: 1),
         ),
         new("keys-peering-deadline", std::slice::from_ref(&rotate), peering).with_deadline(),
+        new("keys-superseded-deadline", &[rotate.clone(), rotate.clone()], budget!(ticks: 3))
+            .with_deadline(),
+        new(
+            "keys-confirm-down",
+            &[rotate.clone(), ConfirmDown(0), rotate.clone()],
+            budget!(ticks: 2, disconnects: 1),
+        ),
+        new(
+            "addresses-abort-deadline",
+            &[renumber.clone(), Abort(ChangeKind::Renumber)],
+            budget!(ticks: 3),
+        )
+        .with_deadline(),
         new("keys-leases", std::slice::from_ref(&rotate), budget!(ticks: 2)).with_short_leases(),
         new(
             "addresses-three-nodes",

@@ -76,6 +76,8 @@ pub(super) struct State {
     /// Each node's disk at the end of the set-up.
     pub backups: Shared<Vec<StoredNode>>,
     pub now_ms: u64,
+    /// A disk was rolled back, so a node may have lost a key that a peer uses.
+    pub has_lost_keys: bool,
     pub clock_id: u64,
     pub operation_count: usize,
     pub budget: Budget,
@@ -101,6 +103,7 @@ impl State {
             agents: (0..configuration.node_count).map(start_agent).collect::<Result<_>>()?,
             backups: Shared::new(Vec::new()),
             now_ms: 0,
+            has_lost_keys: false,
             clock_id: 1,
             operation_count: 0,
             budget: configuration.budget,
@@ -233,6 +236,9 @@ impl State {
             if mesh.get_node(node.view.local.id).is_some_and(|node| node.is_active()) {
                 check_projection(node.view, &mesh.build_view(node.view.local.id))?;
             }
+        }
+        if !self.has_lost_keys {
+            oracle.check_keys_after_resyncs(&nodes)?;
         }
         oracle.check_nodes(mesh, &nodes)
     }

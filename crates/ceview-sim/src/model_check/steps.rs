@@ -1,12 +1,12 @@
 //! The transitions of the model.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, PeerTarget};
 use ceview_rollout::{Command, Report};
 
 use super::Configuration;
-use super::state::{StalledReports, State};
+use super::state::{REPLICA, StalledReports, State};
 use crate::Slot;
 use crate::operation::create_proof;
 use crate::policy::format_name;
@@ -21,6 +21,8 @@ pub enum Step {
     Operate,
     /// One second passes on every clock.
     Tick,
+    /// One second passes, in which the nodes' controller is silent.
+    SilentTick,
     /// The node applies the next message.
     Receive(Slot),
     /// The node gets a lease grant ahead of the updates before it.
@@ -55,6 +57,7 @@ impl State {
         let mut steps = vec![
             (Step::Operate, self.operation_count < configuration.script.len()),
             (Step::Tick, budget.ticks > 0),
+            (Step::SilentTick, budget.silent_ticks > 0),
             (Step::CommitStalled, self.stalled.is_some()),
         ];
         for (slot, agent) in self.agents.iter().enumerate() {
@@ -106,8 +109,12 @@ impl State {
             }
             Step::Tick => {
                 self.now_ms += TICK_MS;
-                self.commit(Command::Tick, None)?;
+                self.commit(
+                    Command::Reports { replica: REPLICA, sequence: 0, reports: Vec::new() },
+                    None,
+                )?;
             }
+            Step::SilentTick => self.tick_silently()?,
             Step::Connect(slot) => self.connect(slot)?,
             Step::CommitStalled => {
                 let reports = self.stalled.take().map(|stalled| stalled.0.to_vec());
@@ -141,6 +148,22 @@ impl State {
         self.check_invariants()
     }
 
+    fn tick_silently(&mut self) -> Result<()> {
+        let connected = self.controller.mesh.iter_nodes().filter(|node| node.replica.is_some());
+        let connected = Vec::from_iter(connected.map(|node| node.id()));
+        self.now_ms += TICK_MS;
+        self.commit(Command::Tick, None)?;
+        for node in self.controller.mesh.iter_nodes().filter(|node| connected.contains(&node.id()))
+        {
+            ensure!(
+                node.is_active(),
+                "R18: {} was cut off for its controller's silence",
+                node.name()
+            );
+        }
+        Ok(())
+    }
+
     fn take_node_step(&mut self, slot: Slot, step: Step) -> Result<()> {
         let (now_ms, agent) = (self.now_ms, self.agents[slot].get_mut());
         match step {
@@ -156,7 +179,10 @@ impl State {
                 self.commit_reports(vec![(to_id(slot), Report::Offline)])
             }
             Step::Crash(_) => agent.restart(agent.disk.clone(), now_ms),
-            Step::RollBackDisk(_) => agent.restart(self.backups[slot].clone(), now_ms),
+            Step::RollBackDisk(_) => {
+                self.has_lost_keys = true;
+                agent.restart(self.backups[slot].clone(), now_ms)
+            }
             Step::DelayReports(_) => {
                 self.stalled = Some(StalledReports(self.collect_reports(slot)?.into()));
                 Ok(())
@@ -194,6 +220,7 @@ impl State {
         let budget = &mut self.budget;
         *match step {
             Step::Tick => &mut budget.ticks,
+            Step::SilentTick => &mut budget.silent_ticks,
             Step::Heartbeat(_) => &mut budget.heartbeats,
             Step::Disconnect(_) => &mut budget.disconnects,
             Step::Crash(_) => &mut budget.crashes,

@@ -4,6 +4,7 @@
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
 mod nodes;
+mod rotations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -14,6 +15,7 @@ use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
+use self::rotations::ExposedKeys;
 use crate::policy::Rules;
 use crate::{Operation, RuleChange, Slot};
 
@@ -57,6 +59,7 @@ pub(crate) struct Oracle {
     newly_enforced: Vec<EnforcementClaim>,
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
+    exposed_keys: ExposedKeys,
     members: BTreeMap<NodeId, Member>,
     /// Each revoked node, with the changes that the entry which revoked it saved.
     revocations: BTreeMap<NodeId, RangeInclusive<ChangeId>>,
@@ -74,6 +77,7 @@ impl Default for Oracle {
             newly_enforced: Vec::new(),
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
+            exposed_keys: ExposedKeys::default(),
             members: BTreeMap::new(),
             revocations: BTreeMap::new(),
         }
@@ -99,6 +103,9 @@ impl Oracle {
             if let (&Reply::Operated(Ok(outcome)), None) = (&reply, first_outcome) {
                 self.outcomes.insert(request.idempotency_key, outcome);
                 self.queued.extend(outcome.zip(operation.get_rule_change().cloned()));
+                if let (Some(id), &Operation::Rotate(slot)) = (outcome, operation) {
+                    self.exposed_keys.record_rotation(mesh, id, slot);
+                }
             } else {
                 let is_same_reply =
                     first_outcome.is_none_or(|&first| reply == Reply::Operated(Ok(first)));
@@ -110,6 +117,7 @@ impl Oracle {
                 );
             }
         }
+        self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
         self.follow_changes(mesh)?;
         self.follow_members(mesh, last_change);

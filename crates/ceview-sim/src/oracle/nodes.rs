@@ -75,6 +75,20 @@ impl Oracle {
         Ok(())
     }
 
+    /// Checks R12 also for a peer that has heard neither of a node's cut-off nor of its resync.
+    pub fn check_keys_after_resyncs(&self, nodes: &[RunningNode]) -> Result<()> {
+        let is_current =
+            |node: &&RunningNode| node.is_forwarding && self.are_current_members(node, node);
+        for node in nodes.iter().filter(is_current) {
+            for other in nodes.iter().filter(is_current) {
+                if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
+                    check_keys(node, remote, other, local)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn check_forwarding_node(&self, mesh: &Mesh, node: &RunningNode) -> Result<()> {
         let (view, name) = (node.view, &node.view.local.identity.name);
         let Some(state) = mesh.get_node(view.local.id) else {
@@ -163,6 +177,25 @@ fn check_tunnel(
     responder: &RunningNode,
     local: &NodeRecord,
 ) -> Result<()> {
+    check_keys(initiator, remote, responder, local)?;
+    let own = &initiator.view.local;
+    let names = (&own.identity.name, &remote.identity.name);
+    let (source, destination) = Addresses::select_wire_pair(own.addresses, remote.addresses);
+    ensure!(
+        local.addresses.contains(source) && responder.view.local.addresses.contains(destination),
+        "P4: {names:?} share no addresses: the first sends {source} -> {destination}, the second has {:?} and sees {:?}",
+        responder.view.local.addresses,
+        local.addresses
+    );
+    Ok(())
+}
+
+fn check_keys(
+    initiator: &RunningNode,
+    remote: &NodeRecord,
+    responder: &RunningNode,
+    local: &NodeRecord,
+) -> Result<()> {
     let holds =
         |node: &RunningNode, key| node.client.keys().iter().any(|pair| pair.wireguard_key == key);
     let own = &initiator.view.local;
@@ -177,13 +210,6 @@ fn check_tunnel(
         remote.keys,
         responder.view.local.keys,
         local.keys
-    );
-    let (source, destination) = Addresses::select_wire_pair(own.addresses, remote.addresses);
-    ensure!(
-        local.addresses.contains(source) && responder.view.local.addresses.contains(destination),
-        "P4: {names:?} share no addresses: the first sends {source} -> {destination}, the second has {:?} and sees {:?}",
-        responder.view.local.addresses,
-        local.addresses
     );
     Ok(())
 }

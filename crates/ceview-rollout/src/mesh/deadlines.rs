@@ -1,0 +1,114 @@
+//! Sets and enforces the deadlines of changes (R18).
+
+use std::time::Duration;
+
+use ceview_model::{ChangeId, NodeId};
+use roaring::RoaringBitmap;
+
+use crate::change::Deadlines;
+use crate::events::format_quantity;
+use crate::node_map::iter_ids;
+use crate::{
+    ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse, format_duration,
+};
+
+/// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
+const MASS_CUT_OFF_COUNT: u64 = 100;
+
+impl Mesh {
+    /// Returns when and why the active node `node_id` is cut off if it stays silent.
+    pub fn predict_cut_off(&self, node_id: NodeId) -> Option<(ClusterTime, CutOffReason)> {
+        let node = self.get_node(node_id).filter(|node| node.is_active())?;
+        let mut earliest = (node.cut_off_at, CutOffReason::LeaseExpired);
+        for change in
+            self.iter_open_changes().filter(|it| !it.is_cut_off_held || it.is_cut_off_approved)
+        {
+            for response in self.list_pending_responses(change.id) {
+                if response.node_id == node_id
+                    && let Some(time) = self.get_cut_off_time(change.id, &response)
+                    && time < earliest.0
+                {
+                    earliest = (time, CutOffReason::Deadline(change.id));
+                }
+            }
+        }
+        Some(earliest)
+    }
+
+    /// Returns a warning if leases end, and so cut off silent nodes, before `deadline` has passed.
+    pub fn check_deadline_against_leases(&self, deadline: Duration) -> Option<String> {
+        let active = self.iter_nodes().filter(|node| node.is_active());
+        // A connected node renews its lease until it goes offline.
+        let remaining = active.map(|node| match node.replica {
+            Some(_) => self.settings().get_lease_duration(&node.record.identity),
+            None => Duration::from_secs(node.cut_off_at.0.saturating_sub(self.now().0) / 1000),
+        });
+        let shorter: Vec<_> = remaining.filter(|&remaining| remaining < deadline).collect();
+        Some(format!(
+            "deadline={} is beyond the lease of {}: a node that stays offline is cut off when its \
+             lease ends, the first in {}. The offline_deadline setting lengthens future leases",
+            format_duration(deadline),
+            format_quantity(shorter.len(), "node"),
+            format_duration(*shorter.iter().min()?),
+        ))
+    }
+
+    pub(super) fn get_cut_off_time(
+        &self,
+        id: ChangeId,
+        response: &PendingResponse,
+    ) -> Option<ClusterTime> {
+        self.deadlines.get_cut_off_time(self.changes.get(id), response, &self.common)
+    }
+
+    pub(super) fn set_deadline(&mut self, id: ChangeId, duration: Duration) {
+        self.changes.set_deadline(id, self.now() + duration);
+        self.deadlines.restart(id, duration);
+    }
+
+    /// Gives nodes the whole deadline of change `id` again, for a step that an operator started.
+    pub(super) fn restart_deadline(&mut self, id: ChangeId) {
+        if let Some(duration) = self.deadlines.get_duration(id) {
+            self.set_deadline(id, duration);
+        }
+    }
+
+    pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
+        let near =
+            self.iter_open_changes().filter(|change| Deadlines::is_near(change, &self.common));
+        for id in near.map(|change| change.id).collect::<Vec<_>>() {
+            let responses = self.list_pending_responses(id);
+            self.deadlines.start_grace_periods(self.changes.get(id), &responses, &self.common);
+            let is_due = |it: &&PendingResponse| {
+                self.get_cut_off_time(id, it).is_some_and(|time| self.now() >= time)
+            };
+            let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
+            self.cut_off_late_nodes(id, &late_nodes, observer);
+        }
+    }
+
+    fn cut_off_late_nodes(
+        &mut self,
+        id: ChangeId,
+        late_nodes: &RoaringBitmap,
+        observer: &mut dyn Observer,
+    ) {
+        let is_held = late_nodes.len() > MASS_CUT_OFF_COUNT
+            && late_nodes.len() * 2 > self.common.members.active().len()
+            && !self.changes.get(id).is_cut_off_approved;
+        let was_held = self.changes.set_cut_off_held(id, is_held);
+        if !is_held {
+            let node_ids: Vec<_> = iter_ids(late_nodes).collect();
+            self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
+            if !self.common.version.counts_all_lateness() {
+                let names =
+                    node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
+                self.changes.record_cut_offs(id, names);
+            }
+        } else if !was_held {
+            let count = late_nodes.len();
+            let message = format!("the deadline of change {id} would cut off {count} nodes");
+            self.log_event(EventKind::CutOffHeld, Some(id), message);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Checks that a complete rotation has replaced every key that its nodes had when it was saved.
+
+use anyhow::{Result, ensure};
+use ceview_model::{ChangeId, Keys, NodeId};
+use ceview_rollout::{ChangeState, Mesh};
+
+use crate::Slot;
+use crate::policy::get_slot;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct ExposedKeys(Vec<(ChangeId, NodeId, Keys)>);
+
+impl ExposedKeys {
+    /// Records the keys of `slot`, or of every node, for the new rotation `id`.
+    pub fn record_rotation(&mut self, mesh: &Mesh, id: ChangeId, slot: Option<Slot>) {
+        let members = mesh.iter_nodes().filter(|node| node.is_member());
+        let selected =
+            members.filter(|node| slot.is_none_or(|slot| slot == get_slot(&node.record)));
+        self.0.extend(selected.map(|node| (id, node.id(), node.record.keys)));
+    }
+
+    pub fn check_ended_rotations(&mut self, mesh: &Mesh) -> Result<()> {
+        let has_ended =
+            |it: &mut (ChangeId, _, _)| mesh.iter_open_changes().all(|open| open.id != it.0);
+        for (id, node_id, keys) in self.0.extract_if(.., has_ended) {
+            let Some(node) = mesh.get_node(node_id).filter(|node| node.is_active()) else {
+                continue;
+            };
+            // A node that was cut off can return into a rotation of its own.
+            let is_catching_up = node.incarnation > 1
+                && mesh.iter_open_changes().any(|it| it.id > id && it.actor == "ceview");
+            ensure!(
+                mesh.get_change(id)?.state == ChangeState::Aborted
+                    || is_catching_up
+                    || !node.record.keys.iter().any(|key| keys.contains(key)),
+                "P4: rotation {id} is complete, and {} has a key from before it",
+                node.name()
+            );
+        }
+        Ok(())
+    }
+}
