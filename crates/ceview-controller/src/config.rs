@@ -10,6 +10,7 @@ use ceview_api::controllers::ControllerAddresses;
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
+pub use crate::api_certificate::CertificateFiles;
 use crate::raft::{CompactionLimits, ControllerId};
 
 pub const CONFIG_FILE_NAME: &str = "controller.toml";
@@ -29,6 +30,8 @@ pub struct ControllerConfig {
     pub node: Listener,
     pub peer: Listener,
     pub api: Listener,
+    /// A relative path starts at the data directory.
+    pub api_certificate: Option<CertificateFiles>,
     #[serde(default)]
     pub compaction: CompactionLimits,
     /// Overrides the recorded peer addresses by controller ID, for when all of them have changed.
@@ -62,6 +65,7 @@ impl ControllerConfig {
             node,
             peer,
             api,
+            api_certificate: None,
             compaction: CompactionLimits::default(),
             peer_addresses: BTreeMap::new(),
         };
@@ -73,7 +77,10 @@ impl ControllerConfig {
         let text =
             std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
         let parse = || {
-            let config: Self = toml::from_str(&text)?;
+            let mut config: Self = toml::from_str(&text)?;
+            if let Some(CertificateFiles { chain, key }) = &mut config.api_certificate {
+                (*chain, *key) = (data_directory.join(&chain), data_directory.join(&key));
+            }
             config.validate().map(|()| config)
         };
         parse().with_context(|| format!("invalid {path:?}"))
@@ -133,7 +140,7 @@ pub fn validate_addresses(addresses: &ControllerAddresses) -> Result<()> {
 }
 
 /// Returns the host of `address`, which is `host:port` with an IPv6 host in brackets.
-pub fn parse_host(address: &str) -> Result<String> {
+fn parse_host(address: &str) -> Result<String> {
     if let Ok(socket_address) = address.parse::<SocketAddr>() {
         ensure!(
             !socket_address.ip().is_unspecified() && socket_address.port() != 0,

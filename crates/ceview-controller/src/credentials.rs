@@ -11,9 +11,11 @@ use ceview_proto::{CertificateAuthority, LeafKeyAlgorithm, NodeAcceptor};
 use parking_lot::RwLock;
 use rustls::ServerConfig;
 use rustls::pki_types::UnixTime;
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ResolvesServerCert, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::api_certificate::{ApiCertificates, CertificateFiles};
 
 /// Carries the messages between controllers.
 pub const PEER_PROTOCOL: tls::Protocol =
@@ -23,8 +25,6 @@ pub struct Credentials {
     /// Presented to nodes and peers.
     certificate: Arc<ReplaceableCertificate>,
     api_certificate: Arc<ReplaceableCertificate>,
-    /// The name or IP address that a browser verifies.
-    api_host: String,
     peer_tls: RwLock<PeerTls>,
 }
 
@@ -46,14 +46,13 @@ impl TimeProvider for FixedTime {
 }
 
 impl Credentials {
-    pub fn new(authority: &CertificateAuthority, api_host: String) -> Result<Self> {
-        let certificate = ReplaceableCertificate::new(
-            authority.issue_certificate(LeafKeyAlgorithm::Ed25519, &[])?,
-        );
+    pub fn new(authority: &CertificateAuthority) -> Result<Self> {
+        let certificate =
+            ReplaceableCertificate::new(authority.issue_certificate(LeafKeyAlgorithm::Ed25519)?);
         let api_certificate =
-            ReplaceableCertificate::new(issue_api_certificate(authority, &api_host)?);
+            ReplaceableCertificate::new(authority.issue_certificate(LeafKeyAlgorithm::EcdsaP256)?);
         let peer_tls = build_peer_tls(authority, &certificate)?.into();
-        Ok(Self { certificate, api_certificate, api_host, peer_tls })
+        Ok(Self { certificate, api_certificate, peer_tls })
     }
 
     /// Issues new certificates if `authority` is not the current one, and returns whether it did.
@@ -61,8 +60,8 @@ impl Credentials {
         if *self.get_authority() == *authority {
             return Ok(false);
         }
-        self.certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::Ed25519, &[])?);
-        self.api_certificate.replace(issue_api_certificate(authority, &self.api_host)?);
+        self.certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::Ed25519)?);
+        self.api_certificate.replace(authority.issue_certificate(LeafKeyAlgorithm::EcdsaP256)?);
         *self.peer_tls.write() = build_peer_tls(authority, &self.certificate)?;
         Ok(true)
     }
@@ -85,19 +84,17 @@ impl Credentials {
     }
 
     /// The configuration follows later changes of the authority.
-    pub fn build_api_config(&self) -> Arc<ServerConfig> {
-        let no_client_certificate = WebPkiClientVerifier::no_client_auth();
-        tls::build_server_config(self.api_certificate.clone(), no_client_certificate, "http/1.1")
-            .into()
+    pub fn build_api_config(
+        &self,
+        supplied: Option<CertificateFiles>,
+    ) -> Result<Arc<ServerConfig>> {
+        let resolver: Arc<dyn ResolvesServerCert> = match supplied {
+            Some(files) => ApiCertificates::load_and_watch(self.api_certificate.clone(), files)?,
+            None => self.api_certificate.clone(),
+        };
+        Ok(tls::build_server_config(resolver, WebPkiClientVerifier::no_client_auth(), "http/1.1")
+            .into())
     }
-}
-
-fn issue_api_certificate(
-    authority: &CertificateAuthority,
-    host: &str,
-) -> Result<rustls::sign::CertifiedKey> {
-    Ok(authority
-        .issue_certificate(LeafKeyAlgorithm::EcdsaP256, &[host.into(), "localhost".into()])?)
 }
 
 fn build_peer_tls(

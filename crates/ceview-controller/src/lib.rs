@@ -3,6 +3,7 @@
 //! [`provision`] creates a data directory, and [`run_controller`] runs it.
 
 mod api;
+mod api_certificate;
 pub mod config;
 mod credentials;
 mod mailbox;

@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::config::{ControllerConfig, parse_host};
+use crate::config::ControllerConfig;
 use crate::credentials::Credentials;
 use crate::raft::storage::{Storage, remove_temporary_files};
 use crate::raft::{Replica, ReplicaOptions};
@@ -72,7 +72,8 @@ pub fn run_controller(
     let id = storage.identity.controller_id;
     let state = storage.machine.get_shared_state().clone();
     let authority = storage.machine.read_cluster().authority.clone();
-    let credentials = Arc::new(Credentials::new(&authority, parse_host(&addresses.api_address)?)?);
+    let credentials = Arc::new(Credentials::new(&authority)?);
+    let api_tls = credentials.build_api_config(config.api_certificate)?;
     let options = ReplicaOptions {
         addresses: addresses.clone(),
         peer_source_ip: config.peer.listen.ip(),
@@ -96,12 +97,8 @@ pub fn run_controller(
         replica.clone(),
         addresses.node_address,
     ));
-    let api_task = api_runtime.spawn(crate::api::serve(
-        api_listener,
-        credentials.build_api_config(),
-        state,
-        replica.clone(),
-    ));
+    let api_task =
+        api_runtime.spawn(crate::api::serve(api_listener, api_tls, state, replica.clone()));
     raft_runtime.block_on(async {
         let result = tokio::select! {
             () = termination => Ok(()),

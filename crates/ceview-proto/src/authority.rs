@@ -8,8 +8,8 @@ use std::fmt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::CertifiedKey;
@@ -17,6 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::tls;
 
+/// A root can certify only these and their subdomains. Operators trust it in their browsers, and
+/// its key is in every backup.
+const DOMAIN: &str = "ceview.internal";
+const LOCALHOST: &str = "localhost";
 /// Path validation follows at most six intermediate certificates.
 const MAX_CROSS_CERTIFICATE_COUNT: usize = 6;
 /// X.509 cannot express a time after the year 9999.
@@ -116,22 +120,22 @@ impl CertificateAuthority {
         UNIX_EPOCH + Duration::from_secs(self.created_unix_seconds) + self.lifetime
     }
 
-    /// Issues a controller certificate with a new key, for [`tls::CONTROLLER_NAME`] and `hosts`
-    /// (DNS names or IP addresses).
+    /// Issues a controller certificate with a new key, for [`tls::CONTROLLER_NAME`] and the other
+    /// names that the root permits.
     pub fn issue_certificate(
         &self,
         algorithm: LeafKeyAlgorithm,
-        hosts: &[String],
     ) -> Result<CertifiedKey, AuthorityError> {
         let key_pair = KeyPair::generate_for(match algorithm {
             LeafKeyAlgorithm::Ed25519 => &rcgen::PKCS_ED25519,
             LeafKeyAlgorithm::EcdsaP256 => &rcgen::PKCS_ECDSA_P256_SHA256,
         })?;
-        let names = [&[tls::CONTROLLER_NAME.to_owned()], hosts].concat();
+        let names = [tls::CONTROLLER_NAME, &format!("*.{DOMAIN}"), LOCALHOST].map(String::from);
         let mut params = self.build_params("controller");
         params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.is_ca = IsCa::ExplicitNoCa;
         let leaf = params.signed_by(&key_pair, &self.build_issuer()?)?;
         let chain = std::iter::once(leaf.der().clone())
             .chain(self.cross_certificates.iter().cloned().map(CertificateDer::from))
@@ -144,6 +148,7 @@ impl CertificateAuthority {
     fn build_params(&self, common_name: &str) -> CertificateParams {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, common_name);
+        params.use_authority_key_identifier_extension = true;
         params.not_before = UNIX_EPOCH.into();
         params.not_after = self.get_expiry().into();
         params
@@ -153,6 +158,13 @@ impl CertificateAuthority {
         let mut params = self.build_params(&self.name);
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let all_addresses = [CidrSubnet::V4([0; 4], [0; 4]), CidrSubnet::V6([0; 16], [0; 16])];
+        params.name_constraints = Some(NameConstraints {
+            permitted_subtrees: [DOMAIN, LOCALHOST]
+                .map(|name| GeneralSubtree::DnsName(name.into()))
+                .into(),
+            excluded_subtrees: all_addresses.map(GeneralSubtree::IpAddress).into(),
+        });
         params
     }
 
@@ -168,5 +180,39 @@ impl CertificateAuthority {
 impl fmt::Debug for CertificateAuthority {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "CertificateAuthority({})", self.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn key_of_the_root_certifies_no_unrelated_host() {
+        let authority = CertificateAuthority::generate(SystemTime::now(), MAX_LIFETIME).unwrap();
+        let roots = tls::build_root_store(&authority.get_trust_anchors()).unwrap();
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), tls::get_crypto_provider());
+        let verifier = verifier.build().unwrap();
+        let (key_pair, issuer) =
+            (authority.load_key_pair().unwrap(), authority.build_issuer().unwrap());
+        for host in ["one.ceview.internal", "example.com", "192.0.2.1", "2001:db8::1"] {
+            let leaf = CertificateParams::new([host.into()])
+                .unwrap()
+                .signed_by(&key_pair, &issuer)
+                .unwrap();
+            let result = verifier.verify_server_cert(
+                leaf.der(),
+                &[],
+                &host.try_into().unwrap(),
+                &[],
+                UnixTime::now(),
+            );
+            assert_eq!(result.is_ok(), host.ends_with(DOMAIN), "host={host} result={result:?}");
+        }
     }
 }

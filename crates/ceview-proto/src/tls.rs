@@ -124,7 +124,7 @@ pub fn build_client_config(
 }
 
 pub fn build_server_config(
-    certificate: Arc<ReplaceableCertificate>,
+    certificate: Arc<dyn ResolvesServerCert>,
     client_verifier: Arc<dyn ClientCertVerifier>,
     protocol: &str,
 ) -> ServerConfig {

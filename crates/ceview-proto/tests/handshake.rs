@@ -13,7 +13,7 @@ fn generate_authority() -> CertificateAuthority {
 }
 
 fn build_acceptor(authority: &CertificateAuthority) -> NodeAcceptor {
-    let certificate = authority.issue_certificate(LeafKeyAlgorithm::Ed25519, &[]).unwrap();
+    let certificate = authority.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap();
     NodeAcceptor::new(ReplaceableCertificate::new(certificate))
 }
 

@@ -155,7 +155,7 @@ fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
 
     // The mesh has its own version and sample.
     let (cluster, _) = split_snapshot(&sample).unwrap();
-    crate::credentials::Credentials::new(&cluster.authority, "one.example".into()).unwrap();
+    crate::credentials::Credentials::new(&cluster.authority).unwrap();
     assert_eq!(ClusterState { authority: expected.authority.clone(), ..cluster }, expected);
     for offset in 0..sample.len() {
         let mut damaged = sample.clone();

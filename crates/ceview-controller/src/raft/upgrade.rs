@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use ceview_rollout::{Action, FormatVersion};
+use ceview_rollout::{Action, FormatVersion, Refusal};
 
 use super::messages::{Request, Response, STATUS_TIMEOUT};
 use super::replica::{Raft, Replica};
@@ -24,6 +24,15 @@ impl Replica {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Release 0.1.0 issues its API certificate for a name that a new root does not permit.
+    pub(super) fn check_authority_can_rotate(&self) -> Result<(), Refusal> {
+        if self.get_format_version() == FormatVersion::LATEST {
+            return Ok(());
+        }
+        Err(Refusal::conflict("the authority cannot be rotated until every controller is upgraded")
+            .with_help("upgrade or remove the controllers that `ceview controller status` names"))
     }
 
     pub(super) async fn get_upgrade_warning(&self) -> Option<String> {

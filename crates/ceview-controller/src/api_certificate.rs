@@ -1,0 +1,82 @@
+//! Serves the API with a certificate that the operator supplies, and follows its renewals.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ceview_proto::tls::{self, ReplaceableCertificate};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(10);
+
+/// PEM files. The chain starts with the leaf certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+impl CertificateFiles {
+    fn load_certificate(&self) -> Result<CertifiedKey> {
+        let Self { chain: chain_path, key: key_path } = self;
+        let chain: Vec<_> =
+            CertificateDer::pem_file_iter(chain_path)
+                .and_then(Iterator::collect)
+                .with_context(|| format!("cannot read api_certificate.chain={chain_path:?}"))?;
+        ensure!(!chain.is_empty(), "api_certificate.chain={chain_path:?} has no PEM certificate");
+        let key = PrivateKeyDer::from_pem_file(key_path).with_context(|| {
+            format!("cannot read an unencrypted PEM key from api_certificate.key={key_path:?}")
+        })?;
+        CertifiedKey::from_der(chain, key, &tls::get_crypto_provider()).with_context(|| {
+            format!("cannot use api_certificate.key={key_path:?} with chain={chain_path:?}")
+        })
+    }
+}
+
+/// Clients that verify the cluster's authority ask for [`tls::CONTROLLER_NAME`], and get `issued`.
+/// All others get `supplied`.
+#[derive(Debug)]
+pub struct ApiCertificates {
+    issued: Arc<ReplaceableCertificate>,
+    supplied: Arc<ReplaceableCertificate>,
+}
+
+impl ApiCertificates {
+    pub fn load_and_watch(
+        issued: Arc<ReplaceableCertificate>,
+        files: CertificateFiles,
+    ) -> Result<Arc<Self>> {
+        let supplied = ReplaceableCertificate::new(files.load_certificate()?);
+        let target = Arc::downgrade(&supplied);
+        std::thread::Builder::new()
+            .name("certificate".into())
+            .spawn(move || reload_periodically(&files, &target))?;
+        Ok(Arc::new(Self { issued, supplied }))
+    }
+}
+
+fn reload_periodically(files: &CertificateFiles, target: &Weak<ReplaceableCertificate>) {
+    loop {
+        std::thread::sleep(RELOAD_INTERVAL);
+        let Some(target) = target.upgrade() else { return };
+        match files.load_certificate() {
+            Ok(certificate) => target.replace(certificate),
+            Err(error) => tracing::warn!("the API keeps its previous certificate: {error:#}"),
+        }
+    }
+}
+
+impl ResolvesServerCert for ApiCertificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        match hello.server_name() {
+            Some(tls::CONTROLLER_NAME) => self.issued.resolve(hello),
+            _ => self.supplied.resolve(hello),
+        }
+    }
+}
