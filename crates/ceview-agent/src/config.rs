@@ -1,6 +1,6 @@
 //! The settings of one node.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use smol_str::SmolStr;
@@ -14,7 +14,8 @@ pub struct NodeConfig {
     pub name: SmolStr,
     /// The enrollment token as `ceview token create` prints it. Needed until the node is enrolled.
     pub token: Option<Arc<str>>,
-    /// The tunnel's UDP address. Port 0 reuses the port of the previous run if it is free.
+    /// The tunnel's UDP address; `[::]` has both families.
+    /// Port 0 reuses the port of the previous run if it is free.
     pub listen: SocketAddr,
     /// The endpoints to publish instead of the bound address.
     pub advertise: Vec<SocketAddr>,
@@ -33,7 +34,7 @@ impl NodeConfig {
         Self {
             name: name.into(),
             token,
-            listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            listen: (Ipv6Addr::UNSPECIFIED, 0).into(),
             advertise: Vec::new(),
             control_source: None,
             is_metered: false,

@@ -1,8 +1,10 @@
-//! The sockets and tasks behind a node's control connection. [`ceview_node::Node`] decides.
+//! The sockets and tasks behind a node's connections to controllers.
+//! [`ceview_node::Node`] decides.
 
 mod connection;
 mod dial;
 mod discovery;
+mod relay_streams;
 
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
@@ -13,11 +15,13 @@ use std::time::Duration;
 use ceview_model::control::{ClusterInfo, ControllerMessage, NodeMessage};
 use ceview_node::{DialFailure, Node, Now};
 use ceview_proto::HandshakeError;
+use ceview_tunnel::StreamCommand;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
-pub use self::dial::Dialer;
-use self::dial::{DialError, DialRequest, Dialed};
+pub use self::dial::{DialError, Dialer, RelayDialer};
+use self::dial::{DialRequest, Dialed};
+use self::relay_streams::RelayStreams;
 use crate::platform::Platform;
 use crate::{ControlCounters, NodeConfig};
 
@@ -37,6 +41,8 @@ pub struct ControlSockets {
     source: Option<IpAddr>,
     platform: Arc<dyn Platform>,
     connection: Option<Box<Connection>>,
+    /// Allocated by the first frame that goes over TLS.
+    relay_streams: Option<Box<RelayStreams>>,
     dial: Task,
     lookup: Task,
     measurement: Task,
@@ -51,6 +57,7 @@ impl ControlSockets {
             source: config.control_source,
             platform: config.platform.clone(),
             connection: None,
+            relay_streams: None,
             dial: None,
             lookup: None,
             measurement: None,
@@ -117,6 +124,35 @@ impl ControlSockets {
                 Err(error) => ControlEvent::DialFailed(classify_error(&error), error.to_string()),
             }
         });
+    }
+
+    pub fn create_relay_dialer(&self, cluster: &Arc<ClusterInfo>) -> RelayDialer {
+        let (dialer, platform) = (self.dialer.clone(), self.platform.clone());
+        RelayDialer { dialer, platform, cluster: cluster.clone(), source: self.source }
+    }
+
+    /// Returns the number of dropped frames. `context` is the one for [`Self::poll_relay_frame`].
+    pub fn run_stream_commands<'a>(
+        &mut self,
+        context: &Context<'_>,
+        cluster: &Arc<ClusterInfo>,
+        commands: impl Iterator<Item = StreamCommand<'a>>,
+    ) -> usize {
+        let mut commands = commands.peekable();
+        if commands.peek().is_none() {
+            return 0;
+        }
+        let dialer = self.create_relay_dialer(cluster);
+        let streams = self.relay_streams.get_or_insert_with(|| {
+            context.waker().wake_by_ref();
+            Box::default()
+        });
+        commands.filter(|&command| !streams.run_command(command, &dialer)).count()
+    }
+
+    /// Returns a frame and the relay that sent it over TLS.
+    pub fn poll_relay_frame(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.relay_streams.as_mut().map_or(Poll::Pending, |streams| streams.poll_frame(context))
     }
 
     pub fn cancel_dial(&mut self) {

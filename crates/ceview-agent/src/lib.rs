@@ -36,4 +36,4 @@ pub use host::{DiskImage, Host};
 pub use packet_port::{PacketBatch, PacketPort, PacketSender, PortEvent, SendError};
 pub use process::{AgentOptions, run_agent};
 pub use routes::watch_routes;
-pub use status::{ControlCounters, PeerReport, StatusReport};
+pub use status::{ControlCounters, PeerReport, RelayReport, StatusReport};

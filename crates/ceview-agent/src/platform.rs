@@ -84,6 +84,9 @@ impl Platform for OperatingSystem {
         Box::pin(async move {
             let socket = ceview_proto::create_tcp_socket(remote)?;
             socket.set_nodelay(true)?;
+            ceview_proto::configure_node_socket(&socket)?;
+            socket2::SockRef::from(&socket)
+                .set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
             if let Some(source) = source {
                 // Defers the choice of a port to `connect`, where it is unique only per destination.
                 setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;

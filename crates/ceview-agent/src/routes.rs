@@ -48,6 +48,22 @@ pub(crate) fn find_source_address(remote: SocketAddr) -> io::Result<IpAddr> {
     Ok(socket.local_addr()?.ip())
 }
 
+/// Returns the machine's address in one family: the source of the route to one of `controllers`, or
+/// else of the default route, which a documentation address stands for. It sends nothing.
+pub(crate) fn find_family_source(
+    is_ipv4: bool,
+    controllers: impl Iterator<Item = SocketAddr>,
+) -> Option<IpAddr> {
+    let default_routes =
+        [([192, 0, 2, 1], 1).into(), ([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 1).into()];
+    let is_routable = |source: &IpAddr| match source {
+        IpAddr::V4(source) => !source.is_loopback() && !source.is_link_local(),
+        IpAddr::V6(source) => !source.is_loopback() && !source.is_unicast_link_local(),
+    };
+    let remotes = controllers.chain(default_routes).filter(|remote| remote.is_ipv4() == is_ipv4);
+    remotes.filter_map(|remote| find_source_address(remote).ok()).find(is_routable)
+}
+
 /// Binds a UDP socket of the family of `remote` to a free port.
 pub(crate) fn bind_unspecified(remote: SocketAddr) -> io::Result<UdpSocket> {
     match remote {

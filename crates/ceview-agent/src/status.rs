@@ -26,7 +26,14 @@ pub struct StatusReport {
     pub controller: Option<SocketAddr>,
     /// The last failure of the control connection or the disk, while it lasts.
     pub error: Option<String>,
+    /// Why the node cannot reach its peers.
+    pub network_error: Option<SmolStr>,
     pub listen: SocketAddr,
+    /// The local and public addresses that peers try.
+    #[serde(default)]
+    pub endpoints: Vec<SocketAddr>,
+    /// `None` while the relay of the node's controller has not answered.
+    pub relay: Option<RelayReport>,
     pub rule_count: usize,
     pub peers: Vec<PeerReport>,
     /// Peers with a confirmed WireGuard session.
@@ -34,6 +41,13 @@ pub struct StatusReport {
     /// Dropped packets by reason.
     pub drops: BTreeMap<String, u64>,
     pub control: ControlCounters,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "protocol", content = "address")]
+pub enum RelayReport {
+    Udp(SocketAddr),
+    Tls(SocketAddr),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,9 +1,10 @@
 //! The tunnel's UDP socket, with batched receives and segmentation offload.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::task::{Context, Poll, ready};
 
+use ceview_proto::{bind_udp_socket, to_canonical_address, to_socket_family};
 use ceview_tunnel::Transmit;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use tokio::io::Interest;
@@ -57,7 +58,7 @@ impl ReceiveBuffer {
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
         let messages = self.messages[..self.message_count].iter();
         messages.zip(self.bytes.chunks(MESSAGE_CAPACITY)).flat_map(|(message, bytes)| {
-            let source = SocketAddr::new(message.addr.ip().to_canonical(), message.addr.port());
+            let source = to_canonical_address(message.addr);
             bytes[..message.len].chunks(message.stride.max(1)).map(move |bytes| (source, bytes))
         })
     }
@@ -75,8 +76,8 @@ impl TunnelSocket {
     pub fn bind(address: SocketAddr, previous_port: u16) -> io::Result<Self> {
         let previous_address = SocketAddr::new(address.ip(), previous_port);
         let socket = match address.port() {
-            0 => UdpSocket::bind(previous_address).or_else(|_| UdpSocket::bind(address)),
-            _ => UdpSocket::bind(address),
+            0 => bind_udp_socket(previous_address).or_else(|_| bind_udp_socket(address)),
+            _ => bind_udp_socket(address),
         }?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
@@ -119,10 +120,8 @@ impl DatagramSocket for TunnelSocket {
     }
 
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
-        let Transmit { mut destination, contents, segment_size } = transmit;
-        if let (true, IpAddr::V4(address)) = (self.local_address.is_ipv6(), destination.ip()) {
-            destination.set_ip(address.to_ipv6_mapped().into());
-        }
+        let Transmit { destination, contents, segment_size } = transmit;
+        let destination = to_socket_family(destination, self.local_address);
         let send_chunk = |contents: &[u8]| {
             let segment_size = Some(segment_size);
             let transmit = quinn_udp::Transmit {

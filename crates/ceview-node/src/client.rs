@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{Endpoints, Generation, Head, NodeId, NodeView, UpdateError};
+use ceview_tunnel::relay::NetworkFault;
 use smol_str::SmolStr;
 
 pub use self::inbound::{ClientError, ClientEvent};
@@ -94,6 +95,7 @@ pub struct ControlClient {
     last_edit: Generation,
     /// Why the last update or snapshot was refused, until one is applied.
     apply_error: Option<SmolStr>,
+    network_fault: Option<NetworkFault>,
     listen_port: u16,
     has_listeners: bool,
     is_shutting_down: bool,
@@ -127,6 +129,7 @@ impl ControlClient {
             endpoints: None,
             last_edit: Generation(0),
             apply_error: None,
+            network_fault: None,
             listen_port: stored.header.listen_port,
             has_listeners: true,
             is_shutting_down: false,
@@ -150,6 +153,20 @@ impl ControlClient {
     /// Returns the key pairs that are on disk, and therefore usable.
     pub fn keys(&self) -> &[KeyPair] {
         self.key_ring.get_persisted()
+    }
+
+    pub(crate) fn set_network_fault(&mut self, fault: Option<NetworkFault>) {
+        self.network_fault = fault;
+    }
+
+    /// Returns why the node cannot reach its peers (R29).
+    pub fn get_network_error(&self) -> Option<SmolStr> {
+        crate::underlay::describe_fault(self.network_fault?, self.view()?)
+    }
+
+    /// Returns what the node publishes for its socket.
+    pub fn get_endpoints(&self) -> Option<&Endpoints> {
+        self.endpoints.as_deref()
     }
 
     /// Returns why the node cannot persist or apply generations.

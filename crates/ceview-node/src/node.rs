@@ -3,7 +3,7 @@
 mod control;
 
 use std::collections::HashMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
@@ -57,6 +57,7 @@ pub struct Node {
     idle_timeout: Option<Duration>,
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
+    second_address: Option<IpAddr>,
     saves_timestamp_at: Option<Instant>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
@@ -83,6 +84,7 @@ impl Node {
             is_forwarding: false,
             idle_timeout: None,
             controller_addresses: Vec::new(),
+            second_address: None,
             saves_timestamp_at: None,
             peers_by_name: None,
         };
@@ -135,6 +137,19 @@ impl Node {
         }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_datagram(context, source, bytes)
+        });
+    }
+
+    /// See [`DataPlane::handle_stream_frame`].
+    pub fn handle_stream_frame(
+        &mut self,
+        relay: SocketAddr,
+        bytes: &[u8],
+        now: Now,
+        output: &mut Output,
+    ) {
+        self.run_data_plane(now, output, |plane, context| {
+            plane.handle_stream_frame(context, relay, bytes)
         });
     }
 
@@ -233,6 +248,8 @@ impl Node {
             });
         }
         self.update_forwarding(now, output);
+        self.client
+            .set_network_fault(self.data_plane.as_ref().and_then(DataPlane::get_network_fault));
         for event in output.events.extract_if(.., |event| is_for_client(event)) {
             match event {
                 Event::PeeringNeeded(address) => {

@@ -8,6 +8,7 @@ mod file_lock;
 mod frame;
 mod identity;
 mod node_tls;
+mod relay_tls;
 mod secret_file;
 mod socket;
 pub mod tls;
@@ -22,10 +23,14 @@ pub use node_tls::{
     MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
     NodeSideStream,
 };
+pub use relay_tls::{
+    FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, create_frame_queue,
+    is_relay_connection,
+};
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{
-    StreamStatistics, bind_tcp_listener, create_tcp_socket, get_open_file_limit,
-    raise_open_file_limit,
+    StreamStatistics, bind_tcp_listener, bind_udp_socket, configure_node_socket, create_tcp_socket,
+    get_open_file_limit, raise_open_file_limit, to_canonical_address, to_socket_family,
 };
 pub use tls::HandshakeError;
 pub use token::{EnrollmentToken, TokenError};

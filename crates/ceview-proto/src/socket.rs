@@ -1,12 +1,16 @@
-//! TCP sockets, and the limit on how many a process can have.
+//! Sockets in both address families, and the limit on how many a process can have.
 
 use std::io;
-use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Fits an MTU of 1,280 over IPv6, so that a connection needs no ICMP error to cross such a path.
+const MAX_SEGMENT_SIZE: u32 = 1220;
 
 /// The kernel's counters of one connection.
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +61,53 @@ pub fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 
 /// Listens on the current runtime. The kernel lowers `backlog` to `net.core.somaxconn`.
 pub fn bind_tcp_listener(address: SocketAddr, backlog: u32) -> io::Result<TcpListener> {
-    let socket = create_tcp_socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(backlog)
+    let socket = bind_socket(address, Type::STREAM)?;
+    socket.listen(backlog as i32)?;
+    TcpListener::from_std(socket.into())
+}
+
+/// Binds a non-blocking UDP socket.
+pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    bind_socket(address, Type::DGRAM).map(Into::into)
+}
+
+/// `[::]` stands for both families, whatever `net.ipv6.bindv6only` says, and for `0.0.0.0` on a
+/// kernel without IPv6.
+fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
+    let is_dual_stack = address.ip() == Ipv6Addr::UNSPECIFIED;
+    let socket = match Socket::new(Domain::for_address(address), socket_type.nonblocking(), None) {
+        Err(error) if is_dual_stack && error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+            return bind_socket((Ipv4Addr::UNSPECIFIED, address.port()).into(), socket_type);
+        }
+        result => result?,
+    };
+    if is_dual_stack {
+        socket.set_only_v6(false)?;
+    }
+    if socket_type == Type::STREAM {
+        socket.set_reuse_address(true)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+/// Prepares a TCP socket between a node and a controller, before it connects or accepts.
+pub fn configure_node_socket(socket: &impl AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_mss(MAX_SEGMENT_SIZE)
+}
+
+/// Converts the IPv4-mapped address that a dual-stack socket reports to IPv4.
+pub fn to_canonical_address(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+/// Returns the form of `destination` that a socket bound to `local` accepts.
+pub fn to_socket_family(mut destination: SocketAddr, local: SocketAddr) -> SocketAddr {
+    if let (true, IpAddr::V4(ip)) = (local.is_ipv6(), destination.ip()) {
+        destination.set_ip(ip.to_ipv6_mapped().into());
+    }
+    destination
 }
 
 /// Returns the limit on open files that is in force, or 2^24 if it is higher.

@@ -9,7 +9,7 @@ use super::{NodeTask, TurnContext};
 use crate::AgentError;
 use crate::control::ControlEvent;
 use crate::hooks::NodeEvent;
-use crate::routes::find_source_address;
+use crate::routes::{find_family_source, find_source_address};
 use crate::wakers::Source;
 
 const MAX_EVENTS_PER_TURN: usize = 64;
@@ -82,6 +82,17 @@ impl NodeTask {
         if !is_unchanged {
             self.node.handle_address_change(turn.now, turn.output);
         }
+        self.update_second_address(turn);
+    }
+
+    /// Finds the machine's address in the family that the control connection does not use.
+    fn update_second_address(&mut self, turn: &mut TurnContext<'_>) {
+        let is_wildcard = self.socket.local_address().ip().is_unspecified();
+        let Some(connection) = self.node.get_connection().filter(|_| is_wildcard) else { return };
+        let address = (!connection.local.ip().is_loopback()).then(|| {
+            find_family_source(connection.local.is_ipv6(), self.node.iter_controller_addresses())
+        });
+        self.node.set_second_address(address.flatten(), turn.now, turn.output);
     }
 
     fn handle_control_event(&mut self, event: ControlEvent, turn: &mut TurnContext<'_>) {
@@ -97,13 +108,15 @@ impl NodeTask {
             ControlEvent::Disconnected(cause) => self.node.handle_disconnect(&cause, now),
             ControlEvent::Dialed(dialed) => {
                 self.control.open_connection(*dialed, &mut self.node, now);
+                self.update_second_address(turn);
                 self.mark_disconnected();
             }
             ControlEvent::DialFailed(failure, cause) => {
                 self.node.handle_dial_failure(failure, &cause, now)
             }
             ControlEvent::Resolved(addresses) => {
-                self.node.handle_resolved_controllers(addresses, now, turn.output)
+                self.node.handle_resolved_controllers(addresses, now, turn.output);
+                self.update_second_address(turn);
             }
             ControlEvent::Measured(round_trips) => self.node.handle_round_trips(round_trips, now),
         }

@@ -1,5 +1,7 @@
 //! The packet path between the UDP socket, the data plane and the applications.
 
+use std::task::Poll;
+
 use ceview_tunnel::Event;
 use tokio::sync::mpsc::error::TrySendError;
 
@@ -24,6 +26,7 @@ pub(super) struct DriverDrops {
 
 impl NodeTask {
     pub(super) fn poll_socket(&mut self, turn: &mut TurnContext<'_>, buffer: &mut ReceiveBuffer) {
+        self.poll_relay_streams(turn);
         let mut datagram_count = 0;
         while datagram_count < MAX_DATAGRAMS_PER_TURN {
             let context = &mut self.wakers.get_context(Source::Socket);
@@ -38,6 +41,17 @@ impl NodeTask {
                 return;
             }
             self.flush_output(turn);
+        }
+        self.wakers.mark_ready(Source::Socket);
+    }
+
+    fn poll_relay_streams(&mut self, turn: &mut TurnContext<'_>) {
+        for _ in 0..MAX_DATAGRAMS_PER_TURN {
+            let context = &mut self.wakers.get_context(Source::Socket);
+            let Poll::Ready((relay, frame)) = self.control.poll_relay_frame(context) else {
+                return;
+            };
+            self.node.handle_stream_frame(relay, &frame, turn.now, turn.output);
         }
         self.wakers.mark_ready(Source::Socket);
     }
@@ -62,6 +76,11 @@ impl NodeTask {
             for transmit in turn.output.iter_transmits() {
                 self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
             }
+            let (context, cluster) =
+                (self.wakers.get_context(Source::Socket), self.node.client().cluster());
+            let commands = turn.output.iter_stream_commands();
+            self.drops.send_failed +=
+                self.control.run_stream_commands(&context, cluster, commands) as u64;
             // A refusal goes first, so that it explains the reset that follows it.
             for event in turn.output.events.drain(..) {
                 match event {

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use ceview_model::{NodeRecord, Peer};
 use ceview_node::Now;
+use ceview_tunnel::DataPlane;
+use ceview_tunnel::relay::Hop;
 
 use super::NodeTask;
-use crate::{PeerReport, StatusReport};
+use crate::{PeerReport, RelayReport, StatusReport};
 
 pub(super) const CUT_OFF_NOTICE: &str =
     "a peer says that this node was cut off; it resyncs when it reaches a controller";
@@ -36,7 +38,13 @@ impl NodeTask {
                 .filter(|_| self.is_connected)
                 .map(|connection| connection.remote),
             error: self.describe_errors(),
+            network_error: client.get_network_error(),
             listen: self.socket.local_address(),
+            endpoints: client.get_endpoints().map(|it| it.direct.clone()).unwrap_or_default(),
+            relay: self.node.data_plane().and_then(DataPlane::get_relay_hop).map(|hop| match hop {
+                Hop::Udp(address) => RelayReport::Udp(address),
+                Hop::Tls(address) => RelayReport::Tls(address),
+            }),
             rule_count: view.map_or(0, |view| view.rules.as_slice().len()),
             tunnel_count: peers.iter().filter(|peer| peer.has_session).count(),
             peers,

@@ -125,7 +125,10 @@ impl ControlClient {
 
     fn poll_status(&self, sent: &mut Sent, now: Millis) -> Option<NodeMessage> {
         let is_forwarding = self.check_forwarding(now).is_ok();
-        let status = NodeStatus { is_forwarding, error: self.get_error().cloned() };
+        let status = NodeStatus {
+            is_forwarding,
+            error: self.get_error().cloned().or_else(|| self.get_network_error()),
+        };
         if sent.status.as_ref() == Some(&status) {
             return None;
         }

@@ -1,6 +1,6 @@
 //! The inputs and outputs of a node's control connection.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,6 +97,7 @@ impl Node {
         if self.client.is_established() && !was_established {
             self.repeat_reports(now);
         }
+        self.run_unchecked(now, output, DataPlane::record_controller_message);
         self.reconcile(now, output);
         if self.client.needs_reconnect() {
             self.handle_disconnect("this node has to resync", now);
@@ -146,6 +147,19 @@ impl Node {
         }
     }
 
+    pub fn iter_controller_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.controller_addresses.iter().flatten().copied()
+    }
+
+    /// Sets the machine's address in the family that the control connection does not use.
+    pub fn set_second_address(&mut self, address: Option<IpAddr>, now: Now, output: &mut Output) {
+        if std::mem::replace(&mut self.second_address, address) != address
+            && self.client.is_established()
+        {
+            self.update_underlay(now, output);
+        }
+    }
+
     /// Answers [`LinkAction::MeasureRoundTrips`] with the controllers that accepted a connection.
     pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Now) {
         self.link.handle_round_trips(round_trips, now.instant);
@@ -162,7 +176,11 @@ impl Node {
     fn update_underlay(&mut self, now: Now, output: &mut Output) {
         let Some(connection) = self.link.get_connection() else { return };
         let underlay = Underlay {
-            local_addresses: select_local_addresses(&self.link.config, connection),
+            local_addresses: select_local_addresses(
+                &self.link.config,
+                connection,
+                self.second_address,
+            ),
             controller: connection.remote,
             relays: self.controller_addresses.clone(),
             is_metered: self.link.config.is_metered,

@@ -23,8 +23,8 @@ pub struct Arguments {
     /// The node's name in the mesh
     #[arg(long)]
     name: String,
-    /// The tunnel's UDP address; port 0 reuses the last port if it is free
-    #[arg(long, default_value = "0.0.0.0:0", value_name = "ADDR")]
+    /// The tunnel's UDP address; [::] is IPv4 and IPv6, and port 0 reuses the last port if it is free
+    #[arg(long, default_value = "[::]:0", value_name = "ADDR")]
     #[arg(value_parser = ceview_agent::apps::parse_listen_address)]
     listen: SocketAddr,
     /// An address at which peers reach --listen, such as a forwarded port; repeatable

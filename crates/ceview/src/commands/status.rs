@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use ceview_agent::local::{Request, send_request};
-use ceview_agent::{PeerReport, StatusReport};
+use ceview_agent::{PeerReport, RelayReport, StatusReport};
 
 use crate::operator::format::{
     format_count, format_fields, format_list, format_ms, format_omitted, format_quantity,
@@ -60,10 +60,16 @@ fn format_report(report: &StatusReport) -> String {
         format_count(report.control.count_metered_bytes()),
         format_quantity(report.control.connection_count, "connection")
     );
+    let relay = match report.relay {
+        Some(RelayReport::Udp(address)) => format!("{address} over UDP"),
+        Some(RelayReport::Tls(address)) => format!("{address} over TLS"),
+        None => "none".into(),
+    };
     let fields = format_fields([
         ("name", Some(report.name.to_string())),
         ("state", Some(format_state(report))),
         ("error", report.error.clone()),
+        ("failing", report.network_error.as_deref().map(String::from)),
         ("addresses", Some(format_list(&report.addresses))),
         ("tags", Some(format_list(&report.tags))),
         ("public keys", Some(format_list(&report.public_keys))),
@@ -72,6 +78,8 @@ fn format_report(report: &StatusReport) -> String {
         ("controller", Some(report.controller.map_or("none".into(), |it| it.to_string()))),
         ("control traffic", Some(traffic)),
         ("listen", Some(report.listen.to_string())),
+        ("endpoints", Some(format_list(&report.endpoints))),
+        ("relay", Some(relay)),
         ("rules", Some(report.rule_count.to_string())),
         ("peers", Some(format!("{} ({} with a session)", report.peers.len(), report.tunnel_count))),
         ("drops", Some(format_list(drops))),

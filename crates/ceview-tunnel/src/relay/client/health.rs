@@ -26,7 +26,7 @@ const FAILURE_LIFETIME: Duration = Duration::from_secs(3600);
 /// Bounds the presence queries of a hub.
 const MAX_SILENT_PEER_COUNT: usize = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum NetworkFault {
     /// The home relay answers neither over UDP nor over TLS, and no tunnel works.
     RelayUnreachable(SocketAddr),

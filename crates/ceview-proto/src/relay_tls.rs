@@ -1,0 +1,205 @@
+//! The TLS connection that carries relay frames for a node without UDP.
+//!
+//! It goes to the same port as the control connection, and only its ALPN name differs. The
+//! controller first sends its clock, as 64 bits of milliseconds since the Unix epoch. Then each end
+//! sends frames with a 16-bit length. The node presents no certificate: its frames authenticate it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use rustls::server::{Acceptor, WebPkiClientVerifier};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::HandshakeError;
+use crate::tls::{self, ReplaceableCertificate};
+
+const RELAY_PROTOCOL: &str = "ceview-relay/1";
+
+/// Holds a full-size packet with its WireGuard and relay headers.
+const MAX_FRAME_SIZE: usize = 2048;
+/// The `TCP_NOTSENT_LOWAT` of a relay connection, and the size of a write. Frames that the kernel or
+/// the TLS library holds can no longer be dropped for their age.
+pub const MAX_UNSENT_BYTES: u32 = 8 << 10;
+
+/// A frame that has waited this long is dropped, so that the flows inside a slow connection see loss.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+const MAX_QUEUE_LENGTH: usize = 512;
+/// Each queue may hold this many frames. Further ones count against [`SHARED_CAPACITY`].
+const RESERVED_QUEUE_LENGTH: usize = 16;
+/// Bounds the frames that all stalled connections of a process hold.
+static SHARED_CAPACITY: Semaphore = Semaphore::const_new(16_384);
+
+const PEEK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Waits for the TLS ClientHello, without consuming it, and returns whether it asks for the relay.
+/// The caller applies a timeout.
+pub async fn is_relay_connection(socket: &TcpStream) -> io::Result<bool> {
+    let mut buffer = vec![0; 2048];
+    loop {
+        let length = socket.peek(&mut buffer).await?;
+        match offers_relay_protocol(&buffer[..length]) {
+            None if length > 0 && length < buffer.len() => {
+                tokio::time::sleep(PEEK_RETRY_INTERVAL).await;
+            }
+            is_offered => return Ok(is_offered == Some(true)),
+        }
+    }
+}
+
+/// Returns `None` if `bytes` are only the start of a ClientHello.
+fn offers_relay_protocol(mut bytes: &[u8]) -> Option<bool> {
+    let mut acceptor = Acceptor::default();
+    acceptor.read_tls(&mut bytes).ok()?;
+    let Ok(accepted) = acceptor.accept() else { return Some(false) };
+    let is_relay = |name| name == RELAY_PROTOCOL.as_bytes();
+    Some(accepted?.client_hello().alpn().is_some_and(|mut names| names.any(is_relay)))
+}
+
+pub struct RelayStream<S>(Box<TlsStream<S>>);
+
+/// Runs the controller's side of the handshake. Clones share the configuration.
+#[derive(Clone)]
+pub struct RelayAcceptor(TlsAcceptor);
+
+impl RelayAcceptor {
+    pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
+        let verifier = WebPkiClientVerifier::no_client_auth();
+        Self(Arc::new(tls::build_server_config(certificate, verifier, RELAY_PROTOCOL)).into())
+    }
+
+    /// The caller applies a timeout.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<RelayStream<TcpStream>> {
+        let mut stream = Box::new(TlsStream::from(self.0.accept(socket).await?));
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        stream.write_u64(unix_time.as_millis() as u64).await?;
+        stream.flush().await?;
+        Ok(RelayStream(stream))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
+    /// Runs the node's side of the handshake, and also returns the controller's time since the Unix
+    /// epoch. The caller applies a timeout.
+    pub async fn connect(
+        io: S,
+        trust_anchors: &[Vec<u8>],
+    ) -> Result<(Self, Duration), HandshakeError> {
+        let config = tls::build_client_config(trust_anchors, RELAY_PROTOCOL)?;
+        let handshake =
+            TlsConnector::from(Arc::new(config)).connect(tls::get_controller_name(), io);
+        let classify_error = |error| HandshakeError::from_io(error, RELAY_PROTOCOL);
+        let mut stream = Box::new(TlsStream::from(handshake.await.map_err(classify_error)?));
+        let unix_ms = stream.read_u64().await.map_err(classify_error)?;
+        Ok((Self(stream), Duration::from_millis(unix_ms)))
+    }
+
+    /// Sends the frames of `queue`, and passes received ones through `wrap_frame` to `inbound`.
+    /// Returns when the connection fails, or either channel is closed.
+    pub async fn exchange_frames<T>(
+        mut self,
+        queue: &mut FrameQueue,
+        inbound: &mpsc::Sender<T>,
+        wrap_frame: impl Fn(Vec<u8>) -> T,
+    ) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(&mut self.0);
+        let receive_frames = async {
+            loop {
+                let size = usize::from(reader.read_u16().await?);
+                if size > MAX_FRAME_SIZE {
+                    let message = format!("frame of size={size} exceeds max_size={MAX_FRAME_SIZE}");
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                }
+                let mut frame = vec![0; size];
+                reader.read_exact(&mut frame).await?;
+                if inbound.send(wrap_frame(frame)).await.is_err() {
+                    return Ok(());
+                }
+            }
+        };
+        let send_frames = async {
+            let connected_at = Instant::now();
+            while queue.wait_for_frame().await {
+                writer.write_all(&queue.take_batch(connected_at)).await?;
+                writer.flush().await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = receive_frames => result,
+            result = send_frames => result,
+        }
+    }
+}
+
+struct QueuedFrame {
+    bytes: Box<[u8]>,
+    queued_at: Instant,
+    _permit: Option<SemaphorePermit<'static>>,
+}
+
+/// Dropping it ends the connection.
+pub struct FrameSender(mpsc::Sender<QueuedFrame>);
+
+/// The frames that wait for one connection.
+pub struct FrameQueue {
+    first: Option<QueuedFrame>,
+    rest: mpsc::Receiver<QueuedFrame>,
+}
+
+pub fn create_frame_queue() -> (FrameSender, FrameQueue) {
+    let (sender, rest) = mpsc::channel(MAX_QUEUE_LENGTH);
+    (FrameSender(sender), FrameQueue { first: None, rest })
+}
+
+impl FrameSender {
+    /// Queues `frame` without waiting. Returns false if it was dropped.
+    pub fn send_frame(&self, frame: &[u8]) -> bool {
+        let needs_permit = MAX_QUEUE_LENGTH - self.0.capacity() >= RESERVED_QUEUE_LENGTH;
+        let Ok(_permit) = needs_permit.then(|| SHARED_CAPACITY.try_acquire()).transpose() else {
+            return false;
+        };
+        frame.len() <= MAX_FRAME_SIZE
+            && (self.0)
+                .try_send(QueuedFrame { bytes: frame.into(), queued_at: Instant::now(), _permit })
+                .is_ok()
+    }
+}
+
+impl FrameQueue {
+    /// Waits until the queue holds a frame. Returns false once the sender is dropped.
+    async fn wait_for_frame(&mut self) -> bool {
+        if self.first.is_none() {
+            self.first = self.rest.recv().await;
+        }
+        self.first.is_some()
+    }
+
+    /// Drops the frames that have waited for [`MAX_QUEUE_DELAY`].
+    fn remove_expired(&mut self) {
+        let mut frames = std::iter::from_fn(|| self.pop_frame());
+        self.first = frames.find(|frame| frame.queued_at.elapsed() < MAX_QUEUE_DELAY);
+    }
+
+    /// Encodes the next frames. The time before `connected_at` does not count as delay.
+    fn take_batch(&mut self, connected_at: Instant) -> Vec<u8> {
+        if connected_at.elapsed() >= MAX_QUEUE_DELAY {
+            self.remove_expired();
+        }
+        let mut batch = Vec::new();
+        while batch.len() < MAX_UNSENT_BYTES as usize
+            && let Some(frame) = self.pop_frame()
+        {
+            batch.extend((frame.bytes.len() as u16).to_be_bytes());
+            batch.extend_from_slice(&frame.bytes);
+        }
+        batch
+    }
+
+    fn pop_frame(&mut self) -> Option<QueuedFrame> {
+        self.first.take().or_else(|| self.rest.try_recv().ok())
+    }
+}
