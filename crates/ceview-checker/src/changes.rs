@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::report::{Findings, Promise};
+use crate::restore::Restore;
 use crate::{
     Action, ChangeId, ChangeKind, ChangeState, Event, History, NodeIndex, ObservedChange, Outcome,
     RequestId, Timestamp,
@@ -110,7 +111,7 @@ impl<'a> Changes<'a> {
             }
             if *is_full_list {
                 last_full_list = *read_started_at;
-                changes.check_full_list(*read_started_at, observed, findings);
+                changes.check_full_list(history, *read_started_at, observed, findings);
             }
         }
         if changes.saved.values().any(|change| change.saved_at > last_full_list) {
@@ -165,7 +166,8 @@ impl<'a> Changes<'a> {
                 _ => {}
             }
             let Some(id) = id else { continue };
-            let (generation, reads) = (None, Vec::new());
+            let (generation, reads) =
+                ((id == Restore::CHANGE_ID).then_some(Restore::GENERATION), Vec::new());
             let change = Change {
                 id,
                 request,
@@ -243,11 +245,18 @@ impl<'a> Changes<'a> {
         }
     }
 
-    fn check_full_list(&self, start: Timestamp, list: &[ObservedChange], findings: &mut Findings) {
+    fn check_full_list(
+        &self,
+        history: &History,
+        start: Timestamp,
+        list: &[ObservedChange],
+        findings: &mut Findings,
+    ) {
         let mut listed: Vec<_> = list.iter().map(|change| change.id).collect();
         listed.sort_unstable();
         for change in self.saved.values().filter(|change| change.saved_at < start) {
-            if listed.binary_search(&change.id).is_err() {
+            let is_hidden = history.restore.as_ref().is_some_and(|it| it.hides_change(change.id));
+            if listed.binary_search(&change.id).is_err() && !is_hidden {
                 findings
                     .add(Promise::P1, || format!("change={} was saved, and is lost", change.id));
             }

@@ -78,9 +78,12 @@ pub enum Event {
     Due { request: RequestId },
     /// The change of `request` may wait until an `ApproveRetire` or an `Abort`.
     NeedsApproval { request: RequestId },
-    /// A read of an `enforced` rule change has just returned this whole list of the sources and
-    /// destinations between which traffic that it removed can still pass (R9).
-    OpenFlows { change: ChangeId, pairs: Vec<[NodeIndex; 2]> },
+    /// A read of an `enforced` rule change has just returned the sources and
+    /// destinations between which traffic that it removed can still pass (R9), or `None` if they
+    /// exceed one page.
+    OpenFlows { change: ChangeId, pairs: Option<Vec<[NodeIndex; 2]>> },
+    /// Every controller is down, and a backup is about to replace them. At most one in a history.
+    Restored { last_kept_change: ChangeId },
 }
 
 /// The settings that bound how long a change can take.
@@ -306,7 +309,7 @@ pub enum ChangeState {
 pub enum FaultKind {
     /// The nodes are crashed or stopped.
     NodeDown,
-    /// The nodes keep their state, but are paused or lose all their traffic.
+    /// The nodes run, but all their traffic is lost.
     NodeOffline,
     /// The nodes cannot reach the controllers, in one direction or both. Their tunnels work.
     ControlPartition,
@@ -322,6 +325,10 @@ pub enum FaultKind {
     ControllerMinority,
     /// No majority of the controllers works.
     ControllerMajority,
+    /// The nodes' process is suspended. Datagrams wait in their sockets.
+    NodePaused,
+    /// A copy of each node's disk runs as well, and the API may report the generation of the copy.
+    NodeCloned,
 }
 
 impl Event {

@@ -50,14 +50,19 @@ impl Fault {
         use FaultKind::*;
         matches!(
             self.kind,
-            NodeDown | NodeOffline | ControlPartition | DiskFailure | ControllerMajority
+            NodeDown
+                | NodePaused
+                | NodeOffline
+                | ControlPartition
+                | DiskFailure
+                | ControllerMajority
         )
     }
 
     /// Returns whether the fault stops packets between two nodes, at least one of them affected.
     pub fn blocks_tunnel(&self, ends: [NodeIndex; 2]) -> bool {
         match self.kind {
-            FaultKind::NodeDown | FaultKind::NodeOffline => true,
+            FaultKind::NodeDown | FaultKind::NodePaused | FaultKind::NodeOffline => true,
             FaultKind::TunnelPartition => {
                 ends.iter().any(|end| self.nodes.binary_search(end).is_err())
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::faults::Fault;
 use crate::node::NodeHistory;
+use crate::restore::Restore;
 use crate::{
     Event, FlowDeclaration, HistoryReader, MeshTiming, NodeIndex, RunDeclaration, Timestamp,
 };
@@ -71,6 +72,7 @@ pub struct History {
     pub(crate) nodes: Vec<NodeHistory>,
     pub(crate) flows: Vec<FlowHistory>,
     pub(crate) faults: Vec<Fault>,
+    pub(crate) restore: Option<Restore>,
     /// Each time at which a node enforced a newer generation than all nodes before it.
     newest_generations: Vec<(Timestamp, u64)>,
     /// The events that belong to no single node or flow.
@@ -268,6 +270,7 @@ impl Builder {
     fn finish(mut self, clock_error: Duration) -> Result<History, String> {
         self.validate_indexes()?;
         self.events.sort_by_key(|(time, _)| *time);
+        let restore = Restore::renumber_history(&mut self.events, &mut self.nodes);
         self.nodes.iter_mut().for_each(NodeHistory::build_indexes);
         for flow in &mut self.flows {
             flow.sends.sort();
@@ -299,6 +302,7 @@ impl Builder {
             draining: find_time(Event::Draining)?,
             faults: Fault::collect(&self.events, &mut self.nodes),
             newest_generations: list_newest_generations(&self.nodes),
+            restore,
             nodes: self.nodes,
             flows: self.flows,
             events: self.events,

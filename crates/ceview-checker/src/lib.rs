@@ -16,6 +16,7 @@ mod node;
 mod policy;
 mod reference;
 mod report;
+mod restore;
 mod time;
 mod versions;
 

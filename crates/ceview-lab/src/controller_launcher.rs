@@ -10,6 +10,8 @@ use ipnet::Ipv4Net;
 use crate::network::Network;
 use crate::process::{Argv, build_argv, run_to_completion};
 
+const BACKUP_FILE_NAME: &str = "backup";
+
 pub struct ControllerLauncher {
     /// Holds one subdirectory for each controller.
     pub directory: PathBuf,
@@ -38,6 +40,24 @@ impl ControllerLauncher {
             .map(|index| self.network.get_controller_addresses(index).api.to_string())
             .collect();
         Ok(config)
+    }
+
+    /// Writes the backup that [`Self::restore_backup`] reads.
+    pub async fn write_backup(&self, config: &Config) -> Result<()> {
+        let scratch_directory = tempfile::tempdir_in(&self.directory)?;
+        let config_path = scratch_directory.path().join("operator.toml");
+        config.save(&config_path)?;
+        let mut argv = build_argv(["controller", "backup", "--config"])?;
+        argv.extend([config_path.into(), self.directory.join(BACKUP_FILE_NAME).into()]);
+        run_to_completion(&argv).await.map(drop)
+    }
+
+    /// Creates controller 0 from the backup. The operator's configuration stays valid.
+    pub async fn restore_backup(&self) -> Result<()> {
+        let source = self.directory.join(BACKUP_FILE_NAME).display().to_string();
+        self.run_setup_command("restore", 0, None, &[source, "--accept-loss".into()])
+            .await
+            .map(drop)
     }
 
     /// Adds `controller` to the running cluster, in place of the member `replaced_id` if given.

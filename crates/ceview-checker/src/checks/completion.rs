@@ -7,6 +7,7 @@ use super::Context;
 use crate::changes::Change;
 use crate::node::Credential;
 use crate::report::{Findings, Promise, to_millis};
+use crate::restore::Restore;
 use crate::{
     ChangeKind, ChangeReport, ChangeState, FaultKind, History, NodeIndex, Report, Timestamp,
 };
@@ -20,7 +21,7 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
     let mut check_change =
         |change: &Change, audience: &[NodeIndex], closed_pairs: &[[NodeIndex; 2]]| {
             check_stragglers(context, change, audience, findings);
-            if change.requested_at >= history.steady {
+            if change.requested_at >= history.steady && change.id != Restore::CHANGE_ID {
                 check_final_values(context, change, audience, findings);
                 let latencies = measure_audience(context, change, audience, findings);
                 let closed_at = find_closing_time(context, change, closed_pairs);

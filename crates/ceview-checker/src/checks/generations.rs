@@ -28,7 +28,11 @@ pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
             }
         }
         for &(time, generation, _) in &node.reports {
-            if !node.may_have_reached(generation, time + history.clock_error) {
+            let is_of_clone = || {
+                history.find_fault(index, FaultKind::NodeCloned, Timestamp::MIN, time).is_some()
+                    && !history.is_live(index, time, time)
+            };
+            if !node.may_have_reached(generation, time + history.clock_error) && !is_of_clone() {
                 let message =
                     format!("the API reported generation={generation} before it was enforced");
                 add_violation(Promise::P5, time, message);

@@ -9,8 +9,9 @@ use foldhash::HashSet;
 
 use super::Context;
 use crate::history::FlowHistory;
+use crate::reference::Verdicts;
 use crate::report::{Findings, Promise};
-use crate::{Action, ChangeState, Event, FlowDeclaration, NodeIndex, Report, Timestamp};
+use crate::{Action, ChangeState, Event, FaultKind, FlowDeclaration, NodeIndex, Report, Timestamp};
 
 /// How long a packet may take from the filter of its sender to the application, apart from the
 /// links' delay.
@@ -48,11 +49,31 @@ pub(super) fn check_isolation(context: &Context, findings: &mut Findings, report
             && let Ok(index) =
                 context.versions.rule_changes.binary_search_by_key(change, |it| it.id)
         {
-            open_flows.entry(index + 1).or_default().push((*time, pairs.iter().copied().collect()));
+            let list = pairs.as_ref().map(|pairs| (*time, pairs.iter().copied().collect()));
+            open_flows.entry(index + 1).or_default().extend(list);
         }
     }
+    check_lists_are_recorded(context, &open_flows, findings);
     for flow in &context.history.flows {
         check_flow(context, &open_flows, flow, findings, report);
+    }
+}
+
+/// Without the list of a change that stayed `enforced`, no delivery could contradict it.
+fn check_lists_are_recorded(context: &Context, open_flows: &OpenFlows, findings: &mut Findings) {
+    let history = context.history;
+    let is_version_1 = !history.events.iter().any(|entry| matches!(entry.1, Event::Timing(_)));
+    for (version, change) in (1..).zip(&context.versions.rule_changes).filter(|_| !is_version_1) {
+        let open_until = change.find_end().unwrap_or(history.draining);
+        if change
+            .find_time_of(ChangeState::Enforced)
+            .is_some_and(|time| time + MAX_READ_DELAY < open_until)
+            && !open_flows.contains_key(&version)
+        {
+            findings.add(Promise::Run, || {
+                format!("the open flows of change={} were never read", change.id)
+            });
+        }
     }
 }
 
@@ -73,10 +94,18 @@ fn check_flow(
     };
     report.forbidden_sent_count += record.sends.iter().filter(is_forbidden).count() as u64;
     for (is_reply, deliveries) in [false, true].into_iter().zip(&record.deliveries) {
+        let receiver_faults =
+            history.iter_faults(if is_reply { flow.source } else { flow.destination });
+        let pauses =
+            Vec::from_iter(receiver_faults.filter(|fault| fault.kind == FaultKind::NodePaused));
         for &delivery in deliveries {
-            // A packet that was queued or retransmitted for longer passed the filters later.
-            let from =
-                delivery.sent_at.max(delivery.delivered_at - max_transit) - history.clock_error;
+            // A packet that was queued or retransmitted for longer passed the filters later, unless
+            // it waited in the socket of a paused receiver.
+            let pause = pauses
+                .iter()
+                .find(|it| (it.start..it.end + MAX_READ_DELAY).contains(&delivery.delivered_at));
+            let arrived_at = pause.map_or(delivery.delivered_at, |pause| pause.start);
+            let from = delivery.sent_at.max(arrived_at - max_transit) - history.clock_error;
             let to = delivery.delivered_at + history.clock_error;
             let has_applied = |&(peer, generation): &(NodeIndex, u64)| {
                 history.get_node(peer).get_min_generation(from, to) >= generation
@@ -143,10 +172,10 @@ fn check_rules(
     let Context { history, versions, reference, .. } = context;
     let Passage { is_reply, from, received_from, to } = passage;
     let verdicts = &reference.verdicts[flow.flow as usize];
-    let allows_reply =
-        |range| is_reply && reference.reverse_verdicts[flow.flow as usize].allows_any(range);
-    let allows =
-        |range: RangeInclusive<usize>| verdicts.allows_any(range.clone()) || allows_reply(range);
+    let reverse_verdicts = &reference.reverse_verdicts[flow.flow as usize];
+    let allows = |range: RangeInclusive<usize>| {
+        verdicts.allows_any(range.clone()) || is_reply && reverse_verdicts.allows_any(range)
+    };
     // The old and the new rules of each open change, or else the current ones.
     let (oldest, newest) = versions.get_range(from, to).into_inner();
     // One acknowledged end completes a change (R8). That binds only an end that runs its filter.
@@ -183,15 +212,18 @@ fn check_rules(
             ));
         }
     }
-    if flow.is_hostile || allows(newest..=newest) || allows_reply(oldest..=newest) {
+    if flow.is_hostile || allows(newest..=newest) {
         return Ok(());
     }
     // The packet outlived a removal. One of the open changes that removed it has to name the pair.
-    let may_name_pair = |version: usize| {
-        let list = open_flows.get(&version).into_iter().flatten().rfind(|list| list.0 < from);
-        list.is_none_or(|list| list.1.contains(&[flow.source, flow.destination]))
+    let may_name_pair = |verdicts: &Verdicts, pair| {
+        (oldest + 1..=newest).filter(|&version| verdicts.is_closed_by(version)).any(|version| {
+            let list = open_flows.get(&version).into_iter().flatten().rfind(|list| list.0 < from);
+            list.is_none_or(|list| list.1.contains(&pair))
+        })
     };
-    match (oldest + 1..=newest).filter(|&version| verdicts.is_closed_by(version)).any(may_name_pair)
+    match may_name_pair(verdicts, [flow.source, flow.destination])
+        || is_reply && may_name_pair(reverse_verdicts, [flow.destination, flow.source])
     {
         true => Ok(()),
         false => {

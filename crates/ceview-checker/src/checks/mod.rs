@@ -16,6 +16,7 @@ use crate::addresses::AddressPlans;
 use crate::changes::{Change, Changes};
 use crate::reference::Reference;
 use crate::report::Findings;
+use crate::restore::Restore;
 use crate::versions::Versions;
 use crate::{Action, ChangeId, History, NodeIndex, Report};
 
@@ -52,7 +53,13 @@ impl Context<'_> {
             nodes.sort();
             (change.id, nodes)
         });
-        transitions.chain(rule_changes).collect()
+        let all_nodes = 0..self.history.nodes.len() as NodeIndex;
+        transitions
+            .chain(rule_changes)
+            .map(|(id, nodes)| {
+                (id, if id > Restore::CHANGE_ID { all_nodes.clone().collect() } else { nodes })
+            })
+            .collect()
     }
 }
 

@@ -9,6 +9,7 @@ use crate::changes::Change;
 use crate::faults::HEARTBEAT_TIMEOUT;
 use crate::node::Credential;
 use crate::report::{Findings, Promise};
+use crate::restore::Restore;
 use crate::{Action, ChangeKind, ChangeState, FaultKind, NodeIndex, Timestamp};
 
 /// A deadline that would cut off more nodes, and over half of the fleet, waits for the operator.
@@ -29,6 +30,14 @@ fn check_rule_progress(context: &Context, findings: &mut Findings) {
     // Until when an earlier change was open, and until when one was queued.
     let [mut held_until, mut queued_until] = [Timestamp::MIN; 2];
     for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
+        if change.id == Restore::CHANGE_ID {
+            // Nothing is complete while any node may still run the lost history (R21).
+            let nodes = 0..history.nodes.len() as NodeIndex;
+            held_until = nodes
+                .map(|node| find_release(context, node, change.saved_at))
+                .fold(change.saved_at, Timestamp::max);
+            continue;
+        }
         let queued_at = change.get_last_time_before(ChangeState::Running);
         if matches!(change.action, Action::ApplyPolicy { is_overlapping: true, .. })
             && queued_at > change.saved_at.max(queued_until)

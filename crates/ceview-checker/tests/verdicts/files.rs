@@ -35,10 +35,12 @@ fn create_version_2_sample() -> Fixture {
     let mut fixture = create_sample();
     let events = [
         Event::DatagramLost { node: GATEWAY, peer: Some(SERVER) },
+        Event::FaultStarted { fault: 1, kind: FaultKind::NodeCloned, nodes: vec![GATEWAY] },
         Event::Timing(Box::default()),
         Event::Due { request: 3 },
         Event::NeedsApproval { request: 3 },
-        Event::OpenFlows { change: 2, pairs: vec![[SCANNER, SERVER]] },
+        Event::OpenFlows { change: 2, pairs: Some(vec![[SCANNER, SERVER]]) },
+        Event::Restored { last_kept_change: 4 },
         Event::Requested { request: 5, action: Action::ApproveRetire(3).into() },
         Event::Requested { request: 6, action: Action::ApproveCutOff(3).into() },
     ];

@@ -60,11 +60,14 @@ fn opened_flow_needs_both_ends_to_have_applied_it() {
 fn removed_flow_passes_only_between_the_listed_pairs() {
     let create_fixture = |pairs| {
         let mut fixture = create_isolated_site(true);
-        fixture.add(41_000, Event::OpenFlows { change: 5, pairs });
+        fixture.add(41_000, Event::OpenFlows { change: 5, pairs: Some(pairs) });
         fixture
     };
     create_fixture(vec![[SCANNER, SERVER]]).assert_passes();
     create_fixture(vec![[SERVER, SCANNER]]).assert_fails(Promise::P2, "did not list the pair");
+    let mut fixture = create_isolated_site(true);
+    fixture.add(0, Event::Timing(Box::default()));
+    fixture.assert_fails(Promise::Run, "the open flows of change=5 were never read");
 }
 
 #[test]
@@ -356,4 +359,42 @@ fn old_address_works_until_it_is_retired() {
     };
     create_fixture(22_010).assert_passes();
     create_fixture(20_000).assert_fails(Promise::P3, "no probe arrived");
+}
+
+/// The backup has change 1, and the nodes resync at 41 s. Generation 3 and change 2 are then reused.
+#[test]
+fn restore_brings_back_the_rules_of_its_backup() {
+    let create_fixture = |last_ms| {
+        let mut fixture = Fixture::new();
+        fixture.remove_events(15_000..END_MS, |event| {
+            !matches!(event, Event::Sent { .. } | Event::Delivered { .. })
+        });
+        fixture.add(40_000, Event::Restored { last_kept_change: 1 });
+        let head = Head { epoch: 1, ..create_head(3) };
+        for node in ALL_NODES {
+            fixture.add_node_event(41_000, node, NodeEvent::Snapshot { head, incarnation: 1 });
+            fixture.add_node_event(41_001, node, NodeEvent::Acked { generation: 3 });
+            fixture.add(42_000, Event::Reported { node, generation: 3, state: NodeState::Live });
+        }
+        fixture.remove_deliveries(OPENED_FLOW, last_ms..END_MS);
+        fixture.check()
+    };
+    let report = create_fixture(41_000);
+    assert_eq!(report.forbidden_delivered_count, 0);
+    assert!(report.to_string().contains("Udp:22): it could flow from 41.000s"), "{report}");
+    assert!(create_fixture(41_100).forbidden_delivered_count > 0);
+}
+
+#[test]
+fn paused_receiver_delivers_only_what_was_allowed_when_it_arrived() {
+    let create_fixture = |sent_ms| {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::NodePaused, &[SERVER], 9_000..15_000);
+        fixture.delay_node(SERVER, 9_000..15_010);
+        fixture.remove_deliveries(OPENED_FLOW, 0..15_100);
+        fixture.add_delivery(CLOSED_FLOW, false, sent_ms, 15_001);
+        fixture
+    };
+    create_fixture(9_500).assert_passes();
+    create_fixture(11_000).assert_fails(Promise::P2, "deny it");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use ceview_api::ChangeState;
 use ceview_checker::{Event, FaultKind as RecordedKind, HistoryWriter};
 use futures::future::try_join_all;
@@ -26,7 +26,7 @@ pub struct ControllerFaults {
     recovering: BTreeSet<usize>,
     majority_window: Option<FaultWindow>,
     /// Each controller's ID in the cluster, as last seen.
-    member_ids: BTreeMap<usize, u64>,
+    pub member_ids: BTreeMap<usize, u64>,
 }
 
 impl ControllerFaults {
@@ -121,6 +121,7 @@ impl Coordinator {
     ) -> Result<()> {
         match self.plan.scenario.faults[index].kind {
             FaultKind::External => Ok(()),
+            FaultKind::Restore if !is_active => self.restore_backup().await,
             FaultKind::Partition => self.publish_partitions().await,
             _ => {
                 let operations = Vec::from_iter(
@@ -190,7 +191,7 @@ impl Coordinator {
 
     /// Waits until a controller that is not under a fault leads, and returns its index.
     pub(super) async fn find_leader(&self) -> Result<usize> {
-        let config = &self.operator.get().context("the controllers are not started")?.0;
+        let config = self.get_config();
         loop {
             let status = self.get_client().get_cluster_status().await?;
             {

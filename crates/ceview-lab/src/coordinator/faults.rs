@@ -15,10 +15,13 @@ use crate::machine::messages::{ControllerOperation, MachineRequest};
 use crate::plan::list_steps;
 use crate::scenario::{Disk, Fault, FaultKind, Links, Trigger};
 
+/// By node.
+pub type PublicKeys = BTreeMap<u32, Vec<String>>;
+
 impl Coordinator {
     pub(super) async fn play_fault(self: Arc<Self>, index: usize) -> Result<()> {
         let fault = &self.plan.scenario.faults[index];
-        if fault.disk == Disk::Old {
+        if fault.needs_disk_copy() {
             self.events.wait_for(&fault.disk_from).await;
             self.copy_disks(index).await?;
         }
@@ -75,6 +78,7 @@ impl Coordinator {
         // Hosts record the other windows themselves, at the exact times.
         let recorded_kind = match (fault.kind, fault.links) {
             (FaultKind::Isolate, _) => Some(RecordedKind::TunnelPartition),
+            (FaultKind::Pause, _) => Some(RecordedKind::NodePaused),
             (FaultKind::External, Links::Control) => Some(RecordedKind::ControlPartition),
             (FaultKind::External, _) => Some(RecordedKind::NodeOffline),
             _ => None,
@@ -129,22 +133,45 @@ impl Coordinator {
         true
     }
 
-    /// A node with an empty disk has lost its keys, so the operator lets it enroll in its own place.
+    /// A node whose disk is empty, or has only retired keys, enrolls again with a replacement token.
     async fn create_replacement_tokens(&self, fault: usize) -> Result<BTreeMap<u32, String>> {
-        let mut tokens = BTreeMap::new();
-        if self.plan.scenario.faults[fault].disk == Disk::Empty {
-            for node in self.plan.select_fault_nodes(fault)? {
-                let scope =
-                    TokenScope::Replace { name: self.plan.fleet.get_node(node).name.clone() };
-                tokens.insert(node, self.get_client().create_token(scope, None).await?.token);
+        let nodes = match self.plan.scenario.faults[fault].disk {
+            Disk::Current => Vec::new(),
+            Disk::Empty => self.plan.select_fault_nodes(fault)?,
+            Disk::Old => {
+                let mut keys = self.read_public_keys(fault).await?;
+                let copied_keys = &self.copied_keys.lock()[&fault];
+                keys.retain(|node, keys| !keys.iter().any(|key| copied_keys[node].contains(key)));
+                keys.into_keys().collect()
             }
+        };
+        let mut tokens = BTreeMap::new();
+        for node in nodes {
+            let scope = TokenScope::Replace { name: self.plan.fleet.get_node(node).name.clone() };
+            tokens.insert(node, self.get_client().create_token(scope, None).await?.token);
         }
         self.revocations.lock().replacement_count += tokens.len();
         Ok(tokens)
     }
 
+    /// Returns the public keys of each node of `fault`, also while the cluster has no majority.
+    async fn read_public_keys(&self, fault: usize) -> Result<PublicKeys> {
+        let (client, mut keys) =
+            (self.get_client().clone().with_stale_reads(true), BTreeMap::new());
+        for node in self.plan.select_fault_nodes(fault)? {
+            let detail = client.get_node(&self.plan.fleet.get_node(node).name, 1).await?;
+            keys.insert(node, detail.node.public_keys);
+        }
+        Ok(keys)
+    }
+
     async fn copy_disks(&self, fault: usize) -> Result<()> {
+        if self.plan.scenario.faults[fault].kind == FaultKind::Restore {
+            return self.take_backup().await;
+        }
         if self.plan.scenario.faults[fault].controllers.is_none() {
+            let keys = self.read_public_keys(fault).await?;
+            self.copied_keys.lock().insert(fault, keys);
             return self.call_fault_machines(fault, &MachineRequest::CopyDisks { fault }).await;
         }
         // A role names a controller only when the fault starts.

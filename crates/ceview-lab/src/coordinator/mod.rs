@@ -10,6 +10,8 @@ mod faults;
 mod machines;
 mod observations;
 mod operations;
+mod operators;
+mod restore;
 mod setup;
 mod timeline;
 mod verdict;
@@ -55,6 +57,13 @@ pub struct Coordinator {
     events: events::Events,
     /// Locked from the edit to the reply, so that the cluster saves edits in their order.
     mesh: tokio::sync::Mutex<operations::IntendedMesh>,
+    /// By fault: the keys that its nodes had when their disks were copied.
+    copied_keys: Mutex<BTreeMap<usize, faults::PublicKeys>>,
+    backup: Mutex<Option<restore::Backup>>,
+    /// By the name of the operator.
+    operator_clients: tokio::sync::Mutex<BTreeMap<String, Client>>,
+    /// The edits that were refused because another operator was first.
+    conflict_count: AtomicU32,
     changes: Mutex<Vec<changes::SubmittedChange>>,
     revocations: Mutex<observations::Revocations>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
@@ -82,6 +91,10 @@ impl Coordinator {
             setup_requests: Mutex::default(),
             events: events::Events::default(),
             mesh: operations::IntendedMesh::new(&plan).into(),
+            copied_keys: Mutex::default(),
+            backup: Mutex::default(),
+            operator_clients: Default::default(),
+            conflict_count: AtomicU32::default(),
             changes: Mutex::default(),
             revocations: Mutex::default(),
             controller_faults: Mutex::default(),
@@ -206,6 +219,10 @@ impl Coordinator {
         result
             .unwrap_or_else(|_| Err(anyhow::anyhow!("it took over timeout={timeout:?}")))
             .with_context(|| format!("failed while {name}"))
+    }
+
+    fn get_config(&self) -> &Config {
+        &self.operator.get().expect("the controllers are started first").0
     }
 
     fn get_client(&self) -> &Client {

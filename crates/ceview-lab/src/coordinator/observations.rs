@@ -58,14 +58,16 @@ impl Coordinator {
     /// Records between which nodes the `enforced` rule change `id` says that traffic can still pass.
     pub(super) async fn observe_open_flows(self: Arc<Self>, id: u64) -> Result<()> {
         let detail = self.get_client().get_change(id, ceview_api::MAX_PAGE_SIZE).await?;
-        if detail.open_flows.len() as u64 == detail.open_flow_count {
-            let fleet = &self.plan.fleet;
-            let pairs = detail.open_flows.iter().map(|flow| {
-                Ok([fleet.find_node(&flow.source)?, fleet.find_node(&flow.destination)?])
-            });
-            self.history
-                .record(Event::OpenFlows { change: id, pairs: pairs.collect::<Result<_>>()? });
-        }
+        let fleet = &self.plan.fleet;
+        let pairs = detail
+            .open_flows
+            .iter()
+            .map(|flow| Ok([fleet.find_node(&flow.source)?, fleet.find_node(&flow.destination)?]));
+        let is_whole = detail.open_flows.len() as u64 == detail.open_flow_count;
+        self.history.record(Event::OpenFlows {
+            change: id,
+            pairs: is_whole.then_some(pairs.collect::<Result<_>>()?),
+        });
         Ok(())
     }
 

@@ -5,8 +5,8 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result};
 use ceview_api::{
-    Change, ClientError, InventoryRow, NodeSelection, Operation, PolicyRequest, RenumberRequest,
-    RotationRequest, RuleChangeOptions,
+    Change, Client, ClientError, InventoryRow, NodeSelection, Operation, PolicyRequest,
+    RenumberRequest, RotationRequest, RuleChangeOptions,
 };
 use ceview_checker::{Action as RecordedAction, Event, MeshTiming, Outcome, Selector, Timestamp};
 use ipnet::Ipv4Net;
@@ -17,7 +17,10 @@ use crate::plan::{Plan, create_rng, render_policy};
 use crate::scenario::{Action, PolicyEdit};
 
 /// What the operator has asked for so far.
+#[derive(Clone)]
 pub struct IntendedMesh {
+    /// The newest saved rule change.
+    pub policy_id: u64,
     /// For each grant of the plan, whether the policy contains it.
     grant_flags: Vec<bool>,
     node_tags: Vec<Vec<String>>,
@@ -34,6 +37,7 @@ impl IntendedMesh {
     pub fn new(plan: &Plan) -> Self {
         let node_tags = Vec::from_iter(plan.fleet.nodes.iter().map(|node| node.tags.clone()));
         Self {
+            policy_id: 0,
             grant_flags: plan.rules.initial_flags.clone(),
             declared_tags: node_tags.iter().flatten().cloned().collect(),
             node_tags,
@@ -42,7 +46,18 @@ impl IntendedMesh {
         }
     }
 
-    fn edit_policy(
+    /// Returns whether `id` is the newest version of the policy, which a renumber can have written.
+    pub fn is_policy_current(&self, id: u64) -> bool {
+        id == self.policy_id || id > self.policy_id && self.renumbers.iter().any(|it| it.0 == id)
+    }
+
+    /// Takes over the rules and tags of `draft`, which was saved as change `id`.
+    pub fn adopt_policy(&mut self, draft: Self, id: u64) {
+        let renumbers = std::mem::take(&mut self.renumbers);
+        *self = Self { policy_id: id, renumbers, is_overlapping: self.is_overlapping, ..draft };
+    }
+
+    pub fn edit_policy(
         &mut self,
         plan: &Plan,
         edit: &PolicyEdit,
@@ -141,6 +156,11 @@ impl Coordinator {
         repetition: usize,
         mut first_request: Option<u32>,
     ) -> Result<Vec<Change>> {
+        if let Action::Policy(edit) = action
+            && self.plan.scenario.has_operators()
+        {
+            return self.submit_concurrent_edit(edit, repetition).await;
+        }
         let due_at = Timestamp::now();
         let mesh = &mut *self.mesh.lock().await;
         let mut changes = Vec::new();
@@ -150,9 +170,12 @@ impl Coordinator {
             if let Action::Renumber { manual_retire: true, .. } = action {
                 self.history.record(Event::NeedsApproval { request });
             }
-            changes.extend(self.submit_request(request, &operation, recorded).await?);
+            changes.extend(
+                self.submit_request(self.get_client(), request, &operation, recorded).await?,
+            );
         }
         match (action, changes.first()) {
+            (Action::Policy(_), Some(change)) => mesh.policy_id = change.id,
             (Action::Renumber { range, .. }, Some(change)) => {
                 mesh.renumbers.push((change.id, *range))
             }
@@ -277,8 +300,9 @@ impl Coordinator {
             .collect()
     }
 
-    async fn submit_request(
+    pub(super) async fn submit_request(
         &self,
+        client: &Client,
         request: u32,
         operation: &Operation,
         recorded: Option<RecordedAction>,
@@ -290,7 +314,7 @@ impl Coordinator {
         let record_reply =
             |outcome| is_recorded.then(|| self.history.record(Event::Replied { request, outcome }));
         let sent_at = Timestamp::now();
-        match self.get_client().submit(operation).await {
+        match client.submit(operation).await {
             Ok(outcome) => {
                 record_reply(Outcome::Saved(outcome.change.as_ref().map(|change| change.id)));
                 self.record_changes(sent_at, outcome.change.as_slice(), false);

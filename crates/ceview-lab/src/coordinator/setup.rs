@@ -63,7 +63,7 @@ impl Coordinator {
         index: usize,
         replaced_id: Option<u64>,
     ) -> Result<()> {
-        let config = self.operator.get().expect("controller 0 is initialized first").0.clone();
+        let config = self.get_config().clone();
         self.operate_controller(index, ControllerOperation::Join { config, replaced_id }).await?;
         self.operate_controller(index, ControllerOperation::Start).await.map(drop)
     }

@@ -76,7 +76,10 @@ impl Coordinator {
     pub(super) fn declare_run(&self, awaited_flows: &[Flow], duration: Duration) -> Result<()> {
         let (plan, scenario) = (&*self.plan, &self.plan.scenario);
         let stopped_nodes = select_faulty_nodes(plan, |kind| {
-            matches!(kind, FaultKind::Kill | FaultKind::Stop | FaultKind::External)
+            matches!(
+                kind,
+                FaultKind::Kill | FaultKind::Stop | FaultKind::Pause | FaultKind::External
+            )
         })?;
         let scheduled_flows = plan
             .flows

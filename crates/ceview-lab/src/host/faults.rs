@@ -1,11 +1,11 @@
 //! Applies faults to a host's nodes, and records when each starts and ends.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use ceview_agent::{DiskImage, Host};
+use anyhow::{Context, Result, ensure};
+use ceview_agent::{DiskImage, Host, NodeHandle};
 use ceview_checker::{Event, FaultKind, HistoryWriter, NodeEvent, Timestamp};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -17,6 +17,9 @@ use super::node::LabNode;
 use super::recorder::Stopwatch;
 use crate::fault_window::FaultWindow;
 use crate::scenario::{Direction, Disk, Links};
+
+/// How long a node with only retired keys runs, unless it exits, before it is replaced.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct FaultInjector {
     host: Host,
@@ -33,6 +36,7 @@ struct ActiveFault {
     effect: Effect,
     windows: Vec<FaultWindow>,
     churn_tasks: JoinSet<()>,
+    clones: Vec<NodeHandle>,
 }
 
 impl FaultInjector {
@@ -48,9 +52,14 @@ impl FaultInjector {
         Ok(())
     }
 
-    pub async fn start_fault(&self, occurrence: u32, nodes: Vec<Arc<LabNode>>, effect: Effect) {
+    pub async fn start_fault(
+        &self,
+        occurrence: u32,
+        nodes: Vec<Arc<LabNode>>,
+        effect: Effect,
+    ) -> Result<()> {
         if nodes.is_empty() {
-            return;
+            return Ok(());
         }
         let open_window = |kind| self.open_window(kind, &nodes);
         let kinds = list_fault_kinds(&effect);
@@ -80,19 +89,49 @@ impl FaultInjector {
                 }
                 Effect::DiskFull => node.platform.disk.lock().is_full = true,
                 Effect::SlowDisk(latency) => node.platform.disk.lock().latency += latency,
-                Effect::Down { .. } => {}
+                Effect::Down { .. } | Effect::Clone => {}
             }
         }
         if let Effect::Down { is_clean, .. } = effect {
             join_all(nodes.iter().map(|node| node.stop(is_clean))).await;
         }
-        self.active.lock().insert(occurrence, ActiveFault { nodes, effect, windows, churn_tasks });
+        let clones = match effect {
+            Effect::Clone => self.start_clones(occurrence, &nodes).await?,
+            _ => Vec::new(),
+        };
+        self.active
+            .lock()
+            .insert(occurrence, ActiveFault { nodes, effect, windows, churn_tasks, clones });
+        Ok(())
+    }
+
+    async fn start_clones(
+        &self,
+        occurrence: u32,
+        nodes: &[Arc<LabNode>],
+    ) -> Result<Vec<NodeHandle>> {
+        let host =
+            Host::open(&self.host.data_directory().with_extension(format!("clone-{occurrence}")))?;
+        let mut clones = Vec::new();
+        for node in nodes {
+            host.import_disk(&node.setup.name, self.host.export_disk(&node.setup.name).await?)
+                .await?;
+            clones.push(node.start_clone(&host).await?);
+        }
+        Ok(clones)
     }
 
     /// Does nothing if the fault had no node on this host.
-    pub async fn end_fault(&self, occurrence: u32, name: &str, generation: u64) -> Result<()> {
+    pub async fn end_fault(
+        &self,
+        occurrence: u32,
+        name: &str,
+        generation: u64,
+        replacement_tokens: &BTreeMap<u32, String>,
+    ) -> Result<()> {
         let Some(mut fault) = self.active.lock().remove(&occurrence) else { return Ok(()) };
         fault.churn_tasks.shutdown().await;
+        join_all(fault.clones.iter().map(NodeHandle::shut_down)).await;
         let stopwatch =
             Stopwatch { name: format!("{name}.recovery_ms").into(), started_at: Timestamp::now() };
         for node in &fault.nodes {
@@ -110,8 +149,15 @@ impl FaultInjector {
             if disk != Disk::Current {
                 fault.windows.push(self.open_window(FaultKind::DiskRollback, &fault.nodes));
             }
-            try_join_all(fault.nodes.iter().map(|node| self.restart_node(node, disk, fault_index)))
-                .await?;
+            try_join_all(fault.nodes.iter().map(|node| {
+                self.restart_node(
+                    node,
+                    disk,
+                    fault_index,
+                    replacement_tokens.get(&node.setup.index),
+                )
+            }))
+            .await?;
         }
         fault.windows.iter().for_each(FaultWindow::close);
         Ok(())
@@ -126,21 +172,25 @@ impl FaultInjector {
         node: &Arc<LabNode>,
         disk: Disk,
         fault_index: usize,
+        replacement_token: Option<&String>,
     ) -> Result<()> {
         let (index, name) = (node.setup.index, &node.setup.name);
-        match disk {
-            Disk::Current => {}
-            Disk::Old => {
-                let image = self.old_disks.lock().get(&(fault_index, index)).cloned();
-                self.host
-                    .import_disk(name, image.context("disk_from has not happened yet")?)
-                    .await?;
+        if disk == Disk::Old {
+            let image = self.old_disks.lock().get(&(fault_index, index)).cloned();
+            self.host.import_disk(name, image.context("disk_from has not happened yet")?).await?;
+        }
+        if let Some(token) = replacement_token {
+            if disk == Disk::Old {
+                let handle = node.start(&self.host).await?;
+                let result =
+                    tokio::time::timeout(REFUSAL_TIMEOUT, handle.wait_until_forwarding()).await;
+                ensure!(!matches!(result, Ok(Ok(()))), "node {name} forwards with a retired key");
+                node.stop(false).await;
             }
-            Disk::Empty => {
-                self.host.import_disk(name, DiskImage::default()).await?;
-                self.history
-                    .record(Event::Node { node: index, event: NodeEvent::Started { head: None } });
-            }
+            *node.token.lock() = token.as_str().into();
+            self.host.import_disk(name, DiskImage::default()).await?;
+            self.history
+                .record(Event::Node { node: index, event: NodeEvent::Started { head: None } });
         }
         node.start(&self.host).await.map(drop)
     }
@@ -151,6 +201,7 @@ fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
     match effect {
         Effect::Down { .. } => vec![FaultKind::NodeDown],
         Effect::DiskFull => vec![FaultKind::DiskFailure],
+        Effect::Clone => vec![FaultKind::NodeCloned],
         Effect::Impair(Impairment::Partition { direction, links }) => match (links, direction) {
             (Links::All, Direction::Both) => vec![FaultKind::NodeOffline],
             (Links::All, _) => vec![FaultKind::ControlPartition, FaultKind::NodeOffline],

@@ -35,7 +35,7 @@ pub enum HostRequest {
         occurrence: u32,
         name: String,
         generation: u64,
-        /// For each node that restarts on an empty disk.
+        /// For each node that restarts on an empty disk, or on one with only retired keys.
         replacement_tokens: BTreeMap<u32, String>,
     },
     /// Replaces the list of controllers that nodes cannot reach, or that cannot reach nodes.
@@ -118,6 +118,7 @@ pub enum Effect {
     Down { is_clean: bool, disk: Disk, fault: usize },
     DiskFull,
     SlowDisk(Duration),
+    Clone,
     Impair(Impairment),
     Churn { mean_online: Duration, mean_offline: Duration },
 }

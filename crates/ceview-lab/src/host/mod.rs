@@ -109,15 +109,10 @@ impl HostProcess {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?
             }
             HostRequest::StartFault { occurrence, nodes, effect } => {
-                self.faults.start_fault(occurrence, self.select_nodes(&nodes), effect).await;
+                self.faults.start_fault(occurrence, self.select_nodes(&nodes), effect).await?;
             }
             HostRequest::EndFault { occurrence, name, generation, replacement_tokens } => {
-                for (index, token) in replacement_tokens {
-                    if let Some(node) = self.nodes.get(&index) {
-                        *node.token.lock() = token.into();
-                    }
-                }
-                self.faults.end_fault(occurrence, &name, generation).await?;
+                self.faults.end_fault(occurrence, &name, generation, &replacement_tokens).await?;
             }
             HostRequest::BlockControllers(blocked) => {
                 *self.underlay.blocked_controllers.write() = blocked

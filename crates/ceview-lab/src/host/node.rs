@@ -76,6 +76,13 @@ impl LabNode {
         Ok(handle)
     }
 
+    /// Starts a second agent under this node's name on `host`. It has no faults, traffic or history.
+    pub async fn start_clone(&self, host: &Host) -> Result<NodeHandle> {
+        let mut config = NodeConfig::new(self.setup.name.as_str(), None);
+        config.listen = (self.setup.listen.ip(), 0).into();
+        Ok(host.start_node(config).await?)
+    }
+
     /// Starts the agent, waits until it forwards and returns its address.
     pub async fn enroll(self: &Arc<Self>, host: &Host, is_declared: bool) -> Result<Ipv4Addr> {
         let handle = self.start(host).await?;

@@ -137,6 +137,8 @@ impl Controllers {
                 std::fs::remove_dir_all(&data_directory)?;
                 copy_directory(&get_copy_directory(fault), &data_directory)?;
             }
+            ControllerOperation::WriteBackup(config) => launcher.write_backup(&config).await?,
+            ControllerOperation::RestoreBackup => launcher.restore_backup().await?,
             ControllerOperation::EraseDisk => std::fs::remove_dir_all(&data_directory)?,
         }
         Ok(MachineReply::Done)

@@ -1,13 +1,16 @@
 //! The host processes of one machine, and the translation of the plan into their requests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use rustix::process::Signal;
 use tokio::process::Child;
 use tokio::sync::Mutex;
 
@@ -29,24 +32,28 @@ const MIN_THREAD_COUNT: usize = 3;
 
 pub struct Hosts {
     plan: Arc<Plan>,
-    machine: usize,
     processes: Vec<HostProcess>,
+    /// The index in `processes` of each node of this machine.
+    host_by_node: HashMap<u32, usize>,
 }
 
 struct HostProcess {
     client: rpc::Client<HostRequest, Tally>,
     child: Mutex<Child>,
     log_path: PathBuf,
+    /// The number of faults that keep the process suspended.
+    pause_count: AtomicU32,
 }
 
 impl Hosts {
     /// Starts the processes, still without nodes.
     pub async fn spawn(machine: &Machine) -> Result<Self> {
         let (plan, options) = (machine.plan.clone(), &machine.options);
-        let is_local = |&node: &u32| plan.placement.locate_node(node).0 == options.index;
-        let node_count = (0..plan.fleet.nodes.len() as u32).filter(is_local).count();
-        let host_count = node_count
-            .div_ceil(options.nodes_per_process.unwrap_or(plan.scenario.nodes_per_process));
+        let nodes_per_process =
+            options.nodes_per_process.unwrap_or(plan.scenario.nodes_per_process);
+        let host_by_node = assign_hosts(&plan, options.index, nodes_per_process)?;
+        let node_count = host_by_node.len();
+        let host_count = host_by_node.values().max().map_or(0, |last| last + 1);
         let cores = CoreAssignment::compute(&plan, options.index)?.map(|cores| cores.host_cores);
         let core_count = std::thread::available_parallelism()?
             .get()
@@ -73,13 +80,14 @@ impl Hosts {
                 client: rpc::Client::new(stdout, stdin),
                 child: child.into(),
                 log_path,
+                pause_count: AtomicU32::default(),
             })
         };
         let mut processes = Vec::new();
         for index in 0..host_count {
             processes.push(spawn_host(index).await?);
         }
-        Ok(Self { plan, machine: options.index, processes })
+        Ok(Self { plan, processes, host_by_node })
     }
 
     pub async fn enroll(
@@ -173,6 +181,9 @@ impl Hosts {
         fault: usize,
         occurrence: u32,
     ) -> Result<Tally> {
+        if self.plan.get_fault(fault)?.kind == FaultKind::Pause {
+            return self.set_paused(fault, true).await;
+        }
         let mut nodes = self.split_fault_nodes(fault)?;
         let effect = self.build_effect(network, fault)?;
         self.call_each(|host| HostRequest::StartFault {
@@ -181,6 +192,16 @@ impl Hosts {
             effect: effect.clone(),
         })
         .await
+    }
+
+    /// Suspends or resumes the processes of the nodes of `fault`, which run no other node.
+    pub async fn set_paused(&self, fault: usize, is_paused: bool) -> Result<Tally> {
+        for (process, nodes) in self.processes.iter().zip(self.split_fault_nodes(fault)?) {
+            if !nodes.is_empty() {
+                process.set_paused(is_paused).await?;
+            }
+        }
+        Ok(Tally::default())
     }
 
     /// Sends each host its request at the same time, and adds up the replies.
@@ -242,7 +263,8 @@ impl Hosts {
                 mean_online: fault.mean_online.unwrap_or_default(),
                 mean_offline: fault.mean_offline.unwrap_or_default(),
             },
-            FaultKind::Pause | FaultKind::External => {
+            FaultKind::Clone => Effect::Clone,
+            FaultKind::Pause | FaultKind::Restore | FaultKind::External => {
                 bail!("a host cannot inject kind={}", fault.kind)
             }
         })
@@ -254,21 +276,63 @@ impl Hosts {
         ))
     }
 
-    /// Groups the items of this machine's nodes by host. Consecutive nodes go to different hosts.
+    /// Groups the items of this machine's nodes by host.
     fn split_by_host<T>(&self, items: impl Iterator<Item = (u32, T)>) -> Vec<Vec<T>> {
         let mut groups = Vec::from_iter(self.processes.iter().map(|_| Vec::new()));
         for (node, item) in items {
-            let (machine, index) = self.plan.placement.locate_node(node);
-            if machine == self.machine {
-                groups[index % self.processes.len()].push(item);
+            if let Some(&host) = self.host_by_node.get(&node) {
+                groups[host].push(item);
             }
         }
         groups
     }
 }
 
+/// Returns the host of each node of `machine`. Consecutive nodes go to different hosts, and nodes
+/// share a host only if the same faults pause them.
+fn assign_hosts(
+    plan: &Plan,
+    machine: usize,
+    nodes_per_process: usize,
+) -> Result<HashMap<u32, usize>> {
+    let faults = plan.scenario.faults.iter().enumerate();
+    let pauses = faults.filter(|(_, fault)| fault.kind == FaultKind::Pause);
+    let pauses: Vec<_> =
+        pauses.map(|(index, _)| plan.select_fault_nodes(index)).collect::<Result<_>>()?;
+    let mut classes = BTreeMap::<Vec<bool>, Vec<u32>>::new();
+    for node in (0..plan.fleet.nodes.len() as u32)
+        .filter(|&node| plan.placement.locate_node(node).0 == machine)
+    {
+        let class = pauses.iter().map(|nodes| nodes.binary_search(&node).is_ok()).collect();
+        classes.entry(class).or_default().push(node);
+    }
+    let (mut host_by_node, mut hosts) = (HashMap::new(), 0..0);
+    for nodes in classes.into_values() {
+        hosts = hosts.end..hosts.end + nodes.len().div_ceil(nodes_per_process);
+        host_by_node.extend(nodes.into_iter().zip(hosts.clone().cycle()));
+    }
+    Ok(host_by_node)
+}
+
 impl HostProcess {
+    async fn set_paused(&self, is_paused: bool) -> Result<()> {
+        let child = self.child.lock().await;
+        let pause_count =
+            self.pause_count.load(Relaxed).saturating_add_signed(if is_paused { 1 } else { -1 });
+        self.pause_count.store(pause_count, Relaxed);
+        process::send_signal(
+            child.id().context("the host has exited")?,
+            if pause_count > 0 { Signal::STOP } else { Signal::CONT },
+        )
+    }
+
+    /// A paused host gets the request when it resumes, and adds nothing to the reply.
     async fn call(&self, request: HostRequest) -> Result<Tally> {
+        if self.pause_count.load(Relaxed) > 0 {
+            let client = self.client.clone();
+            tokio::spawn(async move { client.call(&request).await });
+            return Ok(Tally::default());
+        }
         self.client
             .call(&request)
             .await

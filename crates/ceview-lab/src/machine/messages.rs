@@ -73,6 +73,8 @@ pub enum ControllerOperation {
         fault: usize,
     },
     EraseDisk,
+    WriteBackup(Config),
+    RestoreBackup,
     Inspect,
 }
 

@@ -24,6 +24,7 @@ use crate::controller_launcher::ControllerLauncher;
 use crate::host::messages::{HostRequest, Tally};
 use crate::network::Network;
 use crate::plan::Plan;
+use crate::scenario::FaultKind;
 use controllers::Controllers;
 use hosts::Hosts;
 use messages::{ControllerOperation, Identity, MachineReply, MachineRequest, Partition};
@@ -144,6 +145,11 @@ impl Machine {
             MachineRequest::CopyDisks { fault } => return hosts.copy_disks(fault).await,
             MachineRequest::StartFault { fault, occurrence } => {
                 return hosts.start_fault(network, fault, occurrence).await;
+            }
+            MachineRequest::EndFault { fault, .. }
+                if self.plan.get_fault(fault)?.kind == FaultKind::Pause =>
+            {
+                return hosts.set_paused(fault, false).await;
             }
             MachineRequest::EndFault { fault, occurrence, generation, replacement_tokens } => {
                 HostRequest::EndFault {

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, RuleCatalog};
 use crate::scenario::{
-    Action, Change, ControllerTarget, Direction, Disk, Expectation, Fault, FaultKind, Link, Links,
-    Scenario, Trigger,
+    Action, Change, ControllerRole, ControllerTarget, Direction, Disk, Expectation, Fault,
+    FaultKind, Link, Links, Scenario, Trigger,
 };
 
 /// The name whose `done` event follows the `done` event of every change.
@@ -163,16 +163,25 @@ impl Validator<'_> {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        use FaultKind::{Churn, Degrade, Isolate, Pause, SlowDisk, Stuck};
+        use FaultKind::{Churn, Clone, Degrade, Isolate, Pause, Restore, SlowDisk, Stuck};
         let kind = fault.kind;
         self.validate_trigger(&fault.at, true)?;
         self.validate_trigger(&fault.disk_from, false)?;
         fault.until.iter().try_for_each(|trigger| self.validate_trigger(trigger, false))?;
         validate_fault_keys(fault)?;
+        if kind == Restore {
+            let all = [ControllerTarget::Role(ControllerRole::All)];
+            ensure!(
+                fault.controllers.as_deref() == Some(&all) && fault.has_end(),
+                "a restore needs controllers = \"all\", and `for` or `until`"
+            );
+            let restores = self.scenario.faults.iter().filter(|other| other.kind == Restore);
+            ensure!(restores.count() == 1, "a scenario has at most one restore");
+        }
         match (&fault.controllers, &fault.nodes) {
             (Some(targets), None) => {
                 ensure!(
-                    !matches!(kind, Isolate | Stuck | Degrade | Churn | SlowDisk),
+                    !matches!(kind, Isolate | Stuck | Degrade | Churn | SlowDisk | Clone),
                     "kind={kind} applies only to nodes"
                 );
                 ensure!(!targets.is_empty(), "`controllers` names no controller");
@@ -189,8 +198,8 @@ impl Validator<'_> {
             }
             (None, Some(nodes)) => {
                 ensure!(
-                    kind != Pause,
-                    "kind=pause applies only to controllers; use stuck or partition"
+                    kind != Pause || fault.has_end(),
+                    "a pause of nodes needs `for` or `until`"
                 );
                 self.validate_selection(nodes)
             }
@@ -246,13 +255,12 @@ fn validate_fault_keys(fault: &Fault) -> Result<()> {
         has_means == (kind == Churn),
         "churn, and no other kind, takes mean_online and mean_offline"
     );
-    let has_end = fault.duration.is_some() || fault.until.is_some();
     ensure!(
-        has_end || fault.disk == Disk::Current,
+        fault.has_end() || fault.disk == Disk::Current,
         "a disk needs a restart; give `for` or `until`"
     );
     ensure!(
-        fault.disk == Disk::Old || fault.disk_from == Trigger::default(),
+        fault.needs_disk_copy() || fault.disk_from == Trigger::default(),
         "disk_from needs disk = \"old\""
     );
     ensure!(

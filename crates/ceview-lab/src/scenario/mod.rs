@@ -97,6 +97,12 @@ impl Scenario {
         Ok(scenario)
     }
 
+    pub fn has_operators(&self) -> bool {
+        self.changes
+            .iter()
+            .any(|change| matches!(&change.action, Action::Policy(edit) if edit.operator.is_some()))
+    }
+
     pub fn has_controller_partitions(&self) -> bool {
         self.faults
             .iter()

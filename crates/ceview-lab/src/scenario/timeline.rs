@@ -76,6 +76,8 @@ pub struct PolicyEdit {
     pub remove: OneOrMany<String>,
     pub toggle: OneOrMany<String>,
     pub retag: Vec<Retag>,
+    /// Reads, edits and submits the policy under this name, concurrently with other operators.
+    pub operator: Option<String>,
     /// The default is the mesh-wide setting.
     pub overlap: Option<bool>,
     #[serde(with = "humantime_serde")]
@@ -111,7 +113,7 @@ pub struct Fault {
     /// For `kill` and `stop`: the disk on which the target restarts.
     #[serde(default)]
     pub disk: Disk,
-    /// When the old disk is copied.
+    /// When the old disk is copied, or the backup for `restore` is taken.
     #[serde(default)]
     pub disk_from: Trigger,
     /// For `degrade`.
@@ -126,6 +128,16 @@ pub struct Fault {
     pub mean_offline: Option<Duration>,
 }
 
+impl Fault {
+    pub fn has_end(&self) -> bool {
+        self.duration.is_some() || self.until.is_some()
+    }
+
+    pub fn needs_disk_copy(&self) -> bool {
+        self.disk == Disk::Old || self.kind == FaultKind::Restore
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
@@ -134,7 +146,7 @@ pub enum FaultKind {
     Kill,
     /// Shuts the target down cleanly.
     Stop,
-    /// Suspends a controller's process.
+    /// Suspends the target's process.
     Pause,
     /// Silently drops the target's traffic.
     Partition,
@@ -149,6 +161,10 @@ pub enum FaultKind {
     Degrade,
     /// Each node goes silently offline and returns, at exponentially distributed intervals.
     Churn,
+    /// A second agent runs on a copy of each node's disk.
+    Clone,
+    /// Every controller is lost, and a backup starts a new cluster at their addresses.
+    Restore,
     /// Declares a fault that something other than the lab injects.
     External,
 }
