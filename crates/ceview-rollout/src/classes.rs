@@ -1,10 +1,14 @@
 //! Groups nodes that a list of rules cannot tell apart, so that rules are evaluated once for each
 //! class and not once for each node (R3).
 
+mod relations;
+
 use ceview_model::{NodeId, Rule, Selector, Subject};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
+
+pub(crate) use self::relations::{Relations, ServiceSets, SetIds};
 
 /// The indexes of the selectors that match a node, and its user if a rule compares users.
 type Signature = (SmallVec<[u32; 6]>, Option<SmolStr>);

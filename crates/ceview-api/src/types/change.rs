@@ -132,6 +132,7 @@ pub struct Straggler {
 pub struct OpenFlow {
     pub source: String,
     pub destination: String,
+    /// Up to 16 port ranges.
     pub services: Vec<String>,
     /// The earlier of the two lease expiries.
     pub until_unix_ms: u64,

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
-use crate::classes::Classifier;
+use crate::classes::{Classifier, Relations};
 use crate::common::Common;
 
 /// A pass reads every peering, so it waits for a pause in enrollments and rule changes...
@@ -80,7 +80,10 @@ impl Prepeering {
         if missing.len() == MAX_ADDED_PER_PASS {
             self.request(now);
         }
-        Some(PeeringPlan { unrelated: list_unrelated_peerings(common, rules, &classes), missing })
+        Some(PeeringPlan {
+            unrelated: list_unrelated_peerings(common, rules, &classifier, &classes),
+            missing,
+        })
     }
 
     fn list_missing_peerings(&self, common: &Common, groups: &Groups<'_>) -> Vec<(NodeId, NodeId)> {
@@ -104,16 +107,19 @@ impl Prepeering {
 fn list_unrelated_peerings(
     common: &Common,
     rules: &RuleSet,
+    classifier: &Classifier<'_>,
     classes: &[u32],
 ) -> Vec<(NodeId, NodeId)> {
+    let relations = Relations::new(classifier, rules, |_| ());
+    let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
     let mut is_related_by_classes = HashMap::default();
     let mut unrelated = Vec::new();
     for node in common.members.iter() {
         for peer in common.peerings.iter_peers(node.id()).filter(|&peer| peer >= node.id()) {
             let key = (classes[node.id().0 as usize], classes[peer.0 as usize]);
-            let is_related = is_related_by_classes.entry(key).or_insert_with(|| {
-                rules.relates(node.record.as_subject(), common.members[peer].record.as_subject())
-            });
+            let is_related = is_related_by_classes
+                .entry(key)
+                .or_insert_with(|| leads_to(key.0, key.1) || leads_to(key.1, key.0));
             if !*is_related {
                 unrelated.push((node.id(), peer));
             }

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 
 use super::{Exposure, RuleChange, RuleChanges};
 use crate::OpenFlow;
-use crate::classes::Classifier;
+use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
 use crate::common::Common;
 
 /// One updated end closes a flow (R7), and so does an end that may not forward.
@@ -73,20 +73,44 @@ impl RuleChanges {
                 let identity =
                     previous_identities.get(&node_id).map_or(subject.identity, Arc::as_ref);
                 let previous = Subject { identity, ..subject };
-                let classes = (classifier.classify(previous), classifier.classify(subject));
-                lagging[node_id.0 as usize] = Some((classes, previous, subject));
+                lagging[node_id.0 as usize] =
+                    Some([previous, subject].map(|it| classifier.classify(it)));
             }
         }
+        let mut sets = ServiceSets::default();
+        let relations = [previous_rules, rules]
+            .map(|rules| Relations::new(&classifier, rules, |group| sets.intern_services(group)));
+        let mut removed_by_sets = HashMap::default();
+        let mut list_removed = |from: [u32; 2], to: [u32; 2]| {
+            let ids = [0, 1].map(|side| {
+                let mut ids = SetIds::from_iter(relations[side].iter_between(
+                    &classifier,
+                    from[side],
+                    to[side],
+                ));
+                ids.sort_unstable();
+                ids.dedup();
+                ids
+            });
+            let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
+                Arc::<[Service]>::from(match common.version.has_unbounded_rule_changes() {
+                    true => {
+                        subtract_services(sets.list_services(previous), sets.list_services(current))
+                    }
+                    false => sets.list_removed(previous, current),
+                })
+            });
+            services.clone()
+        };
         let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
         let mut flows = Vec::new();
         for (source, end) in (0..).map(NodeId).zip(&lagging) {
             let Some(from) = end else { continue };
             for (&destination, peering) in common.peerings.get(source).iter() {
                 let Some(to) = &lagging[destination.0 as usize] else { continue };
-                let services = removed_by_classes.entry((from.0, to.0)).or_insert_with(|| {
-                    let previous = previous_rules.list_services(from.1, to.1);
-                    subtract_services(previous, rules.list_services(from.2, to.2)).into()
-                });
+                let services = removed_by_classes
+                    .entry((*from, *to))
+                    .or_insert_with(|| list_removed(*from, *to));
                 if !services.is_empty() && peering.created < generation {
                     flows.push(OpenFlow { source, destination, services: services.clone() });
                 }
