@@ -15,7 +15,7 @@ pub struct AddressReport {
     /// The generation of the view that the report describes.
     pub generation: Generation,
     /// The open flows of which an address is retired, or is no longer the one in use.
-    pub flows: Vec<OpenFlow>,
+    pub flows: Vec<FlowSummary>,
     /// The number of further flows, beyond [`Self::MAX_FLOW_COUNT`].
     pub omitted_flow_count: u32,
     /// Present if the node has a kernel interface.
@@ -42,7 +42,7 @@ impl AddressReport {
 
 /// The open flows to one service between one pair of addresses, as the local application sees them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct OpenFlow {
+pub struct FlowSummary {
     /// The peer opened the flow.
     pub is_inbound: bool,
     pub peer: NodeId,

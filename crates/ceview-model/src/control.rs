@@ -15,10 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_more::Display;
+use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, WireguardKey};
+use crate::{
+    AddressReport, Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, WireguardKey,
+};
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
 /// its heartbeat timeout.
@@ -63,6 +66,9 @@ pub enum NodeMessage {
     Resync(Option<Box<KeyOffer>>),
     /// Advisory, and not repeated after a `Welcome`.
     ReportOldAddressUses(Vec<OldAddressUse>),
+    /// Precedes the `Ack` of its generation, and the first `Status` of a connection that says that
+    /// the node forwards.
+    ReportAddresses(Arc<AddressReport>),
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -110,6 +116,8 @@ pub enum ControllerMessage {
     Redirect {
         address: String,
     },
+    /// The ranges of the mesh. It precedes the update that gives the node an address in a new one.
+    Ranges(Arc<[Ipv4Net]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ mod rules;
 mod view;
 
 pub use address_report::{
-    AddressReport, Dependency, DependencyKind, InterfaceReport, Listener, OpenFlow,
+    AddressReport, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
 pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
 pub use prompt::Prompt;

@@ -8,6 +8,8 @@ use smol_str::SmolStr;
 pub enum Capability {
     /// Since 0.2.0: reads added fields, and ignores messages of a later release.
     ExtensibleMessages = 0,
+    /// Since 0.2.0: a flow keeps its addresses in the tunnel, and those on old ones are reported.
+    FlowAddresses = 1,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -17,7 +19,8 @@ pub struct Capabilities(u64);
 impl Capabilities {
     pub const NONE: Self = Self(0);
     /// The capabilities of this program.
-    pub const SUPPORTED: Self = Self::NONE.with(Capability::ExtensibleMessages);
+    pub const SUPPORTED: Self =
+        Self::NONE.with(Capability::ExtensibleMessages).with(Capability::FlowAddresses);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

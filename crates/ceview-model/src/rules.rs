@@ -115,6 +115,14 @@ impl Service {
     pub fn contains(self, protocol: u8, port: u16) -> bool {
         self.protocol == protocol && (self.first_port..=self.last_port).contains(&port)
     }
+
+    /// Formats one port of `protocol`, such as `tcp:443` or `icmp`.
+    pub fn format_port(protocol: u8, port: u16) -> String {
+        match protocol {
+            ICMP => "icmp".into(),
+            _ => Self { protocol, first_port: port, last_port: port }.to_string(),
+        }
+    }
 }
 
 impl fmt::Display for Service {

@@ -67,6 +67,17 @@ impl ViewChange {
     pub fn for_snapshot(previous_records: BTreeMap<NodeId, Option<NodeRecord>>) -> Self {
         Self { has_rule_changes: true, edited_services: EditedServices::Any, previous_records }
     }
+
+    /// Returns whether the change, which led to `view`, took a node through a step of a renumber or
+    /// added a peer that is in one.
+    pub fn has_renumber_step(&self, view: &NodeView) -> bool {
+        self.previous_records.iter().any(|(&node_id, previous)| {
+            view.get_record(node_id).is_some_and(|current| match previous {
+                Some(previous) => previous.addresses != current.addresses,
+                None => !matches!(current.addresses, Addresses::Single(_)),
+            })
+        })
+    }
 }
 
 /// A superset of the services of the rules that an update added or removed.

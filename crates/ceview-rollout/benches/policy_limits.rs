@@ -102,6 +102,7 @@ impl Bench {
             range,
             explicit_addresses,
             is_retire_manual: false,
+            is_staged: false,
             deadline: None,
         }))
     }

@@ -150,8 +150,13 @@ fn main() {
         bench.ack("ack");
     }
     let (range, explicit_addresses) = ("100.64.0.0/10".parse().unwrap(), Default::default());
-    let request =
-        RenumberRequest { range, explicit_addresses, is_retire_manual: false, deadline: None };
+    let request = RenumberRequest {
+        range,
+        explicit_addresses,
+        is_retire_manual: false,
+        is_staged: false,
+        deadline: None,
+    };
     bench.operate("renumber: accept", Action::Renumber(request));
     bench.ack("renumber: ack and switch");
     bench.ack("ack");

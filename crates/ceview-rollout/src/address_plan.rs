@@ -100,6 +100,10 @@ impl AddressPlan {
         self.new_by_old.get(&old).copied()
     }
 
+    pub(crate) fn get_old(&self, new: Ipv4Addr) -> Option<Ipv4Addr> {
+        self.old_by_new.get(&new).copied()
+    }
+
     /// Iterates over the `(old, new)` pairs in order of the old address.
     pub fn iter_moves(&self) -> impl ExactSizeIterator<Item = (Ipv4Addr, Ipv4Addr)> {
         self.new_by_old.iter().map(|(&old, &new)| (old, new))

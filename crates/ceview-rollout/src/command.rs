@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleDelta, RuleSet,
-    WireguardKey,
+    AddressReport, ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleDelta,
+    RuleSet, WireguardKey,
 };
 use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
@@ -108,6 +108,7 @@ pub enum Report {
         offer: Option<Box<(Generation, PublicKeys)>>,
     },
     OldAddressUses(Vec<OldAddressUse>),
+    Addresses(Arc<AddressReport>),
 }
 
 impl Report {
@@ -207,6 +208,12 @@ pub enum Action {
         id: ChangeId,
         deadline: Duration,
     },
+    /// Lets a renumber switch the selected nodes (R26). Selecting one node also overrides its
+    /// listeners (R25).
+    Advance {
+        id: ChangeId,
+        selection: NodeSelection,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,6 +278,9 @@ pub struct RenumberRequest {
     pub explicit_addresses: BTreeMap<SmolStr, Ipv4Addr>,
     pub is_retire_manual: bool,
     pub deadline: Option<Duration>,
+    /// Switch only the nodes that `Action::Advance` selects. Implies `is_retire_manual`.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_staged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

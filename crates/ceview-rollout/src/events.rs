@@ -103,3 +103,15 @@ pub(crate) fn push_bounded<T: Clone>(
     items.push_back(item);
     if items.len() > max_count { items.pop_front() } else { None }
 }
+
+/// Joins the first few of `items`, and counts the others.
+pub fn format_examples(items: impl Iterator<Item = impl ToString>, separator: &str) -> String {
+    const MAX_EXAMPLE_COUNT: usize = 5;
+    let mut items = items.fuse();
+    let mut parts = Vec::from_iter(items.by_ref().take(MAX_EXAMPLE_COUNT).map(|it| it.to_string()));
+    match items.count() {
+        0 => {}
+        omitted_count => parts.push(format!("and {omitted_count} more")),
+    }
+    parts.join(separator)
+}

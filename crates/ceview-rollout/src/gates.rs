@@ -11,6 +11,10 @@ pub enum Gate {
     DroppedPeering,
     /// A node switches its address after it has acknowledged the accept step (R14).
     AddressAccepted,
+    /// A node of a staged renumber switches after the operator has advanced it (R26).
+    Stage,
+    /// An address on which a service listens exclusively is neither replaced nor retired (R25).
+    Listeners,
     /// Old addresses are retired after every node is switched (R15).
     AddressesSwitched,
     /// Old addresses are retired after every switch wave is acknowledged (R15).

@@ -7,6 +7,7 @@
 
 mod address_plan;
 mod address_pool;
+mod address_reports;
 mod change;
 mod classes;
 mod clock;
@@ -34,10 +35,11 @@ mod settings;
 mod tokens;
 
 pub use address_plan::AddressPlan;
+pub use address_reports::Collision;
 pub use change::{Change, ChangeKind, ChangeState};
 pub use clock::ClusterTime;
 pub use command::*;
-pub use events::{Event, EventKind};
+pub use events::{Event, EventKind, format_examples};
 pub use gates::Gate;
 pub use invariant::InvariantError;
 pub use membership::{CutOffReason, Lease, Node, NodeState};
@@ -49,6 +51,7 @@ pub use observer::{Notice, Observer};
 pub use policy_store::{PolicyVersion, VersionEntry, VersionState};
 pub use progress::{Hold, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};
+pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
 pub use session::{Session, SessionEnd, SessionOutput};
 pub use settings::{Settings, format_duration};
 pub use tokens::{Token, TokenHash, TokenScope};

@@ -4,6 +4,7 @@
 //! a request, ask a part for a draft, and publish it.
 
 mod actions;
+mod address_reports;
 mod admission;
 mod changes;
 mod cleanup;
@@ -37,6 +38,7 @@ pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub use self::policy_history::PolicySnapshot;
 use crate::address_pool::AddressPool;
+use crate::address_reports::AddressReports;
 use crate::change::{ChangeLog, Deadlines, Enforcements};
 use crate::common::Common;
 use crate::events::EventLog;
@@ -48,7 +50,9 @@ use crate::revocation::Revocations;
 use crate::rotation::Rotations;
 use crate::rule_change::RuleChanges;
 use crate::tokens::{TokenCleanup, Tokens};
-use crate::{ClusterTime, Command, Entry, Node, Observer, Refusal, ReplicaId, Reply, Settings};
+use crate::{
+    ClusterTime, Command, Entry, Node, NodeSelection, Observer, Refusal, ReplicaId, Reply, Settings,
+};
 
 /// How often the work that is proportional to the node count runs.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,6 +83,8 @@ pub struct Mesh {
     next_sweep_at: ClusterTime,
     #[serde(with = "ceview_model::encoding::added")]
     deadlines: Deadlines,
+    #[serde(with = "ceview_model::encoding::added")]
+    address_reports: AddressReports,
 }
 
 impl Mesh {
@@ -169,6 +175,20 @@ impl Mesh {
     /// Looks a node up by name, in any letter case.
     pub fn find_node(&self, name: &str) -> Result<&Node, Refusal> {
         self.common.members.find(name)
+    }
+
+    /// Returns the nodes of `selection`, reserved ones included, and a description of it.
+    fn select_nodes<'a>(
+        &self,
+        selection: &'a NodeSelection,
+    ) -> Result<(Vec<NodeId>, &'a str), Refusal> {
+        Ok(match selection {
+            NodeSelection::All => (self.common.members.list_ids(|_| true), "all nodes"),
+            NodeSelection::Tag(tag) => {
+                (self.common.members.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
+            }
+            NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
+        })
     }
 
     /// Iterates over the nodes in ID order, reserved and revoked ones included.

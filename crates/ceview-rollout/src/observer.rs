@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ceview_model::control::{ClusterInfo, LeaseGrant, PeerTarget, PeeringRefusal};
 use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId};
+use ipnet::Ipv4Net;
 
 use crate::ReplicaId;
 
@@ -27,6 +28,7 @@ pub enum Notice {
     LeaseReleased,
     /// Sent at once, because the node's controller may be the last one that it knows.
     Cluster(Arc<ClusterInfo>),
+    Ranges(Arc<[Ipv4Net]>),
     PeeringRefused {
         target: PeerTarget,
         reason: PeeringRefusal,

@@ -32,6 +32,10 @@ pub enum Hold {
     EarlierChange(ChangeId),
     /// Packets to old addresses are draining (R15).
     Drain { ends_at: ClusterTime },
+    /// This many nodes of a staged renumber wait for `Action::Advance` (R26).
+    Stage { node_count: u64 },
+    /// Services listen only on addresses that are going away (R25). `Mesh::list_listeners` names them.
+    Listeners,
     /// Resolved by `Action::ApproveRetire`.
     RetireApproval,
     /// Resolved by `Action::ApproveCutOff`.

@@ -1,5 +1,6 @@
-//! Moves nodes to new addresses in three steps: accept, switch and retire (R14, R15).
+//! Moves nodes to new addresses in three steps: accept, switch and retire (R14, R15, R25, R26).
 
+mod holds;
 mod old_addresses;
 mod progress;
 
@@ -11,11 +12,14 @@ use ceview_model::{Addresses, ChangeId, Generation, NodeId, NodeRecord, Operatio
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use self::holds::Holds;
 use self::old_addresses::OldAddressUses;
+pub use self::old_addresses::{OldAddressEntry, OldAddressKind, UnreportedReason};
 use crate::address_pool::AddressPool;
 use crate::change::Enforcements;
 use crate::clock::WaveTimer;
 use crate::common::Common;
+use crate::events::format_examples;
 use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Membership;
@@ -42,6 +46,11 @@ pub(crate) struct Renumber {
     old_address_uses: OldAddressUses,
     drain_ends_at: Option<ClusterTime>,
     retire: Option<Generation>,
+    #[serde(with = "ceview_model::encoding::added")]
+    holds: Holds,
+    /// The nodes that have reported their flows since the last wave that affected them.
+    #[serde(with = "ceview_model::encoding::added")]
+    reported: RoaringBitmap,
 }
 
 impl Renumber {
@@ -69,12 +78,17 @@ impl Renumber {
             plan: Arc::new(plan),
             users: participants.clone(),
             unswitched: participants.clone(),
+            holds: Holds::new(match request.is_staged {
+                true => participants.clone(),
+                false => RoaringBitmap::new(),
+            }),
+            reported: RoaringBitmap::new(),
             participants,
             accept: common.generations.get_next_generation(),
             waves: Vec::new(),
             wave_timer: WaveTimer::new(common.now()),
             is_reverting: false,
-            awaits_approval: request.is_retire_manual,
+            awaits_approval: request.is_retire_manual || request.is_staged,
             old_address_uses: OldAddressUses::new(),
             drain_ends_at: None,
             retire: None,
@@ -135,12 +149,15 @@ impl Renumber {
         if self.retire.is_some() || matches!(addresses, Addresses::Single(_)) {
             return addresses;
         }
-        self.participants.insert(node_id.0);
+        if self.participants.insert(node_id.0) && self.drain_ends_at.is_none() {
+            self.holds.add_node(node_id);
+        }
         self.users.insert(node_id.0);
         match addresses {
             // Without this, a steady stream of enrollments would restart the drain forever.
             Addresses::Accepting { old, new } if self.drain_ends_at.is_some() => {
                 self.unswitched.remove(node_id.0);
+                self.holds.release_stage(&RoaringBitmap::from([node_id.0]));
                 return Addresses::Switched { old, new };
             }
             Addresses::Accepting { .. } => drop(self.unswitched.insert(node_id.0)),
@@ -171,14 +188,52 @@ impl Renumber {
     /// needed, since all accept the old addresses already.
     pub fn start_reverting(&mut self, reversed_plan: AddressPlan, common: &Common) {
         self.plan = Arc::new(reversed_plan);
-        // A node that was never switched has never sent to a new address.
+        self.holds = Holds::default();
+        // A node that was never switched still sends from its old address, and a peer accepts its
+        // packets whichever of the peer's addresses they name.
         self.users -= std::mem::take(&mut self.unswitched);
         self.waves = vec![common.generations.get_next_generation()];
         (self.is_reverting, self.awaits_approval, self.drain_ends_at) = (true, false, None);
     }
 
-    pub fn approve_retire(&mut self) {
+    pub fn is_reverting(&self) -> bool {
+        self.is_reverting
+    }
+
+    /// Lets `node_ids` switch, without waiting for the next wave.
+    pub fn advance_nodes(&mut self, node_ids: &[NodeId], overrides_listeners: bool) {
+        self.holds.release_stage(&node_ids.iter().map(|node_id| node_id.0).collect());
+        if overrides_listeners {
+            node_ids.iter().for_each(|&node_id| self.holds.force_node(node_id));
+        }
+        self.wave_timer = WaveTimer::new(ClusterTime::default());
+    }
+
+    pub fn approve_retire(&mut self, common: &Common) -> Result<(), Refusal> {
+        let (id, staged) = (self.id, self.holds.list_staged(common));
+        if !staged.is_empty() {
+            let names =
+                format_examples(iter_ids(&staged).map(|it| common.members[it].name()), ", ");
+            return Err(Refusal::conflict(format!("change {id} has not advanced {names}"))
+                .with_help(format!("run `ceview change advance {id} --all` first")));
+        }
+        self.holds.release_stage(&self.participants);
         self.awaits_approval = false;
+        Ok(())
+    }
+
+    pub fn is_listening(&self, node_id: NodeId) -> bool {
+        self.holds.is_listening(node_id)
+    }
+
+    /// Returns the nodes whose listeners hold the renumber.
+    pub fn list_listening_nodes(&self, common: &Common) -> RoaringBitmap {
+        self.holds.list_listening(common)
+    }
+
+    /// Records that `wave` has been published, which outdates the reports of its audience.
+    pub fn observe_wave(&mut self, wave: Generation, common: &Common) {
+        self.reported -= common.generations.get_pending(wave);
     }
 
     /// Also returns the nodes that the wave switches.
@@ -191,7 +246,8 @@ impl Renumber {
             let node = &common.members[NodeId(index)];
             node.is_active() && Gate::AddressAccepted.is_open(node.acked >= self.accept)
         };
-        let ready: RoaringBitmap = self.unswitched.iter().filter(has_accepted).collect();
+        let ready: RoaringBitmap =
+            self.holds.exclude_held(&self.unswitched).iter().filter(has_accepted).collect();
         if ready.is_empty() {
             return None;
         }
@@ -208,8 +264,11 @@ impl Renumber {
         self.waves.retain(|&wave| !common.generations.get_pending(wave).is_empty());
     }
 
+    /// A node that waits for the operator only has to accept its new address.
     pub fn is_enforced(&self, enforcements: &Enforcements, common: &Common) -> bool {
-        enforcements.is_switch_enforced(self.id, [&self.unswitched], &self.waves, common)
+        let released = self.holds.exclude_held(&self.unswitched);
+        let unaccepted = &self.unswitched & common.generations.get_pending(self.accept);
+        enforcements.is_switch_enforced(self.id, [&released, &unaccepted], &self.waves, common)
     }
 
     /// Starts or cancels the drain. Once it has ended, releases the old addresses to `pool` and
@@ -219,7 +278,10 @@ impl Renumber {
         self.drain_ends_at = self
             .are_old_addresses_unused(common)
             .then(|| self.drain_ends_at.unwrap_or(now + common.settings.drain));
-        if self.awaits_approval || now < self.drain_ends_at? {
+        if self.awaits_approval
+            || now < self.drain_ends_at?
+            || self.holds.get_hold(common).is_some()
+        {
             return None;
         }
         for node in iter_ids(&self.participants).map(|node_id| &common.members[node_id]) {

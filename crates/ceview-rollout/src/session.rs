@@ -3,6 +3,7 @@
 //! A session turns notices into messages and messages into reports. It never reads the mesh, so
 //! fan-out does not contend with the entry that is being applied.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
@@ -122,6 +123,7 @@ impl Session {
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),
             Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),
+            Notice::Ranges(ranges) => output.messages.push(ControllerMessage::Ranges(ranges)),
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });
             }
@@ -195,6 +197,11 @@ impl Session {
             NodeMessage::ReportOldAddressUses(uses) => {
                 output.push_list(&uses, Report::OldAddressUses);
                 None
+            }
+            NodeMessage::ReportAddresses(mut report) => {
+                Arc::make_mut(&mut report).truncate_lists();
+                self.is_current(report.epoch, report.generation)?
+                    .then_some(Report::Addresses(report))
             }
             NodeMessage::SetEndpoints(mut endpoints) => {
                 endpoints.direct.truncate(Endpoints::MAX_DIRECT_COUNT);

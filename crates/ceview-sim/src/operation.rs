@@ -81,6 +81,7 @@ impl Operation {
                 range,
                 explicit_addresses,
                 is_retire_manual: false,
+                is_staged: false,
                 deadline,
             })
         };

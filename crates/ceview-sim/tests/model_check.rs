@@ -29,6 +29,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::AddressAccepted | Gate::AddressesSwitched | Gate::AddressWavesAcked => {
                 ("addresses", "share no addresses")
             }
+            Gate::Stage => ("addresses-staged", "R26"),
+            Gate::Listeners => ("addresses-listener", "R25"),
             Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),
             Gate::ResyncAcked => ("keys-resync", "share no keys"),
             Gate::QueuedRotation => ("keys-superseded", "a key from before"),

@@ -3,8 +3,8 @@
 use ceview_api::{
     Change, ChangeDetail, Hold, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
 };
-use ceview_model::{ChangeId, NodeId};
-use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress};
+use ceview_model::{ChangeId, NodeId, Service};
+use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, format_examples};
 
 use super::convert::get_node_state;
 
@@ -40,7 +40,7 @@ pub fn get_known_node(mesh: &Mesh, node_id: NodeId) -> &rollout::Node {
     mesh.get_node(node_id).expect("the state refers only to its own nodes")
 }
 
-fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
+pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     let build = |kind, message: &str, command| Hold {
         kind,
         message: message.into(),
@@ -66,6 +66,28 @@ fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             until_unix_ms: Some(mesh.to_unix_ms(ends_at)),
             ..build(HoldKind::Drain, "packets to old addresses are draining", None)
         },
+        rollout::Hold::Stage { node_count } => build(
+            HoldKind::RetireApproval,
+            &format!("an operator has to advance {node_count} of the nodes"),
+            Some(format!("ceview change advance {id} --tag TAG")),
+        ),
+        rollout::Hold::Listeners => {
+            let nodes = mesh.list_listeners().into_iter().map(|(node_id, listeners)| {
+                let services =
+                    listeners.iter().map(|it| Service::format_port(it.protocol, it.port));
+                format!(
+                    "{} ({})",
+                    get_known_node(mesh, node_id).name(),
+                    format_examples(services, " ")
+                )
+            });
+            let nodes = format_examples(nodes, ", ");
+            build(
+                HoldKind::RetireApproval,
+                &format!("services listen only on the address that is going away, on {nodes}"),
+                Some(format!("ceview change advance {id} --node NAME")),
+            )
+        }
         rollout::Hold::RetireApproval => build(
             HoldKind::RetireApproval,
             "an operator has to approve retiring the old addresses",

@@ -37,6 +37,7 @@ async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
             range: range.ok_or_else(|| Refusal::conflict("the mesh has no address range yet"))?,
             explicit_addresses: addresses.collect(),
             is_retire_manual: request.manual_retire,
+            is_staged: false,
             deadline: request.deadline,
         };
         Ok(Action::Renumber(request).into())
@@ -76,17 +77,18 @@ async fn list_old_address_uses(
 ) -> JsonResult<Page<OldAddressUse>> {
     reader
         .scan_to_json(move |mesh| {
-            let uses = mesh.iter_old_address_uses(id)?.map(|entry @ (source, old_use, _)| {
-                ((u64::from(source.0) << 32) | u64::from(old_use.peer.0), entry)
-            });
-            build_page(&paging, Order::Ascending, uses, |(source, old_use, reported_at)| {
-                let destination = get_known_node(mesh, old_use.peer);
+            let entries = mesh.iter_old_address_entries(id)?.flat_map(|(_, entries)| entries);
+            let flows = entries.filter(|entry| entry.kind == rollout::OldAddressKind::NewFlow);
+            build_page(&paging, Order::Ascending, (0u64..).zip(flows), |flow| {
+                let [source, destination] =
+                    flow.ends.map(|end| get_known_node(mesh, end).name().to_string());
+                let (protocol, port) = flow.service.unwrap_or_default();
                 OldAddressUse {
-                    source: get_known_node(mesh, source).name().to_string(),
-                    destination: destination.name().to_string(),
-                    old_address: destination.record.addresses.original(),
-                    service: format_probe(old_use.protocol, old_use.port),
-                    last_reported_unix_ms: mesh.to_unix_ms(reported_at),
+                    source,
+                    destination,
+                    old_address: flow.address,
+                    service: format_probe(protocol, port),
+                    last_reported_unix_ms: mesh.to_unix_ms(flow.reported_at.unwrap_or_default()),
                 }
             })
         })

@@ -117,7 +117,7 @@ impl ControlClient {
                 self.set_cluster(cluster);
                 return Ok(None);
             }
-            (_, Message::Heartbeat) => return Ok(None),
+            (_, Message::Heartbeat | Message::Ranges(_)) => return Ok(None),
             _ => return Err(ClientError::UnexpectedMessage),
         };
         Ok(Some(event))

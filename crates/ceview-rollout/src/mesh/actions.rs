@@ -103,6 +103,10 @@ impl Mesh {
                 self.abort_change(*id, request, observer)?;
                 (Some(*id), format!("abort change {id}"))
             }
+            Action::Advance { id, selection } => {
+                let subject = self.advance_nodes(*id, selection)?;
+                (Some(*id), format!("advance {subject} in change {id}"))
+            }
             Action::ApproveRetire(id) => {
                 self.approve_retire(*id)?;
                 (Some(*id), format!("approve retiring the old addresses of change {id}"))

@@ -104,6 +104,7 @@ impl AdmissionRequest {
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
         });
+        output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;
         let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();

@@ -24,6 +24,7 @@ impl Mesh {
         for node_id in unreferenced.map(Node::id).collect::<Vec<NodeId>>() {
             self.policies.delete_node(node_id);
             self.rotations.delete_node(node_id);
+            self.address_reports.remove(node_id);
             self.common.delete_node(node_id);
         }
     }

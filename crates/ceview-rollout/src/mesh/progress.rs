@@ -32,7 +32,7 @@ impl Mesh {
             }
             ChangeKind::Renumber => {
                 progress.steps = self.get_open_renumber().list_steps(&self.common);
-                progress.hold = self.get_open_renumber().get_hold();
+                progress.hold = self.get_open_renumber().get_hold(&self.common);
             }
             ChangeKind::KeyRotation => {
                 progress.steps = self.rotations.list_steps(id);

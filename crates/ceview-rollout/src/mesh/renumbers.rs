@@ -3,8 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use ceview_model::control::OldAddressUse;
-use ceview_model::{ChangeId, Generation, NodeId, Subject};
+use ceview_model::{ChangeId, Generation, Subject};
 use ipnet::Ipv4Net;
 
 use crate::events::format_quantity;
@@ -12,8 +11,8 @@ use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_reclassified_rules;
 use crate::{
-    AddressPlan, ChangeKind, ClusterTime, Mesh, Observer, PolicyEdit, PolicyVersion, Refusal,
-    RenumberRequest, Request,
+    AddressPlan, ChangeKind, Hold, Mesh, NodeSelection, Observer, PolicyEdit, PolicyVersion,
+    Refusal, RenumberRequest, Request,
 };
 
 impl Mesh {
@@ -28,22 +27,21 @@ impl Mesh {
             return Err(Refusal::conflict(format!("change {} is still renumbering", open.id()))
                 .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
         }
-        AddressPlan::new(request, &self.addresses, &self.common.members)
+        let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
+        if !self.common.version.lacks_address_reports() {
+            let previous_plan = self.addresses.iter_retired_plans().last().map(|(_, plan)| plan);
+            self.address_reports.validate_plan(
+                &plan,
+                previous_plan,
+                &self.cluster,
+                &self.common,
+            )?;
+        }
+        Ok(plan)
     }
 
-    /// Iterates over the sources and uses that were reported while renumber `id` awaited approval.
-    pub fn iter_old_address_uses(
-        &self,
-        id: ChangeId,
-    ) -> Result<impl Iterator<Item = (NodeId, OldAddressUse, ClusterTime)>, Refusal> {
-        self.changes.find_open(id)?;
-        let renumber = self.renumber.as_ref().filter(|it| it.id() == id);
-        renumber.and_then(Renumber::iter_old_address_uses).ok_or_else(|| {
-            Refusal::conflict(format!(
-                "change {id} is not a renumber that awaits approval to retire"
-            ))
-            .with_help("only `ceview renumber --manual-retire` collects this report")
-        })
+    pub fn get_renumber_hold(&self) -> Option<Hold> {
+        self.renumber.as_ref()?.get_hold(&self.common)
     }
 
     /// Returns the plan of an open renumber or of a recent one. That of an aborted one is reversed.
@@ -73,6 +71,7 @@ impl Mesh {
         let id =
             self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
         self.renumber = Some(Renumber::new(id, plan, request, &mut self.addresses, &self.common));
+        self.prepare_kernel_nodes(observer);
         let accept = self.publish_target_addresses(policies, observer);
         self.mark_started(id, accept);
         Ok(id)
@@ -99,10 +98,31 @@ impl Mesh {
     }
 
     pub(super) fn approve_retire(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        self.find_open_renumber(id)?;
+        self.renumber.as_mut().expect("an open renumber has state").approve_retire(&self.common)
+    }
+
+    /// Returns a description of the selected nodes.
+    pub(super) fn advance_nodes<'a>(
+        &mut self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+    ) -> Result<&'a str, Refusal> {
+        self.find_open_renumber(id)?;
+        let (node_ids, subject) = self.select_nodes(selection)?;
+        if node_ids.is_empty() {
+            return Err(Refusal::not_found(format!("no node matches {subject:?}")));
+        }
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.advance_nodes(&node_ids, matches!(selection, NodeSelection::Node(_)));
+        self.restart_deadline(id);
+        Ok(subject)
+    }
+
+    pub(super) fn find_open_renumber(&self, id: ChangeId) -> Result<&Renumber, Refusal> {
         self.changes.find_open(id)?;
-        let renumber = self.renumber.as_mut().filter(|renumber| renumber.id() == id);
-        let not_renumber = || Refusal::invalid(format!("change {id} is not a renumber"));
-        renumber.map(Renumber::approve_retire).ok_or_else(not_renumber)
+        let renumber = self.renumber.as_ref().filter(|renumber| renumber.id() == id);
+        renumber.ok_or_else(|| Refusal::invalid(format!("change {id} is not a renumber")))
     }
 
     pub(super) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
@@ -112,11 +132,13 @@ impl Mesh {
             if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
                 let wave = self.common.publish(draft, observer);
                 self.enforcements.record_switch_wave(id, wave, &switched);
+                renumber.observe_wave(wave, &self.common);
             }
             renumber.forget_acked_waves(&self.common);
             is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
-                self.common.publish(draft, observer);
+                let retire = self.common.publish(draft, observer);
+                self.address_reports.record_retirement(retire);
             }
         }
         let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);

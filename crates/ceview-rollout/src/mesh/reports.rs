@@ -28,13 +28,11 @@ impl Mesh {
                 // These overwrite, so a replica that the node has left must not deliver them late.
                 Report::Status(_) | Report::SetEndpoints(_)
                     if node.replica.is_some_and(|current| current != replica) => {}
-                Report::Online => self.common.members.connect(
-                    node_id,
-                    replica,
-                    now,
-                    self.common.version,
-                    observer,
-                ),
+                Report::Online => {
+                    self.address_reports.record_connection(node_id);
+                    let version = self.common.version;
+                    self.common.members.connect(node_id, replica, now, version, observer)
+                }
                 &Report::Ack { epoch, generation } => {
                     let head = self.head();
                     if epoch == head.epoch && (node.acked..=head.generation).contains(&generation) {
@@ -42,7 +40,15 @@ impl Mesh {
                         self.common.generations.trim_backlog(node_id, generation);
                     }
                 }
-                Report::Status(status) => self.common.members.set_status(node_id, status.clone()),
+                Report::Status(status) => {
+                    if status.is_forwarding {
+                        self.discard_unconfirmed_report(node_id);
+                    }
+                    self.common.members.set_status(node_id, status.clone())
+                }
+                Report::Addresses(report) => {
+                    self.record_address_report(node_id, replica, report, observer)
+                }
                 Report::RequestLease { request_id } => {
                     let (head, settings) = (self.head(), &self.common.settings);
                     self.common.members.grant_lease(

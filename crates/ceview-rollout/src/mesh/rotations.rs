@@ -26,13 +26,7 @@ impl Mesh {
         actor: &SmolStr,
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
-        let (mut node_ids, subject) = match selection {
-            NodeSelection::All => (self.common.members.list_ids(|_| true), "all nodes"),
-            NodeSelection::Tag(tag) => {
-                (self.common.members.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
-            }
-            NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
-        };
+        let (mut node_ids, subject) = self.select_nodes(selection)?;
         node_ids.retain(|&node_id| self.common.members[node_id].is_member());
         if node_ids.is_empty() {
             return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));

@@ -71,6 +71,11 @@ impl FormatVersion {
     pub(crate) fn keeps_expired_lease_reachable(self) -> bool {
         self == Self::V2
     }
+
+    /// Nodes report no kernel interface, and only a manual retirement collects new flows.
+    pub(crate) fn lacks_address_reports(self) -> bool {
+        self == Self::V2
+    }
 }
 
 impl Mesh {
@@ -305,6 +310,7 @@ impl TryFrom<MeshV2> for Mesh {
             changes: stored.changes,
             rule_changes: stored.rule_changes,
             renumber: stored.renumber,
+            address_reports: Default::default(),
             requests: stored.requests,
             events: stored.events,
             next_timer_check_at: stored.next_timer_check_at,

@@ -1,24 +1,153 @@
-//! Records which nodes still open flows to old addresses, for the operator who approves their
-//! retirement (R15). No gate reads it.
+//! Tells the operator what still uses the old addresses, and which nodes have not said (R15).
+
+use std::net::Ipv4Addr;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{Addresses, NodeId};
+use ceview_model::{AddressReport, Addresses, Listener, NodeId};
+use derive_more::Display;
 
 use super::Renumber;
-use crate::ClusterTime;
+use crate::address_reports::AddressReports;
 use crate::common::Common;
+use crate::{ClusterTime, Node};
 
-/// The latest use and when it was reported, by source and destination. There is at most one entry
-/// for each direction of a peering.
+/// The latest new flow and when it was reported, by source and destination. There is at most one
+/// entry for each direction of a peering.
 pub(super) type OldAddressUses = imbl::OrdMap<(NodeId, NodeId), (OldAddressUse, ClusterTime)>;
 
+/// A reason not to retire the old addresses yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OldAddressEntry {
+    pub kind: OldAddressKind,
+    /// The client and the server of a flow. Both are the node itself in the other kinds.
+    pub ends: [NodeId; 2],
+    pub address: Ipv4Addr,
+    /// The protocol and the server's port.
+    pub service: Option<(u8, u16)>,
+    pub reported_at: Option<ClusterTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldAddressKind {
+    OpenFlow,
+    /// Opened after the server had switched. It may have ended since.
+    NewFlow,
+    Listener,
+    Unreported(UnreportedReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]
+pub enum UnreportedReason {
+    #[display("its agent is too old to report")]
+    OldRelease,
+    #[display("offline")]
+    Offline,
+    #[display("not switched")]
+    NotSwitched,
+    #[display("report is due")]
+    Pending,
+    #[display("more flows than a report holds")]
+    Truncated,
+}
+
 impl Renumber {
-    /// Returns `None` unless the renumber awaits approval.
-    pub fn iter_old_address_uses(
+    /// Lists the entries that come from `node`.
+    pub fn list_old_address_entries(
         &self,
-    ) -> Option<impl Iterator<Item = (NodeId, OldAddressUse, ClusterTime)>> {
-        let uses = self.old_address_uses.iter();
-        self.awaits_approval.then(|| uses.map(|(&(source, _), &(it, time))| (source, it, time)))
+        node: &Node,
+        reports: &AddressReports,
+        common: &Common,
+    ) -> Vec<OldAddressEntry> {
+        let (node_id, own) = (node.id(), node.record.addresses);
+        let (report, reported_at) = reports.get(node_id).unzip();
+        let build_entry = |kind, service| OldAddressEntry {
+            kind,
+            ends: [node_id; 2],
+            address: own.original(),
+            service,
+            reported_at,
+        };
+        let get_old = |node_id| common.members.get(node_id)?.record.addresses.retiring();
+        let mut entries = Vec::new();
+        for flow in report.iter().flat_map(|report| &report.flows) {
+            // A flow is listed from its client's report, if there is one.
+            if flow.is_inbound && reports.get(flow.peer).is_some()
+                || !common.peerings.are_peered(node_id, flow.peer)
+            {
+                continue;
+            }
+            let mut ends = [(node_id, flow.local), (flow.peer, flow.remote)];
+            ends.rotate_left(flow.is_inbound.into());
+            let old_end = ends.iter().rfind(|&&(end, address)| get_old(end) == Some(address));
+            entries.extend(old_end.map(|&(_, address)| OldAddressEntry {
+                ends: ends.map(|(end, _)| end),
+                address,
+                ..build_entry(OldAddressKind::OpenFlow, Some((flow.protocol, flow.port)))
+            }));
+        }
+        let keys = (node_id, NodeId(0))..=(node_id, NodeId(u32::MAX));
+        for (_, &(OldAddressUse { peer, protocol, port }, time)) in
+            self.old_address_uses.range(keys)
+        {
+            entries.extend(get_old(peer).map(|address| OldAddressEntry {
+                ends: [node_id, peer],
+                address,
+                reported_at: Some(time),
+                ..build_entry(OldAddressKind::NewFlow, Some((protocol, port)))
+            }));
+        }
+        if own.retiring().is_some() {
+            entries.extend(reports.get_listeners(node_id).iter().map(
+                |&Listener { protocol, port }| {
+                    build_entry(OldAddressKind::Listener, Some((protocol, port)))
+                },
+            ));
+        }
+        let reason = self.find_unreported_reason(node, report, common);
+        entries.extend(reason.map(|it| build_entry(OldAddressKind::Unreported(it), None)));
+        entries
+    }
+
+    fn find_unreported_reason(
+        &self,
+        node: &Node,
+        report: Option<&AddressReport>,
+        common: &Common,
+    ) -> Option<UnreportedReason> {
+        let NodeId(index) = node.id();
+        if !self.users.contains(index) {
+            None
+        } else if !common.members.reachable().contains(index) {
+            Some(UnreportedReason::Offline)
+        } else if self.unswitched.contains(index) {
+            Some(UnreportedReason::NotSwitched)
+        } else if !self.reported.contains(index) {
+            Some(UnreportedReason::Pending)
+        } else {
+            report.filter(|it| it.omitted_flow_count > 0).map(|_| UnreportedReason::Truncated)
+        }
+    }
+
+    /// Records that `node_id` now has `report`, or none.
+    pub fn observe_report(
+        &mut self,
+        node_id: NodeId,
+        report: Option<&AddressReport>,
+        common: &Common,
+    ) {
+        let interface = report.and_then(|report| report.interface.as_ref());
+        let is_moving = common.members[node_id].record.addresses.retiring().is_some();
+        let is_listening = interface.is_some_and(|interface| !interface.listeners.is_empty());
+        self.holds.set_listening(node_id, is_moving && is_listening);
+        // A report precedes the acknowledgement of any later wave, so that wave is still pending.
+        let is_current = report.is_some_and(|report| {
+            let mut later_waves = self.waves.iter().filter(|&&wave| wave > report.generation);
+            later_waves.all(|&wave| !common.generations.get_pending(wave).contains(node_id.0))
+        });
+        match is_current {
+            true => self.reported.insert(node_id.0),
+            false => self.reported.remove(node_id.0),
+        };
     }
 
     pub fn record_old_address_uses(
@@ -27,7 +156,7 @@ impl Renumber {
         uses: &[OldAddressUse],
         common: &Common,
     ) {
-        if !self.awaits_approval {
+        if !self.awaits_approval && common.version.lacks_address_reports() {
             return;
         }
         for &old_use in uses.iter().filter(|it| common.peerings.are_peered(source, it.peer)) {

@@ -35,11 +35,19 @@ impl Renumber {
                 common.generations.get_emitted_at(generation)?,
             ))
         }));
+        // No node is late for a retirement that waits for the operator anyway (R18).
+        if self.holds.get_hold(common).is_some() {
+            responses.iter_mut().for_each(|response| response.late_since = None);
+        }
         responses
     }
 
-    pub fn get_hold(&self) -> Option<Hold> {
-        let ends_at = self.drain_ends_at.filter(|_| self.retire.is_none())?;
+    pub fn get_hold(&self, common: &Common) -> Option<Hold> {
+        self.get_unretired_plan()?;
+        if let Some(hold) = self.holds.get_hold(common) {
+            return Some(hold);
+        }
+        let ends_at = self.drain_ends_at?;
         Some(if self.awaits_approval { Hold::RetireApproval } else { Hold::Drain { ends_at } })
     }
 

@@ -34,7 +34,7 @@ fn a_returning_node_replays_400_generations_in_one_update() {
     let Admission::Accept(_, output) = admit(&fleet, "scanner-1", view.head) else {
         panic!("not accepted")
     };
-    let ControllerMessage::Update(update) = &output.messages[1] else { panic!("no replay") };
+    let ControllerMessage::Update(update) = &output.messages[2] else { panic!("no replay") };
     assert_eq!(update.deltas.len(), 400);
     view.apply_update(update).unwrap();
     assert_eq!(view, fleet.mesh.build_view(view.local.id));
@@ -74,7 +74,7 @@ fn a_recovery_epoch_sends_a_snapshot_to_a_node_that_is_ahead() {
     let Admission::Accept(mut session, output) = admit(&fleet, "scanner-1", ahead) else {
         panic!("not accepted")
     };
-    assert!(matches!(output.messages[1], ControllerMessage::Snapshot(_)));
+    assert!(matches!(output.messages[2], ControllerMessage::Snapshot(_)));
     let mut output = SessionOutput::default();
     let stale_ack =
         NodeMessage::Ack { epoch: ahead.epoch, generation: fleet.mesh.head().generation };

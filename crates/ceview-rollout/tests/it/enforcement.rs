@@ -19,6 +19,7 @@ const SUBMITTERS: [fn(&mut Fleet) -> ChangeId; 4] = [
             range: "100.64.0.0/10".parse().unwrap(),
             explicit_addresses: Default::default(),
             is_retire_manual: false,
+            is_staged: false,
             deadline: None,
         }))
     },

@@ -17,6 +17,7 @@ pub fn make_request(range: &str, moves: &[(&str, &str)]) -> RenumberRequest {
             .map(|&(name, it)| (name.into(), it.parse().unwrap()))
             .collect(),
         is_retire_manual: false,
+        is_staged: false,
         deadline: None,
     }
 }
@@ -156,7 +157,7 @@ fn an_abort_waits_for_switched_nodes_and_restores_addresses_and_literals() {
 }
 
 #[test]
-fn old_address_uses_are_recorded_only_between_peers_while_approval_is_awaited() {
+fn old_address_uses_are_recorded_only_between_peers_until_the_retirement() {
     let mut fleet = Fleet::new_site();
     let request = RenumberRequest { is_retire_manual: true, ..make_request("100.64.0.0/10", &[]) };
     let id = fleet.submit(Action::Renumber(request));
@@ -166,8 +167,9 @@ fn old_address_uses_are_recorded_only_between_peers_while_approval_is_awaited() 
     let peers = [peer, fleet.get_id("scanner-2"), ceview_model::NodeId(9999)];
     let uses = peers.map(|peer| OldAddressUse { peer, protocol: 6, port: 443 });
     fleet.report("scanner-1", Report::OldAddressUses(uses.into()));
-    let recorded = fleet.mesh.iter_old_address_uses(id).unwrap();
-    assert_eq!(recorded.map(|(node, it, _)| (node, it)).collect::<Vec<_>>(), [(source, uses[0])]);
+    let entries = fleet.mesh.iter_old_address_entries(id).unwrap().flat_map(|(_, entries)| entries);
+    let new_flows = entries.filter(|entry| entry.kind == OldAddressKind::NewFlow);
+    assert_eq!(Vec::from_iter(new_flows.map(|entry| entry.ends)), [[source, peer]]);
     fleet.submit(Action::ApproveRetire(id));
-    assert!(fleet.mesh.iter_old_address_uses(id).is_err());
+    assert!(fleet.mesh.iter_old_address_entries(id).is_err());
 }

@@ -71,6 +71,7 @@ fn list_actions() -> Vec<Action> {
             range,
             explicit_addresses: [("server-1".into(), address)].into(),
             is_retire_manual: true,
+            is_staged: false,
             deadline,
         }),
         Action::RotateKeys { selection: NodeSelection::All, deadline },

@@ -31,6 +31,7 @@ fn build_busy_mesh() -> Mesh {
         range,
         explicit_addresses,
         is_retire_manual: true,
+        is_staged: false,
         deadline: None,
     }));
     fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);

@@ -9,7 +9,7 @@ mod version;
 use std::time::Instant;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{NodeId, NodeRecord, NodeView, OpenFlow, TCP};
+use ceview_model::{FlowSummary, NodeId, NodeRecord, NodeView, TCP};
 use foldhash::fast::FixedState;
 
 pub(crate) use addresses::{AddressPair, FlowAddresses};
@@ -155,9 +155,9 @@ impl Filter {
     }
 
     /// Iterates over the flows that can still carry data.
-    pub fn iter_open_flows(&self, peer: NodeId, now: Instant) -> impl Iterator<Item = OpenFlow> {
+    pub fn iter_open_flows(&self, peer: NodeId, now: Instant) -> impl Iterator<Item = FlowSummary> {
         let open_flows = self.flows.iter().filter(move |(_, flow)| flow.is_open(now));
-        open_flows.map(move |(ports, flow)| OpenFlow {
+        open_flows.map(move |(ports, flow)| FlowSummary {
             is_inbound: flow.origin == Direction::Inbound,
             peer,
             protocol: ports.protocol,

@@ -1,0 +1,76 @@
+//! The latest report of each node on the addresses that its machine uses (R24, R25, R27).
+
+mod collisions;
+
+use std::sync::Arc;
+
+use ceview_model::{AddressReport, Generation, InterfaceReport, Listener, NodeId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub use self::collisions::Collision;
+use crate::ClusterTime;
+
+/// A node with a kernel interface always has a report. The others have one only during a renumber.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AddressReports {
+    reports: imbl::OrdMap<NodeId, (Arc<AddressReport>, ClusterTime)>,
+    /// These nodes have reconnected, and not repeated their reports yet.
+    unconfirmed: RoaringBitmap,
+    /// The generation of the latest retirement.
+    retired_at: Generation,
+}
+
+impl AddressReports {
+    /// Returns the report of `node_id`, and when it was committed.
+    pub fn get(&self, node_id: NodeId) -> Option<(&AddressReport, ClusterTime)> {
+        self.reports.get(&node_id).map(|(report, time)| (&**report, *time))
+    }
+
+    pub fn get_interface(&self, node_id: NodeId) -> Option<&InterfaceReport> {
+        self.get(node_id)?.0.interface.as_ref()
+    }
+
+    pub fn get_listeners(&self, node_id: NodeId) -> &[Listener] {
+        self.get_interface(node_id).map_or(&[], |interface| &interface.listeners)
+    }
+
+    /// Iterates over the reports of the nodes that have a kernel interface.
+    pub fn iter_kernel_nodes(&self) -> impl Iterator<Item = (NodeId, &AddressReport)> {
+        let reports = self.reports.iter().map(|(&node_id, (report, _))| (node_id, &**report));
+        reports.filter(|(_, report)| report.interface.is_some())
+    }
+
+    pub fn insert(&mut self, node_id: NodeId, report: Arc<AddressReport>, now: ClusterTime) {
+        self.reports.insert(node_id, (report, now));
+        self.unconfirmed.remove(node_id.0);
+    }
+
+    pub fn remove(&mut self, node_id: NodeId) {
+        self.reports.remove(&node_id);
+        self.unconfirmed.remove(node_id.0);
+    }
+
+    pub fn record_connection(&mut self, node_id: NodeId) {
+        if self.reports.contains_key(&node_id) {
+            self.unconfirmed.insert(node_id.0);
+        }
+    }
+
+    /// A node repeats its report before it says that it forwards. One that has not done so by then
+    /// was restarted, for example without `--tun`.
+    pub fn is_unconfirmed(&self, node_id: NodeId) -> bool {
+        self.unconfirmed.contains(node_id.0)
+    }
+
+    /// Keeps only the reports of kernel interfaces, which can hold the addresses that `generation`
+    /// retires.
+    pub fn record_retirement(&mut self, generation: Generation) {
+        let kept = self.reports.iter().filter(|(_, (report, _))| report.interface.is_some());
+        self.reports = kept.map(|(&node_id, entry)| (node_id, entry.clone())).collect();
+        self.unconfirmed &= RoaringBitmap::from_iter(self.reports.keys().map(|node_id| node_id.0));
+        if !self.reports.is_empty() {
+            self.retired_at = generation;
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Compares the addresses of a plan with those that machines use already (R24, R27).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use ceview_model::control::ClusterInfo;
+use ceview_model::{Dependency, DependencyKind, FlowSummary, NodeId, Service};
+use ipnet::Ipv4Net;
+
+use super::AddressReports;
+use crate::address_pool::overlaps;
+use crate::common::Common;
+use crate::events::format_examples;
+use crate::{AddressPlan, Refusal};
+
+/// Something outside the mesh that has addresses of a renumber's new range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Collision {
+    pub dependency: Dependency,
+    /// The node that depends on it. `None` stands for every node.
+    pub node_id: Option<NodeId>,
+    /// Set if the collision would cut a node off from the dependency or from a peer.
+    conflict: Option<Conflict>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Conflict {
+    /// The plan gives this address of the dependency to this node.
+    Assigned(Ipv4Addr, NodeId),
+    /// The kernel interface would take the route's traffic.
+    Shadowed,
+}
+
+impl AddressReports {
+    /// Lists the collisions of `plan`, which has not started. Within the current range, only the
+    /// addresses that the plan assigns count.
+    pub fn list_collisions(
+        &self,
+        plan: &AddressPlan,
+        cluster: &ClusterInfo,
+        common: &Common,
+    ) -> Vec<Collision> {
+        let mut dependencies = BTreeSet::new();
+        let mut add_dependency = |kind, network, node_id: Option<NodeId>| {
+            if overlaps(network, plan.new_range) {
+                let node_id = node_id.filter(|_| kind != DependencyKind::Controller);
+                dependencies.insert((Dependency { kind, network }, node_id));
+            }
+        };
+        for address in cluster.controllers.iter().flat_map(|it| it.parse::<SocketAddrV4>()) {
+            add_dependency(DependencyKind::Controller, (*address.ip()).into(), None);
+        }
+        for node in common.members.iter().filter(|node| node.is_member()) {
+            for endpoint in &node.endpoints.direct {
+                let SocketAddr::V4(address) = endpoint else { continue };
+                add_dependency(DependencyKind::Endpoint, (*address.ip()).into(), Some(node.id()));
+            }
+            for it in self.get_interface(node.id()).iter().flat_map(|it| &it.dependencies) {
+                add_dependency(it.kind, it.network, Some(node.id()));
+            }
+        }
+        if dependencies.is_empty() {
+            return Vec::new();
+        }
+        let new_owners = index_new_owners(plan, common);
+        let collisions = dependencies.into_iter().map(|(dependency, node_id)| {
+            let conflict = self.find_conflict(dependency, node_id, plan, &new_owners, common);
+            Collision { dependency, node_id, conflict }
+        });
+        collisions.filter(|it| it.conflict.is_some() || !plan.is_within_range()).collect()
+    }
+
+    /// Only a kernel interface confuses the two kinds of address, and only those of its own node
+    /// and of that node's peers.
+    fn find_conflict(
+        &self,
+        Dependency { kind, network }: Dependency,
+        node_id: Option<NodeId>,
+        plan: &AddressPlan,
+        new_owners: &BTreeMap<Ipv4Addr, NodeId>,
+        common: &Common,
+    ) -> Option<Conflict> {
+        let has_interface = |node_id| self.get_interface(node_id).is_some();
+        let assigned = new_owners.range(network.network()..=network.broadcast());
+        let mut assigned = assigned.map(|(&address, &owner)| (address, owner));
+        let (address, owner) = match (node_id, kind) {
+            (None, _) => assigned.next(),
+            (Some(_), DependencyKind::Route) if !plan.is_within_range() => {
+                return plan.new_range.contains(&network).then_some(Conflict::Shadowed);
+            }
+            (Some(_), DependencyKind::Route) => None,
+            (Some(node_id), DependencyKind::Subnet) if network.contains(&plan.new_range) => {
+                let old = common.members[node_id].record.addresses.target();
+                plan.get_new(old).filter(|_| !plan.is_within_range()).map(|new| (new, node_id))
+            }
+            (Some(node_id), _) => assigned.find(|&(_, owner)| {
+                (owner == node_id || common.peerings.are_peered(node_id, owner))
+                    && (has_interface(node_id) || has_interface(owner))
+            }),
+        }?;
+        Some(Conflict::Assigned(address, owner))
+    }
+
+    /// Refuses a `plan` that would strand a node, or make one address name two nodes.
+    pub fn validate_plan(
+        &self,
+        plan: &AddressPlan,
+        previous_plan: Option<&AddressPlan>,
+        cluster: &ClusterInfo,
+        common: &Common,
+    ) -> Result<(), Refusal> {
+        let refuse = |causes: &[String], help: &str| {
+            let (range, causes) = (plan.new_range, format_examples(causes.iter(), "; "));
+            Err(Refusal::conflict(format!("cannot renumber to {range}: {causes}")).with_help(help))
+        };
+        let collisions = self.list_collisions(plan, cluster, common);
+        let causes =
+            Vec::from_iter(collisions.iter().filter_map(|it| it.describe_conflict(common)));
+        if !causes.is_empty() {
+            return refuse(
+                &causes,
+                "use another range, or give those nodes other addresses with --map",
+            );
+        }
+        let causes = self.describe_held_addresses(plan, previous_plan, common);
+        if !causes.is_empty() {
+            let help = "wait until those flows have ended, or use --map to give each address back \
+                        to its former node; a UDP flow ends after 3 minutes of silence";
+            return refuse(&causes, help);
+        }
+        Ok(())
+    }
+
+    /// Describes each retired address that a kernel interface holds, or may hold, and that `plan`
+    /// gives to another node.
+    fn describe_held_addresses(
+        &self,
+        plan: &AddressPlan,
+        previous_plan: Option<&AddressPlan>,
+        common: &Common,
+    ) -> Vec<String> {
+        let new_owners = std::cell::LazyCell::new(|| index_new_owners(plan, common));
+        let get_name = |node_id| common.members[node_id].name();
+        let mut causes = Vec::new();
+        let mut check_address = |address, former_owner, describe_use: &dyn Fn() -> String| {
+            if let Some(&owner) = new_owners.get(&address).filter(|&&it| it != former_owner) {
+                causes.push(format!("{} would get {address}, {}", get_name(owner), describe_use()));
+            }
+        };
+        let is_active = |node_id| common.members.get(node_id).is_some_and(|it| it.is_active());
+        for (node_id, report) in self.iter_kernel_nodes().filter(|&(id, _)| is_active(id)) {
+            for flow in report.flows.iter().filter(|flow| is_active(flow.peer)) {
+                let &FlowSummary { peer, protocol, port, .. } = flow;
+                let ends = if flow.is_inbound { [peer, node_id] } else { [node_id, peer] };
+                let ([client, server], service) =
+                    (ends.map(get_name), Service::format_port(protocol, port));
+                let describe = || format!("which a flow from {client} to {server} {service} uses");
+                check_address(flow.local, node_id, &describe);
+                check_address(flow.remote, peer, &describe);
+            }
+            if report.generation >= self.retired_at && report.omitted_flow_count == 0 {
+                continue;
+            }
+            let describe = || format!("and {} has not listed all its flows", get_name(node_id));
+            for owner in common.peerings.iter_peers(node_id).chain([node_id]) {
+                let address = common.members[owner].record.addresses.target();
+                if let Some(retired) = previous_plan.and_then(|plan| plan.get_old(address)) {
+                    check_address(retired, owner, &describe);
+                }
+            }
+        }
+        causes
+    }
+}
+
+impl Collision {
+    fn describe_conflict(&self, common: &Common) -> Option<String> {
+        let Dependency { kind, network } = self.dependency;
+        let dependent = self.node_id.map_or("every node", |id| common.members[id].name());
+        Some(match self.conflict? {
+            Conflict::Assigned(address, owner) => {
+                let owner = common.members[owner].name();
+                match network == Ipv4Net::from(address) {
+                    true => format!("{owner} would get {address}, the {kind} of {dependent}"),
+                    false => {
+                        format!("{owner} would get {address}, in {kind} {network} of {dependent}")
+                    }
+                }
+            }
+            Conflict::Shadowed => format!("{dependent} would lose its route to {network}"),
+        })
+    }
+}
+
+fn index_new_owners(plan: &AddressPlan, common: &Common) -> BTreeMap<Ipv4Addr, NodeId> {
+    let nodes = common.members.iter();
+    nodes.filter_map(|it| Some((plan.get_new(it.record.addresses.target())?, it.id()))).collect()
+}

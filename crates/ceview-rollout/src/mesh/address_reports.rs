@@ -1,0 +1,110 @@
+//! Collects the nodes' address reports, and answers the operator's questions from them.
+
+use std::sync::Arc;
+
+use ceview_model::{AddressReport, ChangeId, Listener, NodeId};
+use ipnet::Ipv4Net;
+
+use crate::node_map::iter_ids;
+use crate::renumber::Renumber;
+use crate::{AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, Refusal, ReplicaId};
+
+impl Mesh {
+    /// Lists what has addresses of the new range of `plan`, which has not started (R27).
+    pub fn list_collisions(&self, plan: &AddressPlan) -> Vec<Collision> {
+        self.address_reports.list_collisions(plan, &self.cluster, &self.common)
+    }
+
+    /// Lists the nodes whose listeners hold the open renumber (R25).
+    pub fn list_listeners(&self) -> Vec<(NodeId, &[Listener])> {
+        let node_ids = self.renumber.as_ref().map(|it| it.list_listening_nodes(&self.common));
+        let get_listeners = |node_id| (node_id, self.address_reports.get_listeners(node_id));
+        iter_ids(&node_ids.unwrap_or_default()).map(get_listeners).collect()
+    }
+
+    /// Iterates over the active nodes, each with what it knows to use the old addresses of `id`.
+    pub fn iter_old_address_entries(
+        &self,
+        id: ChangeId,
+    ) -> Result<impl Iterator<Item = (NodeId, Vec<OldAddressEntry>)>, Refusal> {
+        let renumber = self.find_open_renumber(id)?;
+        if renumber.is_reverting() || renumber.get_unretired_plan().is_none() {
+            return Err(Refusal::conflict(format!("change {id} has no old addresses to retire")));
+        }
+        Ok(self.iter_nodes().filter(|node| node.is_active()).map(|node| {
+            (
+                node.id(),
+                renumber.list_old_address_entries(node, &self.address_reports, &self.common),
+            )
+        }))
+    }
+
+    /// Returns the range of the mesh, or both ranges of an open renumber.
+    pub(super) fn list_ranges(&self) -> Arc<[Ipv4Net]> {
+        match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
+            Some(plan) if !plan.is_within_range() => [plan.old_range, plan.new_range].into(),
+            _ => self.get_range().into_iter().collect(),
+        }
+    }
+
+    /// Gives the nodes with a kernel interface the ranges of the renumber that is starting, and
+    /// that renumber their listeners.
+    pub(super) fn prepare_kernel_nodes(&mut self, observer: &mut dyn Observer) {
+        let ranges = self.list_ranges();
+        let mut send_ranges = |node_id| observer.notify(node_id, Notice::Ranges(ranges.clone()));
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        for (node_id, report) in self.address_reports.iter_kernel_nodes() {
+            renumber.observe_report(node_id, Some(report), &self.common);
+            send_ranges(node_id);
+        }
+        if self.common.version.lacks_address_reports() {
+            iter_ids(self.common.members.active()).for_each(send_ranges);
+        }
+    }
+
+    pub(super) fn record_address_report(
+        &mut self,
+        node_id: NodeId,
+        replica: ReplicaId,
+        report: &Arc<AddressReport>,
+        observer: &mut dyn Observer,
+    ) {
+        // A replica that the node has left can deliver a report late. A newer one counts anyway,
+        // because the acknowledgement that follows it does.
+        let has_left = self.common.members[node_id].replica.is_some_and(|it| it != replica);
+        let previous = self.address_reports.get(node_id).map(|(previous, _)| previous);
+        if report.epoch != self.head().epoch
+            || has_left && previous.is_some_and(|it| it.generation >= report.generation)
+        {
+            return;
+        }
+        // A renumber may have started since the admission, when the interface was not known.
+        if report.interface.is_some() && previous.is_none_or(|it| it.interface.is_none()) {
+            observer.notify(node_id, Notice::Ranges(self.list_ranges()));
+        }
+        self.address_reports.insert(node_id, report.clone(), self.now());
+        self.update_listener_hold(node_id);
+    }
+
+    pub(super) fn discard_unconfirmed_report(&mut self, node_id: NodeId) {
+        if self.address_reports.is_unconfirmed(node_id) {
+            self.address_reports.remove(node_id);
+            self.update_listener_hold(node_id);
+        }
+    }
+
+    /// The deadline starts again when the last listener stops holding the renumber.
+    fn update_listener_hold(&mut self, node_id: NodeId) {
+        let Some(renumber) = &mut self.renumber else { return };
+        let (id, common) = (renumber.id(), &self.common);
+        let was_held = renumber.is_listening(node_id);
+        renumber.observe_report(
+            node_id,
+            self.address_reports.get(node_id).map(|(it, _)| it),
+            common,
+        );
+        if was_held && renumber.list_listening_nodes(common).is_empty() {
+            self.restart_deadline(id);
+        }
+    }
+}
