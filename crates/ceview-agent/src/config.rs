@@ -12,6 +12,8 @@ use crate::platform::{OperatingSystem, Platform};
 pub struct NodeConfig {
     /// The name to enroll under, which also selects the node's state in the data directory.
     pub name: SmolStr,
+    /// Replaces `name` in an enrollment, for state that was stored under an earlier name.
+    pub enrollment_name: Option<SmolStr>,
     /// The enrollment token as `ceview token create` prints it. Needed until the node is enrolled.
     pub token: Option<Arc<str>>,
     /// The tunnel's UDP address; `[::]` has both families.
@@ -33,6 +35,7 @@ impl NodeConfig {
     pub fn new(name: impl Into<SmolStr>, token: Option<Arc<str>>) -> Self {
         Self {
             name: name.into(),
+            enrollment_name: None,
             token,
             listen: (Ipv6Addr::UNSPECIFIED, 0).into(),
             advertise: Vec::new(),

@@ -1,6 +1,6 @@
 //! What the nodes of one process share, and how a node starts.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -152,6 +152,10 @@ impl Host {
         Ok(NodeHandle { name: Arc::new(name), listen, commands, state })
     }
 
+    pub(crate) fn list_stored_names(&self) -> BTreeSet<SmolStr> {
+        self.0.stored_names.lock().iter().cloned().collect()
+    }
+
     /// Copies what the node `name` has on disk. The node may be running.
     pub async fn export_disk(&self, name: &str) -> Result<DiskImage, AgentError> {
         if !self.0.stored_names.lock().contains(name) {
@@ -180,7 +184,7 @@ impl Host {
         token: Option<EnrollmentToken>,
     ) -> Result<ControlClient, AgentError> {
         let client_config = ClientConfig {
-            name: config.name.clone(),
+            name: config.enrollment_name.as_ref().unwrap_or(&config.name).clone(),
             token_secret: token.as_ref().map(|token| token.secret),
             heartbeat_timeout: HeartbeatSettings::new(config.is_metered).timeout,
             defers_empty_acks: config.is_metered,

@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod control;
 mod descriptors;
+mod enrollment;
 mod error;
 mod handle;
 pub mod hooks;

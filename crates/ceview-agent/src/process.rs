@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::apps::{self, AppArgs};
+use crate::enrollment::{TokenFile, select_stored_nodes};
 use crate::local::{Server, Services};
 use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 
@@ -27,9 +28,6 @@ pub struct AgentOptions {
 }
 
 /// Runs the nodes until SIGTERM, SIGINT or a fatal error.
-///
-/// This is not `async`, because a future is compiled into the crate that polls it, and the binary's
-/// own crate is optimized for size.
 pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     let runtime = build_runtime(options.thread_count, options.nodes.len())?;
     let result = runtime.block_on(run_nodes(options));
@@ -48,15 +46,24 @@ fn build_runtime(thread_count: Option<usize>, node_count: usize) -> std::io::Res
     }
 }
 
-async fn run_nodes(options: AgentOptions) -> anyhow::Result<()> {
+async fn run_nodes(mut options: AgentOptions) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails instead of ending the process.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     let host = Host::open(&options.data_directory)?;
     let server = Server::bind(&host)?;
+    select_stored_nodes(&host, &mut options.nodes)?;
+    let token_file = TokenFile::new(&options.data_directory);
+    let file_token = token_file.read_token()?;
+    for config in options.nodes.iter_mut().filter(|config| config.token.is_none()) {
+        config.token = file_token.clone();
+    }
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
+    if file_token.is_some() {
+        tokio::spawn(token_file.delete_after_enrollment(nodes.clone()));
+    }
     let apps = match nodes.as_slice() {
         [node] => {
             let apps = apps::start(node, &options.apps).await?;

@@ -310,3 +310,19 @@ fn bad_arguments_exit_with_a_clear_error() {
         assert_eq!(get_mode(&entry.path()), 0o600, "entry={entry:?}");
     }
 }
+
+#[test]
+fn data_directory_keeps_its_node_under_any_name_and_no_token() {
+    let cluster = Cluster::start(1);
+    let directory = cluster.get_path("disk");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("token"), cluster.create_token("tag:a") + "\r\n").unwrap();
+    let spare_token = format!("--token={}", cluster.create_token("tag:a"));
+    for (name, arguments) in [("GW-01", &[][..]), ("new_host_name", &[spare_token.as_str()])] {
+        std::os::unix::fs::symlink(&directory, cluster.get_path(name)).unwrap();
+        let status = cluster.spawn_agent(name, arguments).wait_until_forwarding();
+        assert_eq!(status["name"], "gw-01");
+        wait_until(|| directory.join("token").exists(), |exists| !exists);
+    }
+    assert_eq!(cluster.run_json(&["node", "list"]).as_array().unwrap().len(), 1);
+}

@@ -21,7 +21,7 @@ impl NodeTask {
         let peers = view.iter().flat_map(|view| view.peers.values());
         let peers: Vec<_> = peers.map(|peer| self.build_peer_report(peer, now)).collect();
         StatusReport {
-            name: self.config.name.clone(),
+            name: local.map_or(&self.config.name, |local| &local.identity.name).clone(),
             node_id: local.map(|local| local.id),
             tags: local.map(|local| local.identity.tags.clone()).unwrap_or_default(),
             addresses: local.iter().flat_map(|local| local.addresses.iter()).collect(),

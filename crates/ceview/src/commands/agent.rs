@@ -17,10 +17,11 @@ pub struct Arguments {
     /// Where the node keeps its keys and rules; created if it is missing
     #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]
     data_directory: PathBuf,
-    /// The output of `ceview token create`; needed only on the first start
+    /// The output of `ceview token create`; needed only on the first start [default: the file
+    /// `token` in the data directory, which is then deleted]
     #[arg(long, env = "CEVIEW_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// The node's name in the mesh
+    /// The name to enroll under; an enrolled data directory keeps its node
     #[arg(long)]
     name: String,
     /// The tunnel's UDP address; [::] is IPv4 and IPv6, and port 0 reuses the last port if it is free
@@ -91,13 +92,13 @@ fn build_configs(arguments: &Arguments) -> Vec<NodeConfig> {
     // An empty variable in an environment file stands for no token.
     let token = arguments.token.as_deref().filter(|token| !token.is_empty()).map(Arc::from);
     let waits_for_listeners = names.len() == 1;
-    let build_config = |name| NodeConfig {
+    let build_config = |name: String| NodeConfig {
         listen: arguments.listen,
         advertise: arguments.advertise.clone(),
         control_source: arguments.control_source,
         is_metered: arguments.is_metered,
         waits_for_listeners,
-        ..NodeConfig::new(name, token.clone())
+        ..NodeConfig::new(name.to_ascii_lowercase(), token.clone())
     };
     names.into_iter().map(build_config).collect()
 }
