@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use ceview_proto::tls::{self, ReplaceableCertificate};
-use ceview_proto::{CertificateAuthority, LeafKeyAlgorithm, NodeAcceptor};
+use ceview_proto::{CertificateAuthority, LeafKeyAlgorithm, NodeAcceptor, RelayAcceptor};
 use parking_lot::RwLock;
 use rustls::ServerConfig;
 use rustls::pki_types::UnixTime;
@@ -81,6 +81,11 @@ impl Credentials {
     /// The acceptor follows later changes of the authority.
     pub fn build_node_acceptor(&self) -> NodeAcceptor {
         NodeAcceptor::new(self.certificate.clone())
+    }
+
+    /// The acceptor follows later changes of the authority.
+    pub fn build_relay_acceptor(&self) -> RelayAcceptor {
+        RelayAcceptor::new(self.certificate.clone())
     }
 
     /// The configuration follows later changes of the authority.

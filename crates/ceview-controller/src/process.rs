@@ -18,8 +18,11 @@ use crate::config::ControllerConfig;
 use crate::credentials::Credentials;
 use crate::raft::storage::{Storage, remove_temporary_files};
 use crate::raft::{Replica, ReplicaOptions};
+use crate::relay::RelayListener;
 
 const RAFT_THREAD_COUNT: usize = 3;
+/// One task relays all frames. The second thread keeps TLS handshakes from delaying it.
+const RELAY_THREAD_COUNT: usize = 2;
 const API_THREAD_COUNT: usize = 2;
 const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;
 /// Holds a reconnect storm.
@@ -63,7 +66,7 @@ pub fn run_controller(
     let (_raft_runtime, raft_runtime) = BackgroundRuntime::start("raft", RAFT_THREAD_COUNT)?;
     let (_node_runtime, node_runtime) = BackgroundRuntime::start("nodes", node_thread_count)?;
     let (_api_runtime, api_runtime) = BackgroundRuntime::start("api", API_THREAD_COUNT)?;
-    let (_relay_runtime, relay_runtime) = BackgroundRuntime::start("relay", 1)?;
+    let (_relay_runtime, relay_runtime) = BackgroundRuntime::start("relay", RELAY_THREAD_COUNT)?;
     let termination = raft_runtime.block_on(async { install_signal_handlers() })?;
     let open_file_limit = raise_open_file_limit();
 
@@ -85,14 +88,18 @@ pub fn run_controller(
 
     let peer_listener = raft_runtime.block_on(bind_listener("peer", config.peer.listen))?;
     let node_listener = node_runtime.block_on(bind_listener("node", config.node.listen))?;
+    ceview_proto::configure_node_socket(&node_listener)?;
     let api_listener = api_runtime.block_on(bind_listener("api", config.api.listen))?;
     tracing::info!(%id, node = %config.node.listen, peer = %config.peer.listen, api = %config.api.listen, open_file_limit, "controller started");
 
     let raft_task = raft_runtime.spawn(replica.clone().run(peer_listener));
-    relay_runtime.spawn(crate::relay::serve(node_listener.local_addr()?, state.clone()));
+    let (relay_listener, streams) =
+        RelayListener::new(credentials.build_relay_acceptor(), relay_runtime.clone());
+    relay_runtime.spawn(crate::relay::serve(node_listener.local_addr()?, streams, state.clone()));
     let node_task = node_runtime.spawn(crate::nodes::serve(
         node_listener,
         credentials.build_node_acceptor(),
+        relay_listener,
         state.clone(),
         replica.clone(),
         addresses.node_address,

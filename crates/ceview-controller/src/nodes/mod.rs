@@ -8,7 +8,7 @@ mod handshake;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_proto::NodeAcceptor;
+use ceview_proto::{NodeAcceptor, is_relay_connection};
 use ceview_rollout::ReplicaId;
 use ceview_session::{Health, Redirects};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::raft::Replica;
+use crate::relay::RelayListener;
 use crate::state::SharedState;
 use admitter::Admitter;
 use committer::Committer;
@@ -24,11 +25,13 @@ use committer::Committer;
 const MAX_HANDSHAKE_COUNT: usize = 512;
 /// File descriptors that node connections leave for Raft, storage and the API.
 const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
+const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What every connection shares.
 struct Server {
     acceptor: NodeAcceptor,
+    relay: RelayListener,
     state: Arc<SharedState>,
     replica: Replica,
     replica_id: ReplicaId,
@@ -39,9 +42,10 @@ struct Server {
 
 /// Accepts nodes on `listener` until the future is dropped. `advertised_address` is this
 /// replica's entry in the cluster description.
-pub async fn serve(
+pub(crate) async fn serve(
     listener: TcpListener,
     acceptor: NodeAcceptor,
+    relay: RelayListener,
     state: Arc<SharedState>,
     replica: Replica,
     advertised_address: String,
@@ -51,6 +55,7 @@ pub async fn serve(
     let (admitter, admit_loop) = Admitter::new(state.clone(), replica_id);
     let server = Arc::new(Server {
         acceptor,
+        relay,
         state,
         replica,
         replica_id,
@@ -96,11 +101,16 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
             tracing::debug!(max_connection_count, "refused a node at the open-file limit");
             continue;
         };
-        if server.committer.get_health() == Health::Stalled {
-            continue;
-        }
         let server = server.clone();
         tokio::spawn(async move {
+            let is_relay = tokio::time::timeout(CLIENT_HELLO_TIMEOUT, is_relay_connection(&socket));
+            let Ok(Ok(is_relay)) = Box::pin(is_relay).await else { return };
+            // The relay needs no majority.
+            if is_relay {
+                return server.relay.adopt_connection(socket, address, connection_permit);
+            } else if server.committer.get_health() == Health::Stalled {
+                return;
+            }
             let admitted = Box::pin(handshake::admit_node(&server, socket, handshake_permit)).await;
             match admitted {
                 Ok(connection) => connection.run(&server, connection_permit).await,

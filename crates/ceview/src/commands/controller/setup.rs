@@ -30,14 +30,14 @@ struct ControllerArguments {
     /// The host name or IP address at which others reach this machine
     #[arg(long)]
     host: Option<String>,
-    /// Where to serve nodes (TCP) and relay their packets (UDP)
-    #[arg(long, default_value = "0.0.0.0:7100", value_name = "IP:PORT")]
+    /// Where to serve nodes (TCP) and relay their packets (UDP and TCP); [::] is IPv4 and IPv6
+    #[arg(long, default_value = "[::]:7100", value_name = "IP:PORT")]
     node_listen: SocketAddr,
     /// Where to serve other controllers
-    #[arg(long, default_value = "0.0.0.0:7101", value_name = "IP:PORT")]
+    #[arg(long, default_value = "[::]:7101", value_name = "IP:PORT")]
     peer_listen: SocketAddr,
     /// Where to serve the operator API and the web page
-    #[arg(long, default_value = "0.0.0.0:7102", value_name = "IP:PORT")]
+    #[arg(long, default_value = "[::]:7102", value_name = "IP:PORT")]
     api_listen: SocketAddr,
     /// What nodes connect to, if not --host and the port of --node-listen
     #[arg(long, value_name = "HOST:PORT")]
