@@ -4,6 +4,7 @@
 //! Fails if an entry takes over 1 s of `apply`, or the process over 1 GB. A twentieth of the nodes
 //! is offline, so their deltas stay in the state, and the others acknowledge a second late.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
@@ -17,6 +18,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const NODE_COUNT: u32 = 40_000;
 const MAX_APPLY_TIME: Duration = Duration::from_secs(1);
 const MAX_MEMORY_MB: u64 = 1000;
+
+static HAS_EXCEEDED_LIMIT: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Default)]
 struct Bench {
@@ -142,7 +145,10 @@ impl Bench {
             elapsed.as_millis(),
             self.longest_apply.as_millis(),
         );
-        assert!(self.longest_apply < MAX_APPLY_TIME && memory_mb < MAX_MEMORY_MB);
+        HAS_EXCEEDED_LIMIT.fetch_or(
+            self.longest_apply > MAX_APPLY_TIME || memory_mb > MAX_MEMORY_MB,
+            Ordering::Relaxed,
+        );
         result.is_ok()
     }
 
@@ -286,6 +292,12 @@ fn measure_policy(mut bench: Bench, text: &str) {
         return;
     }
     let id = bench.mesh.get_saved_policy().0;
+    bench.measure_step("peerings", |bench| {
+        while bench.mesh.is_reconciling_peerings() {
+            bench.settle();
+        }
+        Ok(())
+    });
     let retags = (0..NODE_COUNT).map(|index| make_identity(index, 1)).collect();
     let retag =
         Action::ApplyPolicy(PolicyRequest { retags, is_overlapping: true, ..Default::default() });
@@ -368,4 +380,5 @@ fn main() {
             measure_queue(bench.clone(), selector);
         }
     }
+    assert!(!HAS_EXCEEDED_LIMIT.load(Ordering::Relaxed), "a step exceeded a limit");
 }

@@ -17,7 +17,7 @@ const QUIET_PERIOD: Duration = Duration::from_millis(700);
 /// ...but no longer than this.
 const MAX_DELAY: Duration = Duration::from_secs(10);
 /// Bounds the size of one generation, and the time for which a pass delays other entries.
-const MAX_ADDED_PER_PASS: usize = 100_000;
+const MAX_EDITS_PER_PASS: usize = 50_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
 
@@ -76,17 +76,26 @@ impl Prepeering {
             }
         }
         self.rules = Arc::new(select_small_rules(common, rules, &groups));
-        let missing = self.list_missing_peerings(common, &groups);
-        if missing.len() == MAX_ADDED_PER_PASS {
+        let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
+        let max_added_count = if common.version.has_unbounded_rule_changes() {
+            100_000
+        } else {
+            unrelated.truncate(MAX_EDITS_PER_PASS);
+            MAX_EDITS_PER_PASS - unrelated.len()
+        };
+        let missing = self.list_missing_peerings(common, &groups, max_added_count);
+        if missing.len() == max_added_count {
             self.request(now);
         }
-        Some(PeeringPlan {
-            unrelated: list_unrelated_peerings(common, rules, &classifier, &classes),
-            missing,
-        })
+        Some(PeeringPlan { unrelated, missing })
     }
 
-    fn list_missing_peerings(&self, common: &Common, groups: &Groups<'_>) -> Vec<(NodeId, NodeId)> {
+    fn list_missing_peerings(
+        &self,
+        common: &Common,
+        groups: &Groups<'_>,
+        max_count: usize,
+    ) -> Vec<(NodeId, NodeId)> {
         let pairs = self.rules.as_slice().iter().flat_map(|rule| {
             let destinations = &groups[&rule.destination];
             groups[&rule.source].iter().flat_map(move |&source| {
@@ -100,7 +109,7 @@ impl Prepeering {
                 destinations.iter().filter(is_missing).map(move |&peer| (source, peer))
             })
         });
-        pairs.take(MAX_ADDED_PER_PASS).collect()
+        pairs.take(max_count).collect()
     }
 }
 
