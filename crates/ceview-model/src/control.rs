@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    AddressReport, Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, WireguardKey,
+    AddressReport, Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, UsageQuery,
+    UsageReport, WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -69,6 +70,8 @@ pub enum NodeMessage {
     /// Precedes the `Ack` of its generation, and the first `Status` of a connection that says that
     /// the node forwards.
     ReportAddresses(Arc<AddressReport>),
+    /// Answers `QueryUsage`.
+    Usage(Box<UsageReport>),
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -118,6 +121,7 @@ pub enum ControllerMessage {
     },
     /// The ranges of the mesh. It precedes the update that gives the node an address in a new one.
     Ranges(Arc<[Ipv4Net]>),
+    QueryUsage(Arc<UsageQuery>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

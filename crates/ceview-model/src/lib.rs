@@ -11,6 +11,7 @@ mod prompt;
 mod record;
 mod release;
 mod rules;
+mod usage;
 mod view;
 
 pub use address_report::{
@@ -23,4 +24,5 @@ pub use release::{Capabilities, Capability, Release};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,
 };
+pub use usage::{ServiceUse, UsageQuery, UsageReport};
 pub use view::{Delta, EditedServices, NodeView, Operation, Peer, Update, UpdateError, ViewChange};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ceview_model::control::{ClusterInfo, LeaseGrant, PeerTarget, PeeringRefusal};
-use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId};
+use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId, UsageQuery};
 use ipnet::Ipv4Net;
 
 use crate::ReplicaId;
@@ -41,6 +41,8 @@ pub enum Notice {
     Readmit,
     /// From the relay, not the mesh: a peer gets no answer from the node.
     Unreachable,
+    /// From the API, not the mesh.
+    QueryUsage(Arc<UsageQuery>),
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

@@ -120,6 +120,7 @@ impl Session {
                     peers: vec![(peer, endpoints)],
                 }),
             },
+            Notice::QueryUsage(query) => output.messages.push(ControllerMessage::QueryUsage(query)),
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),
             Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),
@@ -208,6 +209,8 @@ impl Session {
                 endpoints.direct.shrink_to_fit();
                 Some(Report::SetEndpoints(endpoints))
             }
+            // Usage is never committed.
+            NodeMessage::Usage(_) => None,
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));
             }

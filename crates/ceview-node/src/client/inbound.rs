@@ -117,7 +117,9 @@ impl ControlClient {
                 self.set_cluster(cluster);
                 return Ok(None);
             }
-            (_, Message::Heartbeat | Message::Ranges(_)) => return Ok(None),
+            (_, Message::Heartbeat | Message::Ranges(_) | Message::QueryUsage(_)) => {
+                return Ok(None);
+            }
             _ => return Err(ClientError::UnexpectedMessage),
         };
         Ok(Some(event))

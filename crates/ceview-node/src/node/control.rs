@@ -39,6 +39,7 @@ impl Node {
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> NodeMessage {
         self.link.open_connection(info, now.instant);
+        self.usage_reports.clear();
         self.client.handle_connect(info.tls_key, prove)
     }
 
@@ -70,6 +71,9 @@ impl Node {
     ) -> Result<Option<ClientEvent>, ClientError> {
         if matches!(message, ControllerMessage::Heartbeat) && !self.link.is_awaiting_reply() {
             self.run_data_plane(now, output, DataPlane::check_public_address);
+        }
+        if let (ControllerMessage::QueryUsage(query), Some(plane)) = (&message, &self.data_plane) {
+            self.usage_reports.push(plane.report_usage(query, now.instant));
         }
         let kind = match message {
             ControllerMessage::Welcome { .. } => MessageKind::Welcome,
@@ -119,7 +123,10 @@ impl Node {
             self.client.request_heartbeat();
         }
         self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
-        self.client.poll_message(now.boot_ms, prove).inspect(|_| self.link.record_sent(now.instant))
+        let message = self.client.poll_message(now.boot_ms, prove);
+        let message =
+            message.or_else(|| Some(NodeMessage::Usage(self.usage_reports.pop()?.into())));
+        message.inspect(|_| self.link.record_sent(now.instant))
     }
 
     /// Sends a heartbeat now, and dials another controller if it gets no answer.

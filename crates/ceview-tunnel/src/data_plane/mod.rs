@@ -8,6 +8,7 @@ mod outbound;
 mod refresh;
 mod suspension;
 mod timers;
+mod usage;
 mod view_change;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
 use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;
+use usage::UsageArchive;
 
 pub struct Config {
     pub entropy: Entropy,
@@ -68,6 +70,7 @@ pub struct DataPlane {
     former_owners: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
     peerings: PeeringRequests,
     suspensions: Suspensions,
+    usage: UsageArchive,
     idle: IdleTracker,
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
@@ -122,6 +125,7 @@ impl DataPlane {
             former_owners: HashMap::default(),
             peerings: PeeringRequests::default(),
             suspensions: Suspensions::default(),
+            usage: UsageArchive::new(now),
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,

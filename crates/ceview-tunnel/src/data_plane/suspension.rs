@@ -97,6 +97,7 @@ impl DataPlane {
         {
             return;
         }
+        self.usage.record_filter(record.id, &state.filter, context.now);
         let filter =
             std::mem::replace(&mut state.filter, Filter::new(self.transport.hasher.clone()));
         let addresses =

@@ -183,6 +183,7 @@ impl DataPlane {
         self.set_deadline(peer_id, None);
         self.track_old_keys(context, peer_id);
         let Some(state) = self.peers.remove(&peer_id) else { return };
+        self.usage.record_filter(peer_id, &state.filter, context.now);
         for address in &state.former_addresses {
             if let Some(mut owners) = self.former_owners.remove(address) {
                 owners.retain(|owner| *owner != peer_id);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
 
-use super::{AddressPair, Direction, FilterContext, FlowAddresses};
+use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
 use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
@@ -28,6 +28,11 @@ pub(super) struct FlowPorts {
 }
 
 impl FlowPorts {
+    pub fn to_service_key(self, origin: Direction) -> ServiceKey {
+        let port = self.get_service_port(origin);
+        ServiceKey { is_inbound: origin == Direction::Inbound, protocol: self.protocol, port }
+    }
+
     /// Returns the port by which rules select this flow if it was opened in direction `origin`.
     pub fn get_service_port(self, origin: Direction) -> u16 {
         match origin {
@@ -48,6 +53,8 @@ enum Verdict {
 pub(super) struct Flow {
     pub addresses: FlowAddresses,
     pub expires_at: Instant,
+    /// When the last packet passed.
+    pub used_at: Instant,
     pub origin: Direction,
     verdict: Verdict,
     /// The version under which `verdict` was computed.
@@ -73,6 +80,7 @@ impl Flow {
         Self {
             addresses,
             expires_at: context.now,
+            used_at: context.now,
             origin,
             verdict: Verdict::Allowed,
             rule_version: context.rule_version.get_number(),
@@ -138,6 +146,9 @@ impl Flow {
             SegmentKind::IcmpRequest | SegmentKind::EchoReply => ICMP_TIMEOUT,
         };
         self.expires_at = now + timeout;
+        if self.verdict == Verdict::Allowed {
+            self.used_at = now;
+        }
     }
 
     /// Marks a revocation as known to the local application. Returns whether it was unknown.

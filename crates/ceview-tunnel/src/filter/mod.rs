@@ -3,6 +3,7 @@
 mod addresses;
 mod flow;
 mod fragments;
+mod history;
 mod table;
 mod version;
 
@@ -15,6 +16,7 @@ use foldhash::fast::FixedState;
 pub(crate) use addresses::{AddressPair, FlowAddresses};
 use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
+pub(crate) use history::{ServiceHistory, ServiceKey};
 use table::FlowTable;
 pub(crate) use version::RuleVersion;
 
@@ -165,6 +167,21 @@ impl Filter {
             local: flow.addresses.application.local,
             remote: flow.addresses.application.remote,
         })
+    }
+
+    /// Iterates over the service of each present or former flow, with the time of its last packet
+    /// and whether it is open.
+    pub fn iter_uses(&self, now: Instant) -> impl Iterator<Item = (ServiceKey, Instant, bool)> {
+        let former = self.flows.history().into_iter().flat_map(ServiceHistory::iter);
+        let present = self.flows.iter().map(move |(ports, flow)| {
+            (ports.to_service_key(flow.origin), flow.used_at, flow.is_open(now))
+        });
+        present.chain(former.map(|(key, used_at)| (key, used_at, false)))
+    }
+
+    /// Returns the time up to which [`Self::iter_uses`] may be incomplete.
+    pub fn get_forgotten_until(&self) -> Option<Instant> {
+        self.flows.history()?.forgotten_until
     }
 
     /// Resets the TCP connections that the rules no longer allow. An idle connection has no packet

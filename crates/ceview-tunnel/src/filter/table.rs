@@ -6,6 +6,7 @@ use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
 use super::flow::{Flow, FlowPorts};
+use super::history::ServiceHistory;
 use crate::HashMap;
 
 /// The shortest and the longest time between two scans for expired entries.
@@ -20,11 +21,22 @@ pub(super) struct FlowTable {
     flows: HashMap<FlowPorts, SmallVec<[Flow; 1]>>,
     flow_count: usize,
     next_sweep_at: Option<Instant>,
+    /// The flows that have left the table.
+    history: Option<Box<ServiceHistory>>,
 }
 
 impl FlowTable {
     pub fn new(hasher: FixedState) -> Self {
-        Self { flows: HashMap::with_hasher(hasher), flow_count: 0, next_sweep_at: None }
+        Self {
+            flows: HashMap::with_hasher(hasher),
+            flow_count: 0,
+            next_sweep_at: None,
+            history: None,
+        }
+    }
+
+    pub fn history(&self) -> Option<&ServiceHistory> {
+        self.history.as_deref()
     }
 
     pub fn len(&self) -> usize {
@@ -59,8 +71,12 @@ impl FlowTable {
         }
         let flows = self.flows.entry(ports).or_default();
         self.flow_count -= flows.len();
-        flows.retain(|other| other.expires_at > now && !is_replaced(other));
-        flows.truncate(MAX_FLOWS_PER_PORTS - 1);
+        let mut kept_count = 0;
+        retain_flows(flows, ports, &mut self.history, |other| {
+            let is_kept = other.expires_at > now && !is_replaced(other);
+            kept_count += usize::from(is_kept);
+            is_kept && kept_count < MAX_FLOWS_PER_PORTS
+        });
         flows.insert(0, flow);
         self.flow_count += flows.len();
         self.next_sweep_at.get_or_insert(now + SWEEP_INTERVAL_RANGE.0);
@@ -69,7 +85,7 @@ impl FlowTable {
     pub fn retain(&mut self, mut is_kept: impl FnMut(FlowPorts, &mut Flow) -> bool) {
         self.flow_count = 0;
         self.flows.retain(|&ports, flows| {
-            flows.retain(|flow| is_kept(ports, flow));
+            retain_flows(flows, ports, &mut self.history, |flow| is_kept(ports, flow));
             self.flow_count += flows.len();
             !flows.is_empty()
         });
@@ -101,4 +117,22 @@ impl FlowTable {
             flow.expires_at > threshold || flow.expires_at == threshold && ties.next().is_none()
         });
     }
+}
+
+/// Removes those of `flows` that `is_kept` rejects, and records them in `history`.
+fn retain_flows(
+    flows: &mut SmallVec<[Flow; 1]>,
+    ports: FlowPorts,
+    history: &mut Option<Box<ServiceHistory>>,
+    mut is_kept: impl FnMut(&mut Flow) -> bool,
+) {
+    flows.retain(|flow| {
+        let is_kept = is_kept(flow);
+        if !is_kept {
+            history
+                .get_or_insert_default()
+                .record_use(ports.to_service_key(flow.origin), flow.used_at);
+        }
+        is_kept
+    });
 }
