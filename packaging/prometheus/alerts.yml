@@ -68,8 +68,8 @@ groups:
         labels:
           severity: ticket
         annotations:
-          summary: "{{ $value }} nodes cannot apply generations"
-          description: "`ceview node list` shows their errors; the usual cause is a full disk."
+          summary: "{{ $value }} nodes cannot apply generations or reach their peers"
+          description: "`ceview node list` shows their errors. Check the disk, and run `ceview doctor` on the node."
 
       - alert: CeviewNodesCutOff
         expr: max by (job) (delta(ceview_nodes{state="cut_off"}[15m])) > 0
