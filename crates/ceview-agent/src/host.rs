@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ceview_model::InstanceId;
 use ceview_model::control::ClusterInfo;
 use ceview_node::{
     ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
@@ -20,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use crate::budget::CryptoBudget;
 use crate::clock::{read_clocks, read_now};
 use crate::control::Dialer;
+use crate::instance::compute_instance_id;
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
@@ -45,6 +47,7 @@ pub(crate) struct HostState {
     pub scheduler: Scheduler,
     pub dialer: Arc<Dialer>,
     data_directory: PathBuf,
+    instance: InstanceId,
     /// The names that may have state in `store`. Other nodes start without waiting for it.
     stored_names: Mutex<HashSet<SmolStr>>,
     running_names: Mutex<HashSet<SmolStr>>,
@@ -78,11 +81,14 @@ impl Host {
         })?;
         let (store, names) =
             Store::open(data_directory).map_err(|error| to_storage_error(format!("{error:#}")))?;
+        let instance = compute_instance_id(data_directory)
+            .map_err(|error| to_storage_error(error.to_string()))?;
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Self(Arc::new(HostState {
             store,
             dialer: Arc::new(Dialer::new(CryptoBudget::new(worker_count))),
             scheduler: Scheduler::start(worker_count),
+            instance,
             data_directory: path,
             stored_names: Mutex::new(names.into_iter().collect()),
             running_names: Mutex::default(),
@@ -185,6 +191,7 @@ impl Host {
     ) -> Result<ControlClient, AgentError> {
         let client_config = ClientConfig {
             name: config.enrollment_name.as_ref().unwrap_or(&config.name).clone(),
+            instance: self.0.instance,
             token_secret: token.as_ref().map(|token| token.secret),
             heartbeat_timeout: HeartbeatSettings::new(config.is_metered).timeout,
             defers_empty_acks: config.is_metered,

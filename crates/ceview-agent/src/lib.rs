@@ -14,6 +14,7 @@ mod error;
 mod handle;
 pub mod hooks;
 mod host;
+mod instance;
 pub mod local;
 mod log_limit;
 mod packet_port;

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    AddressReport, Endpoints, Generation, Head, IdentityKey, NodeId, NodeView, Update, UsageQuery,
-    UsageReport, WireguardKey,
+    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, NodeId,
+    NodeView, Release, Update, UsageQuery, UsageReport, WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -89,12 +89,20 @@ pub enum ControllerMessage {
         node_id: NodeId,
         incarnation: u32,
         peering_idle_timeout: Duration,
+        #[serde(with = "crate::encoding::added")]
+        release: Release,
+        /// A node whose lease has other terms renews it.
+        #[serde(with = "crate::encoding::added")]
+        lease_terms: Option<LeaseTerms>,
     },
     Reject(Rejection),
-    /// The node cannot replay. If `reason` is `CutOff`, it stops forwarding and discards its lease.
+    /// The node cannot replay. Unless `reason` is `NewEpoch`, it discards its lease.
     ResyncRequired {
         reason: ResyncReason,
         key_request: Option<Generation>,
+        /// The recovery epoch of `key_request`.
+        #[serde(with = "crate::encoding::added")]
+        epoch: Option<u64>,
     },
     /// Replaces the node's view. A node refuses one from an earlier epoch, or from an earlier
     /// generation of its own epoch.
@@ -122,9 +130,11 @@ pub enum ControllerMessage {
     /// The ranges of the mesh. It precedes the update that gives the node an address in a new one.
     Ranges(Arc<[Ipv4Net]>),
     QueryUsage(Arc<UsageQuery>),
+    /// The terms of the next grant have changed. A node whose lease has other terms renews it.
+    LeaseTerms(LeaseTerms),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hello {
     /// The applied head, or `None` if the node has no view.
     pub head: Option<Head>,
@@ -138,6 +148,13 @@ pub struct Hello {
     /// The `version` of the last `Endpoints` message that the view includes, or 0.
     pub endpoints_version: u64,
     pub cluster_version: u64,
+    #[serde(with = "crate::encoding::added")]
+    pub release: Release,
+    #[serde(with = "crate::encoding::added")]
+    pub instance: InstanceId,
+    /// Present once the TLS client key has a predecessor.
+    #[serde(with = "crate::encoding::added")]
+    pub succession: Option<KeySuccession>,
 }
 
 impl Hello {
@@ -151,6 +168,15 @@ pub struct EnrollmentRequest {
     pub name: SmolStr,
     /// Paired with the TLS client key.
     pub wireguard_key: WireguardKey,
+}
+
+/// Lets restored controllers recognize a node by a key that it has retired since their backup.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeySuccession {
+    /// Paired with the TLS client key.
+    pub wireguard_key: WireguardKey,
+    /// The predecessors of the TLS client key.
+    pub chain: KeyChain,
 }
 
 /// A signature by `key` that binds it to this TLS connection.
@@ -187,6 +213,13 @@ pub struct LeaseGrant {
     pub allows_offline_start: bool,
 }
 
+/// The fields of a [`LeaseGrant`] that depend on the settings and on the node's tags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeaseTerms {
+    pub duration: Duration,
+    pub allows_offline_start: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 pub enum PeerTarget {
     Address(Ipv4Addr),
@@ -210,6 +243,8 @@ pub enum ResyncReason {
     OldDisk,
     #[display("the controllers started a new recovery epoch")]
     NewEpoch,
+    #[display("the node last ran from another data directory or machine")]
+    NewInstance,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
@@ -229,6 +264,12 @@ pub enum Rejection {
     Enrollment(String),
     #[error("protocol violation: {0}")]
     Protocol(String),
+    /// The node stops forwarding, and tries again later (R28).
+    #[error(
+        "this agent is a duplicate: another copy of its data directory is connected; stop one of \
+         them, or enroll this machine with an empty data directory"
+    )]
+    Duplicate,
 }
 
 /// How to find and authenticate the controllers.

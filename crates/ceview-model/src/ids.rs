@@ -51,6 +51,16 @@ define_integer_id! {
     ChangeId(u64)
 }
 
+define_integer_id! {
+    /// Identifies one copy of a node's data on one machine, which runs in one process at a time (R28).
+    InstanceId(u64)
+}
+
+impl InstanceId {
+    /// That of an agent that reports none.
+    pub const UNKNOWN: Self = Self(0);
+}
+
 define_public_key! {
     /// The X25519 static public key of a node's tunnels.
     WireguardKey

@@ -11,18 +11,22 @@ mod prompt;
 mod record;
 mod release;
 mod rules;
+mod succession;
 mod usage;
 mod view;
 
 pub use address_report::{
     AddressReport, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
-pub use ids::{ChangeId, Generation, Head, HistoryHash, IdentityKey, NodeId, WireguardKey};
+pub use ids::{
+    ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, NodeId, WireguardKey,
+};
 pub use prompt::Prompt;
 pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,
 };
+pub use succession::KeyChain;
 pub use usage::{ServiceUse, UsageQuery, UsageReport};
 pub use view::{Delta, EditedServices, NodeView, Operation, Peer, Update, UpdateError, ViewChange};

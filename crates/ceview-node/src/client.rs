@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
-use ceview_model::{Endpoints, Generation, Head, NodeId, NodeView, UpdateError};
+use ceview_model::{
+    Endpoints, Generation, Head, InstanceId, NodeId, NodeView, Release, UpdateError,
+};
 use ceview_tunnel::relay::NetworkFault;
 use smol_str::SmolStr;
 
 pub use self::inbound::{ClientError, ClientEvent};
-use crate::key_ring::KeyRing;
+use crate::key_ring::{KeyRequest, KeyRing};
 use crate::lease::LeaseState;
 use crate::outbox::{Confirmations, OldAddressReports, PeeringRequests};
 use crate::persistence::Persistence;
@@ -24,6 +26,7 @@ use crate::{
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ClientConfig {
     pub name: SmolStr,
+    pub instance: InstanceId,
     /// The secret of the enrollment token. Unused once the node has a view.
     pub token_secret: Option<[u8; 32]>,
     pub heartbeat_timeout: Duration,
@@ -47,7 +50,7 @@ enum Phase {
     AwaitingWelcome,
     /// `Resync` is due once the keys for `key_request` are on disk.
     PreparingResync {
-        key_request: Option<Generation>,
+        key_request: Option<KeyRequest>,
     },
     /// Welcomed, and waiting for the backlog or a snapshot.
     AwaitingView,
@@ -60,7 +63,7 @@ struct Sent {
     ack: Option<Head>,
     status: Option<NodeStatus>,
     has_endpoints: bool,
-    key_offer: Option<Generation>,
+    key_offer: Option<KeyRequest>,
     released_epoch: Option<u64>,
     is_release_committed: bool,
     is_heartbeat_due: bool,
@@ -86,6 +89,8 @@ pub struct ControlClient {
     lease: LeaseState,
     persistence: Persistence,
     phase: Phase,
+    /// That of the last controller that welcomed the node.
+    controller_release: Release,
     confirmations: Confirmations,
     peering_requests: PeeringRequests,
     unsent_idle_peers: BTreeSet<NodeId>,
@@ -115,13 +120,15 @@ impl ControlClient {
             // Counts the time until now against the lease, in case of another reboot.
             persistence.mark_header_dirty();
         }
+        let epoch = persistence.persisted_head.unwrap_or_default().epoch;
         Ok(Self {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
-            key_ring: KeyRing::restore(stored.header.keys),
-            lease: LeaseState::restore(stored.header.lease, config.seed, now),
+            key_ring: KeyRing::restore(stored.header.keys, epoch),
+            lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,
             phase: Phase::Disconnected,
+            controller_release: Release::default(),
             confirmations: Confirmations::default(),
             peering_requests: PeeringRequests::default(),
             unsent_idle_peers: BTreeSet::new(),
@@ -144,6 +151,10 @@ impl ControlClient {
 
     pub fn cluster(&self) -> &Arc<ClusterInfo> {
         &self.cluster
+    }
+
+    pub fn controller_release(&self) -> &Release {
+        &self.controller_release
     }
 
     pub fn persisted_head(&self) -> Option<Head> {
@@ -220,18 +231,25 @@ impl ControlClient {
 
     /// Returns the request for which the caller has to generate a [`KeyPair`].
     pub fn get_key_request(&self) -> Option<Generation> {
+        self.find_unanswered_key_request().map(|request| request.generation)
+    }
+
+    fn find_unanswered_key_request(&self) -> Option<KeyRequest> {
         let request = match (&self.phase, self.view()) {
             (Phase::PreparingResync { key_request }, _) => *key_request,
-            (_, Some(view)) => view.key_request,
-            (_, None) => self.key_ring.get_all().is_empty().then_some(KeyPair::ENROLLMENT),
+            (_, Some(view)) => KeyRequest::from_view(view),
+            (_, None) => self.key_ring.get_all().is_empty().then_some(KeyRequest::ENROLLMENT),
         };
         request.filter(|&request| !self.key_ring.has_request(request))
     }
 
     /// Stores `pair` if its request is still open.
     pub fn add_keys(&mut self, pair: KeyPair) {
-        if self.get_key_request() == Some(pair.request) {
-            self.key_ring.add_pair(pair, self.state.as_ref().map(|state| &state.view));
+        if let Some(request) = self.find_unanswered_key_request()
+            && request.generation == pair.request
+        {
+            let view = self.state.as_ref().map(|state| &state.view);
+            self.key_ring.add_pair(pair, request.epoch, view);
             self.persistence.mark_header_dirty();
         }
     }
@@ -248,7 +266,7 @@ impl ControlClient {
         Some(self.persistence.start_write(self.state.as_ref(), || Header {
             keys: self.key_ring.get_all().to_vec(),
             cluster: self.cluster.clone(),
-            lease: self.lease.to_stored(now),
+            lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,
         }))
     }

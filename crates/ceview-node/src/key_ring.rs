@@ -3,7 +3,8 @@
 use std::fmt;
 
 use ceview_model::control::Hello;
-use ceview_model::{Generation, IdentityKey, NodeView, WireguardKey};
+use ceview_model::encoding::added;
+use ceview_model::{Generation, IdentityKey, KeyChain, NodeView, WireguardKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
@@ -35,11 +36,49 @@ pub struct KeyPair {
     pub wireguard_key: WireguardKey,
     pub identity_key: IdentityKey,
     pub secrets: SecretKeys,
+    /// The recovery epoch of `request`. The ring sets it.
+    #[serde(with = "added")]
+    pub epoch: Option<u64>,
+    /// The predecessors of `identity_key`. The ring sets them.
+    #[serde(with = "added")]
+    pub chain: KeyChain,
 }
 
 impl KeyPair {
     /// The `request` of a node's first pair.
     pub const ENROLLMENT: Generation = Generation(0);
+
+    /// `wireguard_key` is the public key of `secrets.wireguard`.
+    pub fn new(request: Generation, wireguard_key: WireguardKey, secrets: SecretKeys) -> Self {
+        let identity_key = IdentityKey::from_seed(&secrets.identity);
+        Self {
+            request,
+            wireguard_key,
+            identity_key,
+            secrets,
+            epoch: None,
+            chain: KeyChain::default(),
+        }
+    }
+
+    fn get_request(&self) -> KeyRequest {
+        KeyRequest { epoch: self.epoch.unwrap_or_default(), generation: self.request }
+    }
+}
+
+/// Identifies a request for new keys. A restore uses the numbers of lost generations again (R21).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct KeyRequest {
+    pub epoch: u64,
+    pub generation: Generation,
+}
+
+impl KeyRequest {
+    pub const ENROLLMENT: Self = Self { epoch: 0, generation: KeyPair::ENROLLMENT };
+
+    pub fn from_view(view: &NodeView) -> Option<Self> {
+        Some(Self { epoch: view.head.epoch, generation: view.key_request? })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +93,9 @@ impl KeyRing {
     /// The most keys that one `Hello` can prove.
     const MAX_PAIR_COUNT: usize = Hello::MAX_PROOF_COUNT + 1;
 
-    pub fn restore(pairs: Vec<KeyPair>) -> Self {
+    /// A pair without an epoch, which release 0.1.0 stored, gets `view_epoch`.
+    pub fn restore(mut pairs: Vec<KeyPair>, view_epoch: u64) -> Self {
+        pairs.iter_mut().for_each(|pair| pair.epoch = pair.epoch.or(Some(view_epoch)));
         Self { persisted_count: pairs.len(), pairs }
     }
 
@@ -67,21 +108,31 @@ impl KeyRing {
         &self.pairs[..self.persisted_count]
     }
 
-    pub fn find_persisted(&self, request: Generation) -> Option<&KeyPair> {
-        self.get_persisted().iter().find(|pair| pair.request == request)
+    /// Returns the persisted pair that `view` has in use, or else the oldest.
+    pub fn find_active(&self, view: Option<&NodeView>) -> Option<&KeyPair> {
+        let (pairs, active_key) = (self.get_persisted(), view.map(|view| view.local.keys.active()));
+        pairs.iter().find(|pair| Some(pair.wireguard_key) == active_key).or(pairs.first())
     }
 
-    pub fn has_request(&self, request: Generation) -> bool {
-        self.pairs.iter().any(|pair| pair.request == request)
+    pub fn find_persisted(&self, request: KeyRequest) -> Option<&KeyPair> {
+        self.get_persisted().iter().find(|pair| pair.get_request() == request)
+    }
+
+    pub fn has_request(&self, request: KeyRequest) -> bool {
+        self.pairs.iter().any(|pair| pair.get_request() == request)
     }
 
     pub fn has_key(&self, key: WireguardKey) -> bool {
         self.get_persisted().iter().any(|pair| pair.wireguard_key == key)
     }
 
-    /// Adds `pair`. A full ring, which takes several interrupted resyncs, drops the oldest pair
-    /// that `view` does not name.
-    pub fn add_pair(&mut self, pair: KeyPair, view: Option<&NodeView>) {
+    /// Adds `pair` as the successor of the active one. A full ring, which takes several interrupted
+    /// resyncs, drops the oldest pair that `view` does not name.
+    pub fn add_pair(&mut self, mut pair: KeyPair, epoch: u64, view: Option<&NodeView>) {
+        pair.epoch = Some(epoch);
+        if let Some(active) = self.find_active(view) {
+            pair.chain = active.chain.sign_successor(&active.secrets.identity, pair.identity_key);
+        }
         if self.pairs.len() >= Self::MAX_PAIR_COUNT {
             let is_named = |pair: &KeyPair| {
                 view.is_some_and(|view| view.local.keys.contains(pair.wireguard_key))
@@ -105,10 +156,11 @@ impl KeyRing {
     /// A pair for a request beyond the view stays: it was offered in a resync that may have been
     /// committed, and the view comes from a replica that is behind.
     pub fn prune_pairs(&mut self, view: &NodeView) -> bool {
+        let head = KeyRequest { epoch: view.head.epoch, generation: view.head.generation };
         self.retain_pairs(|pair| {
             view.local.keys.contains(pair.wireguard_key)
-                || view.key_request == Some(pair.request)
-                || pair.request > view.head.generation
+                || KeyRequest::from_view(view) == Some(pair.get_request())
+                || pair.get_request() > head
         })
     }
 

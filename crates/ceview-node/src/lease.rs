@@ -1,7 +1,7 @@
 //! A node's permission to forward (R17, R19).
 
-use ceview_model::Generation;
-use ceview_model::control::LeaseGrant;
+use ceview_model::control::{LeaseGrant, LeaseTerms};
+use ceview_model::{Generation, InstanceId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Millis, StopReason, to_millis};
@@ -21,6 +21,9 @@ pub struct StoredLease {
     epoch: u64,
     saved_at: ClockReading,
     remaining_ms: u64,
+    /// A copy of the disk does not inherit the lease (R28).
+    #[serde(with = "ceview_model::encoding::added")]
+    instance: InstanceId,
 }
 
 impl StoredLease {
@@ -42,6 +45,7 @@ pub(crate) struct Lease {
     pub epoch: u64,
     pub expires_at: Millis,
     renews_at: Millis,
+    duration_ms: u64,
     pub allows_offline_start: bool,
 }
 
@@ -61,13 +65,20 @@ pub(crate) struct LeaseState {
 }
 
 impl LeaseState {
-    pub fn restore(stored: Option<StoredLease>, seed: u64, now: ClockReading) -> Self {
+    pub fn restore(
+        stored: Option<StoredLease>,
+        instance: InstanceId,
+        seed: u64,
+        now: ClockReading,
+    ) -> Self {
+        let stored = stored.filter(|it| [instance, InstanceId::UNKNOWN].contains(&it.instance));
         let current = stored.ok_or(StopReason::NoLease).and_then(|stored| {
             let remaining_ms = stored.get_remaining_ms(now).ok_or(StopReason::LeaseExpired)?;
             Ok(Lease {
                 epoch: stored.epoch,
                 expires_at: now.boot_ms.saturating_add(remaining_ms),
                 renews_at: now.boot_ms,
+                duration_ms: remaining_ms,
                 allows_offline_start: true,
             })
         });
@@ -92,10 +103,10 @@ impl LeaseState {
         self.current.is_ok_and(|lease| lease.allows_offline_start)
     }
 
-    pub fn to_stored(&self, now: ClockReading) -> Option<StoredLease> {
+    pub fn to_stored(&self, instance: InstanceId, now: ClockReading) -> Option<StoredLease> {
         let lease = self.get_lease(now.boot_ms).ok().filter(|lease| lease.allows_offline_start)?;
         let remaining_ms = lease.expires_at - now.boot_ms;
-        Some(StoredLease { epoch: lease.epoch, saved_at: now, remaining_ms })
+        Some(StoredLease { epoch: lease.epoch, saved_at: now, remaining_ms, instance })
     }
 
     pub fn is_requesting(&self) -> bool {
@@ -124,10 +135,20 @@ impl LeaseState {
             epoch: grant.epoch,
             expires_at: asked_at.saturating_add(duration_ms),
             renews_at: asked_at.saturating_add(get_renewal_interval_ms(duration_ms, request_id)),
+            duration_ms,
             allows_offline_start: grant.allows_offline_start,
         };
         self.renewal = Renewal::Granted { lease, generation: grant.generation };
         true
+    }
+
+    /// Makes a renewal due if the lease has other terms. An open request is granted on `terms`.
+    pub fn handle_terms(&mut self, terms: LeaseTerms) {
+        let terms = (to_millis(terms.duration), terms.allows_offline_start);
+        let is_outdated = |lease: Lease| (lease.duration_ms, lease.allows_offline_start) != terms;
+        if !self.is_requesting() && self.get_newest().is_some_and(is_outdated) {
+            self.restart_renewal();
+        }
     }
 
     /// Starts using a granted lease once its generation is applied. Returns whether it did.

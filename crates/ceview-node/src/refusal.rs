@@ -22,6 +22,8 @@ pub enum StopReason {
     KeysLost,
     #[error("this node was revoked")]
     Revoked,
+    #[error("this agent is a duplicate: another copy of its data directory is connected")]
+    Duplicate,
     #[error("this node is shutting down")]
     ShutDown,
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{
-    ControllerMessage, Hello, IdentityProof, LeaseGrant, NodeMessage, NodeStatus, PeerTarget,
-    Rejection, ResyncReason,
+    ControllerMessage, Hello, IdentityProof, LeaseGrant, LeaseTerms, NodeMessage, NodeStatus,
+    PeerTarget, Rejection, ResyncReason,
 };
 use ceview_model::{
-    Addresses, Generation, Head, IdentityKey, Keys, NodeId, NodeRecord, NodeView, Operation,
-    Update, WireguardKey,
+    Addresses, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView, Operation,
+    Release, Update, WireguardKey,
 };
 use ceview_node::{
     ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StopReason,
@@ -27,6 +27,7 @@ struct Harness {
     disk: StoredNode,
     clock: ClockReading,
     generated_key_count: u8,
+    lease_terms: Option<LeaseTerms>,
 }
 
 fn build_head(generation: u64) -> Head {
@@ -68,6 +69,7 @@ impl Harness {
     fn start(allows_offline_start: bool) -> Self {
         let config = ClientConfig {
             name: "gateway".into(),
+            instance: InstanceId(1),
             token_secret: Some([9; 32]),
             heartbeat_timeout: Duration::from_secs(10),
             defers_empty_acks: false,
@@ -75,8 +77,14 @@ impl Harness {
         };
         let clock = ClockReading { boot_id: 1, boot_ms: 1000, unix_ms: 1_000_000 };
         let client = ControlClient::restore(config.clone(), StoredNode::default(), clock).unwrap();
-        let mut harness =
-            Self { client, config, disk: StoredNode::default(), clock, generated_key_count: 0 };
+        let mut harness = Self {
+            client,
+            config,
+            disk: StoredNode::default(),
+            clock,
+            generated_key_count: 0,
+            lease_terms: None,
+        };
         harness.persist();
         assert!(harness.connect().enrollment.is_some());
         harness.send_welcome();
@@ -108,6 +116,8 @@ impl Harness {
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
+            release: Release::CURRENT,
+            lease_terms: self.lease_terms,
         });
     }
 
@@ -167,13 +177,8 @@ impl Harness {
         if let Some(request) = self.client.get_key_request() {
             self.generated_key_count += 1;
             let bytes = [self.generated_key_count; 32];
-            let (wireguard_key, identity_key) = (WireguardKey(bytes), IdentityKey(bytes));
-            self.client.add_keys(KeyPair {
-                request,
-                wireguard_key,
-                identity_key,
-                secrets: SecretKeys::default(),
-            });
+            let secrets = SecretKeys { wireguard: bytes, identity: bytes };
+            self.client.add_keys(KeyPair::new(request, WireguardKey(bytes), secrets));
         }
     }
 
@@ -326,6 +331,7 @@ fn resync_keys_survive_a_lost_connection_and_a_lagging_replica() {
     harness.connect();
     harness.receive(ControllerMessage::ResyncRequired {
         reason: ResyncReason::CutOff,
+        epoch: Some(0),
         key_request: Some(Generation(8)),
     });
     assert_eq!(
@@ -450,4 +456,50 @@ fn metered_node_defers_only_the_acks_of_empty_ranges() {
     harness.send_generation(&[Operation::EditRules(Arc::default())]);
     harness.persist();
     assert_eq!(harness.take_messages(), [build_ack(3)]);
+}
+
+#[test]
+fn copy_of_the_disk_does_not_resume_from_the_stored_lease() {
+    let mut harness = Harness::start(true);
+    harness.restart();
+    assert_eq!(harness.check_forwarding(), Ok(()));
+    harness.config.instance = InstanceId(2);
+    harness.restart();
+    assert_eq!(harness.check_forwarding(), Err(StopReason::NoLease));
+}
+
+#[test]
+fn lease_is_renewed_as_soon_as_its_terms_change() {
+    let duration = Duration::from_millis(LEASE_MS);
+    let test_cases =
+        [(duration, false, false), (duration, true, true), (2 * duration, false, true)];
+    for (duration, allows_offline_start, expects_renewal) in test_cases {
+        let terms = LeaseTerms { duration, allows_offline_start };
+        let (mut connected, mut returning) = (Harness::start(false), Harness::start(false));
+        connected.receive(ControllerMessage::LeaseTerms(terms));
+        returning.lease_terms = Some(terms);
+        returning.reconnect();
+        for mut harness in [connected, returning] {
+            let request = find_lease_request(&harness.take_messages());
+            assert_eq!(request.is_some(), expects_renewal, "terms={terms:?}");
+            assert_eq!(harness.check_forwarding(), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn keys_of_a_lost_epoch_answer_no_request_and_are_erased() {
+    let mut harness = Harness::start(false);
+    let request = [Operation::SetKeyRequest(Some(Generation(2)))];
+    harness.send_generation(&request);
+    harness.persist();
+    assert_eq!(harness.list_stored_keys(), [FIRST_KEY, SECOND_KEY]);
+
+    let ControllerMessage::Snapshot(mut view) = build_snapshot(2, Keys::Single(FIRST_KEY)) else {
+        panic!()
+    };
+    (view.head.epoch, view.key_request) = (1, Some(Generation(2)));
+    harness.receive(ControllerMessage::Snapshot(view));
+    harness.persist();
+    assert_eq!(harness.list_stored_keys(), [FIRST_KEY, WireguardKey([3; 32])]);
 }

@@ -25,7 +25,7 @@ use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
 pub const NODE_PROTOCOL: Protocol =
     Protocol { name: "ceview-node/2", previous_name: "ceview-node/1" };
 /// The limit on a frame from a node that is not yet authorized.
-pub const MAX_HELLO_FRAME_BYTES: usize = 2 << 10;
+pub const MAX_HELLO_FRAME_BYTES: usize = 4 << 10;
 /// The limit on a frame from an authorized node.
 pub const MAX_NODE_FRAME_BYTES: usize = 1 << 20;
 /// The limit on a frame from a controller, such as a hub's snapshot or a long backlog.

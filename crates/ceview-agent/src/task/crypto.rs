@@ -5,7 +5,6 @@
 
 use ceview_model::Generation;
 use ceview_node::{KeyPair, SecretKeys};
-use ceview_proto::IdentityKeyPair;
 use ceview_tunnel::{ComputedHandshakes, HandshakeClass, PrivateKey};
 
 use super::{NodeTask, TurnContext};
@@ -87,11 +86,7 @@ impl NodeTask {
 }
 
 fn generate_keys(request: Generation) -> KeyPair {
-    let (wireguard, identity) = (PrivateKey::generate(), IdentityKeyPair::generate());
-    KeyPair {
-        request,
-        wireguard_key: wireguard.public_key(),
-        identity_key: identity.get_public_key(),
-        secrets: SecretKeys { wireguard: *wireguard.as_bytes(), identity: *identity.get_seed() },
-    }
+    let wireguard = PrivateKey::from_bytes(rand::random());
+    let secrets = SecretKeys { wireguard: *wireguard.as_bytes(), identity: rand::random() };
+    KeyPair::new(request, wireguard.public_key(), secrets)
 }

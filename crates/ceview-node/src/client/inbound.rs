@@ -10,6 +10,7 @@ use ceview_model::{Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewC
 use smol_str::ToSmolStr;
 
 use super::{ControlClient, Phase, Sent};
+use crate::key_ring::KeyRequest;
 use crate::{Checkpoint, LogRecord, StopReason};
 
 /// What a message did, where that matters outside the client.
@@ -65,26 +66,41 @@ impl ControlClient {
         let event = match (&mut self.phase, message) {
             (Phase::Disconnected, _) => return Err(ClientError::UnexpectedMessage),
             (_, Message::Reject(rejection)) => {
-                if rejection == Rejection::Revoked {
-                    self.discard_lease(StopReason::Revoked);
+                match rejection {
+                    Rejection::Revoked => self.discard_lease(StopReason::Revoked),
+                    Rejection::Duplicate => self.discard_lease(StopReason::Duplicate),
+                    _ => {}
                 }
                 return Err(ClientError::Rejected(rejection));
             }
             (
                 Phase::AwaitingWelcome,
-                Message::Welcome { node_id, incarnation, peering_idle_timeout },
+                Message::Welcome {
+                    node_id,
+                    incarnation,
+                    peering_idle_timeout,
+                    release,
+                    lease_terms,
+                },
             ) => {
                 self.validate_node_id(node_id)?;
                 self.phase = Phase::AwaitingView;
+                self.controller_release = release;
+                if let Some(terms) = lease_terms {
+                    self.lease.handle_terms(terms);
+                }
                 ClientEvent::Welcomed { incarnation, peering_idle_timeout }
             }
-            (Phase::AwaitingWelcome, Message::ResyncRequired { reason, key_request }) => {
+            (Phase::AwaitingWelcome, Message::ResyncRequired { reason, key_request, epoch }) => {
                 match reason {
                     ResyncReason::CutOff => self.discard_lease(StopReason::CutOff),
                     // A node that resumed offline now knows that its rules are obsolete.
                     ResyncReason::OldDisk => self.discard_lease(StopReason::NoLease),
+                    ResyncReason::NewInstance => self.discard_lease(StopReason::NoLease),
                     ResyncReason::NewEpoch => {}
                 }
+                let epoch = epoch.or(self.view().map(|view| view.head.epoch)).unwrap_or_default();
+                let key_request = key_request.map(|generation| KeyRequest { epoch, generation });
                 self.phase = Phase::PreparingResync { key_request };
                 ClientEvent::ResyncRequired(reason)
             }
@@ -103,6 +119,10 @@ impl ControlClient {
                 }
                 self.activate_grant();
                 ClientEvent::LeaseGranted(grant)
+            }
+            (_, Message::LeaseTerms(terms)) => {
+                self.lease.handle_terms(terms);
+                return Ok(None);
             }
             (Phase::Established(sent), Message::LeaseReleased) => {
                 sent.is_release_committed = sent.released_epoch.is_some();

@@ -2,12 +2,12 @@
 //! queues up behind a slow connection.
 
 use ceview_model::control::{
-    EnrollmentRequest, Hello, IdentityProof, KeyOffer, NodeMessage, NodeStatus,
+    EnrollmentRequest, Hello, IdentityProof, KeyOffer, KeySuccession, NodeMessage, NodeStatus,
 };
-use ceview_model::{Endpoints, Generation, IdentityKey};
+use ceview_model::{Endpoints, IdentityKey, KeyChain, Release};
 
 use super::{ControlClient, Phase, Sent};
-use crate::key_ring::KeyRing;
+use crate::key_ring::{KeyRequest, KeyRing};
 use crate::outbox::MAX_IDS_PER_MESSAGE;
 use crate::{KeyPair, Millis};
 
@@ -15,9 +15,7 @@ impl ControlClient {
     /// Returns the pair whose identity key authenticates the next connection, or `None` while the
     /// node has no keys on disk.
     pub fn get_tls_keys(&self) -> Option<&KeyPair> {
-        let active_key = self.view().map(|view| view.local.keys.active());
-        let active_pair = self.keys().iter().find(|pair| Some(pair.wireguard_key) == active_key);
-        active_pair.or(self.keys().first())
+        self.key_ring.find_active(self.view())
     }
 
     /// Starts a connection that was authenticated with `tls_key`, and returns its first message.
@@ -45,6 +43,11 @@ impl ControlClient {
             heartbeat_timeout: self.config.heartbeat_timeout,
             endpoints_version: self.state.as_ref().map_or(0, |state| state.endpoints_version),
             cluster_version: self.cluster.version,
+            release: Release::CURRENT,
+            instance: self.config.instance,
+            succession: tls_pair.filter(|pair| pair.chain != KeyChain::default()).map(|pair| {
+                KeySuccession { wireguard_key: pair.wireguard_key, chain: pair.chain.clone() }
+            }),
         }))
     }
 
@@ -155,8 +158,8 @@ impl ControlClient {
         sent: &mut Sent,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
-        let request =
-            self.view()?.key_request.filter(|&request| sent.key_offer != Some(request))?;
+        let request = KeyRequest::from_view(self.view()?)
+            .filter(|&request| sent.key_offer != Some(request))?;
         let offer = build_offer(&self.key_ring, request, prove)?;
         sent.key_offer = Some(request);
         Some(NodeMessage::OfferKeys(offer))
@@ -184,9 +187,13 @@ impl ControlClient {
 
 fn build_offer(
     key_ring: &KeyRing,
-    request: Generation,
+    request: KeyRequest,
     mut prove: impl FnMut(&KeyPair) -> IdentityProof,
 ) -> Option<Box<KeyOffer>> {
     let pair = key_ring.find_persisted(request)?;
-    Some(Box::new(KeyOffer { request, wireguard_key: pair.wireguard_key, identity: prove(pair) }))
+    Some(Box::new(KeyOffer {
+        request: pair.request,
+        wireguard_key: pair.wireguard_key,
+        identity: prove(pair),
+    }))
 }

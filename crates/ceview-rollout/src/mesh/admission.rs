@@ -1,7 +1,7 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Head, IdentityKey, NodeId};
+use ceview_model::{Head, IdentityKey, NodeId, Release};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Session, SessionOutput, TokenHash,
@@ -66,7 +66,11 @@ impl AdmissionRequest {
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),
         };
-        let message = ControllerMessage::ResyncRequired { reason, key_request };
+        let message = ControllerMessage::ResyncRequired {
+            reason,
+            key_request,
+            epoch: Some(mesh.head().epoch),
+        };
         Admission::Resync { node_id, incarnation: node.incarnation, message }
     }
 
@@ -103,6 +107,8 @@ impl AdmissionRequest {
             node_id: node.id(),
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
+            release: Release::CURRENT,
+            lease_terms: None,
         });
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;

@@ -18,6 +18,7 @@ pub fn admit_key(fleet: &Fleet, identity_key: IdentityKey, head: Head) -> Admiss
         heartbeat_timeout: Duration::from_secs(10),
         endpoints_version: 0,
         cluster_version: 0,
+        ..Hello::default()
     };
     AdmissionRequest::new(hello, identity_key).admit(&fleet.mesh, REPLICA)
 }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ceview_model::control::ControllerMessage;
-use ceview_model::{Head, IdentityKey, WireguardKey};
-use ceview_node::{ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, StoredNode};
+use ceview_model::{Head, InstanceId, WireguardKey};
+use ceview_node::{
+    ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StoredNode,
+};
 use ceview_rollout::{Notice, Report, Session, SessionOutput};
 
 use crate::Slot;
@@ -32,6 +34,7 @@ impl Agent {
     pub fn start(slot: Slot, start_count: u8, disk: StoredNode, now_ms: u64) -> Result<Self> {
         let config = ClientConfig {
             name: format_name(slot),
+            instance: InstanceId(1),
             token_secret: Some(get_token_secret(get_initial_tag(slot))),
             heartbeat_timeout: Duration::from_secs(10),
             defers_empty_acks: false,
@@ -57,13 +60,8 @@ impl Agent {
         if let Some(request) = self.client.get_key_request() {
             let mut bytes = [0; 32];
             bytes[..3].copy_from_slice(&[self.slot as u8 + 1, request.0 as u8, self.start_count]);
-            let (wireguard_key, identity_key) = (WireguardKey(bytes), IdentityKey(bytes));
-            self.client.add_keys(KeyPair {
-                request,
-                wireguard_key,
-                identity_key,
-                secrets: Default::default(),
-            });
+            let secrets = SecretKeys { wireguard: bytes, identity: bytes };
+            self.client.add_keys(KeyPair::new(request, WireguardKey(bytes), secrets));
         }
         while let Some(write) = self.client.poll_write(read_clock(now_ms)) {
             self.disk.apply_write(write);

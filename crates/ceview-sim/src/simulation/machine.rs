@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
 use ceview_model::encoding::Encoding;
-use ceview_model::{Generation, IdentityKey, NodeView};
+use ceview_model::{Generation, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
@@ -275,6 +275,7 @@ impl Machine {
         environment.trace(|| format!("n{} starts", self.slot));
         let config = ClientConfig {
             name: format_name(self.slot),
+            instance: ceview_model::InstanceId(1),
             token_secret: Some(self.token_secret),
             heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
             defers_empty_acks: self.is_metered,
@@ -365,14 +366,12 @@ impl Machine {
     fn advance_disk(&mut self, environment: &mut Environment, process: &mut Process) {
         let node = &mut process.node;
         if let Some(request) = node.client().get_key_request() {
-            let secrets = SecretKeys { wireguard: environment.random.random(), identity: [0; 32] };
+            let secrets = SecretKeys {
+                wireguard: environment.random.random(),
+                identity: environment.random.random(),
+            };
             let wireguard_key = PrivateKey::from_bytes(secrets.wireguard).public_key();
-            node.add_keys(KeyPair {
-                request,
-                wireguard_key,
-                identity_key: IdentityKey(wireguard_key.0),
-                secrets,
-            });
+            node.add_keys(KeyPair::new(request, wireguard_key, secrets));
         }
         if let Some((write, _, generation)) =
             process.write.take_if(|write| write.1 <= environment.now_ms)

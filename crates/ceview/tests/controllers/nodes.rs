@@ -160,6 +160,7 @@ impl ScriptedNode {
             heartbeat_timeout: Hello::MAX_HEARTBEAT_TIMEOUT,
             endpoints_version: 0,
             cluster_version: 0,
+            ..Hello::default()
         };
         node.stream.send(&NodeMessage::Hello(Box::new(hello))).await.unwrap();
         node.receive_until(|message| matches!(message, ControllerMessage::Snapshot(_))).await;

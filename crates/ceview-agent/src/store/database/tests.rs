@@ -46,6 +46,8 @@ fn build_sample() -> Write {
         wireguard_key: WireguardKey([1; 32]),
         identity_key: IdentityKey([3; 32]),
         secrets: SecretKeys { wireguard: [4; 32], identity: [5; 32] },
+        epoch: None,
+        chain: Default::default(),
     };
     let cluster = ClusterInfo {
         version: 1,

@@ -1,0 +1,100 @@
+//! Identifies one data directory on one machine, by facts that a copy of the disk lacks (R28).
+//!
+//! The directory's lock admits one process at a time, so an agent with the same ID as an earlier
+//! one proves that the earlier one has ended.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use ceview_model::InstanceId;
+
+/// The value of `addr_assign_type` for an address that the hardware itself stores.
+const PERMANENT_ADDRESS: &str = "0";
+
+pub fn compute_instance_id(data_directory: &Path) -> io::Result<InstanceId> {
+    compute_instance_id_under("/".as_ref(), data_directory)
+}
+
+fn compute_instance_id_under(root: &Path, data_directory: &Path) -> io::Result<InstanceId> {
+    let directory = data_directory.metadata()?;
+    // Unlike the device number, the inode and its creation time are the same after a reboot.
+    let created_at = directory.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let mut hasher = blake3::Hasher::new_derive_key("ceview instance v1");
+    hasher.update(&directory.ino().to_le_bytes());
+    hasher.update(&created_at.unwrap_or_default().as_nanos().to_le_bytes());
+    hasher.update(identify_machine(root).as_bytes());
+    let digest = *hasher.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes");
+    Ok(InstanceId(u64::from_le_bytes(digest).max(1)))
+}
+
+/// `/etc/machine-id` is of no use, because it is on the disk. A machine without any hardware
+/// identifier is a new one after each boot.
+fn identify_machine(root: &Path) -> String {
+    find_permanent_mac_address(root)
+        .or_else(|| read_value(&root.join("sys/firmware/devicetree/base/serial-number")))
+        .or_else(|| read_value(&root.join("sys/class/dmi/id/product_uuid")))
+        .or_else(|| read_value(&root.join("proc/sys/kernel/random/boot_id")))
+        .unwrap_or_else(|| rand::random::<u128>().to_string())
+}
+
+/// Returns the address of the first built-in network device. One on USB, such as a modem, may be
+/// absent at the next start.
+fn find_permanent_mac_address(root: &Path) -> Option<String> {
+    let interfaces = root.join("sys/class/net").read_dir().ok()?;
+    let addresses = interfaces.filter_map(|interface| {
+        let interface = interface.ok()?.path();
+        let device = interface.join("device").canonicalize().ok()?;
+        let is_built_in = !device.strip_prefix(root).ok()?.to_str()?.contains("/usb")
+            && read_value(&interface.join("addr_assign_type"))? == PERMANENT_ADDRESS;
+        is_built_in.then_some((device, read_value(&interface.join("address"))?))
+    });
+    addresses.min().map(|(_, address)| address)
+}
+
+fn read_value(path: &Path) -> Option<String> {
+    Some(std::fs::read_to_string(path).ok()?.trim().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn write_value(root: &Path, path: &str, value: &str) {
+        fs::create_dir_all(root.join(path).parent().unwrap()).unwrap();
+        fs::write(root.join(path), format!("{value}\n")).unwrap();
+    }
+
+    fn add_interface(root: &Path, name: &str, device: &str, assign_type: &str) {
+        write_value(root, &format!("sys/class/net/{name}/address"), name);
+        write_value(root, &format!("sys/class/net/{name}/addr_assign_type"), assign_type);
+        let device = root.join("sys/devices").join(device);
+        fs::create_dir_all(&device).unwrap();
+        std::os::unix::fs::symlink(device, root.join(format!("sys/class/net/{name}/device")))
+            .unwrap();
+    }
+
+    #[test]
+    fn id_survives_a_reboot_and_differs_on_a_copy_of_the_disk() {
+        let root = tempfile::tempdir().unwrap();
+        let root = &root.path().canonicalize().unwrap();
+        let boot = |boot_id| {
+            write_value(root, "proc/sys/kernel/random/boot_id", boot_id);
+            compute_instance_id_under(root, root).unwrap()
+        };
+        assert_eq!(boot("1"), boot("1"));
+        assert_ne!(boot("1"), boot("2"), "only hardware shows that the machine is the same");
+
+        add_interface(root, "eth0", "pci5", PERMANENT_ADDRESS);
+        let original = boot("3");
+        add_interface(root, "wwan0", "pci1/usb1", PERMANENT_ADDRESS);
+        add_interface(root, "random0", "pci2", "1");
+        assert_eq!(boot("4"), original);
+        assert_ne!(compute_instance_id_under(root, &root.join("sys")).unwrap(), original);
+        write_value(root, "sys/class/net/eth0/address", "another machine");
+        assert_ne!(boot("4"), original);
+    }
+}
