@@ -4,7 +4,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use crate::{
-    Inventory, PolicyRequest, RenumberRequest, RollbackRequest, RotationRequest, TagRequest,
+    DeadlineRequest, Inventory, PolicyRequest, RenumberRequest, RollbackRequest, RotationRequest,
+    TagRequest,
 };
 
 /// A write. Each one can be submitted or previewed.
@@ -17,6 +18,7 @@ pub enum Operation {
     AbortChange(u64),
     ApproveRetire(u64),
     ApproveCutOff(u64),
+    SetDeadline(u64, DeadlineRequest),
     TagNode(String, TagRequest),
     ConfirmDown(String),
     RevokeNode(String),
@@ -38,6 +40,7 @@ impl Operation {
             Self::AbortChange(id) => (format!("/v1/changes/{id}/abort"), Vec::new()),
             Self::ApproveRetire(id) => (format!("/v1/changes/{id}/approve-retire"), Vec::new()),
             Self::ApproveCutOff(id) => (format!("/v1/changes/{id}/approve-cut-off"), Vec::new()),
+            Self::SetDeadline(id, body) => (format!("/v1/changes/{id}/deadline"), to_json(body)),
             Self::TagNode(name, body) => (to_node_path(name, "tags"), to_json(body)),
             Self::ConfirmDown(name) => (to_node_path(name, "confirm-down"), Vec::new()),
             Self::RevokeNode(name) => (to_node_path(name, "revoke"), Vec::new()),

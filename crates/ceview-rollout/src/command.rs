@@ -235,6 +235,9 @@ pub struct PolicyRequest {
     /// The version that a rollback restores, for the description.
     #[serde(with = "ceview_model::encoding::added")]
     pub restored_id: Option<ChangeId>,
+    /// Wait for earlier rule changes, whatever the settings say (R9).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_serial: bool,
 }
 
 /// The state of the policy store on which a request was prepared.

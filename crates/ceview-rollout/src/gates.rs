@@ -5,7 +5,7 @@
 pub enum Gate {
     /// A rule change stays open while a removed flow can pass (R8).
     RemovedFlows,
-    /// The next rule change waits for that (R9).
+    /// A serial rule change waits for that (R9).
     PreviousRuleChange,
     /// A dropped peering counts until both ends have acknowledged the drop (R2).
     DroppedPeering,
@@ -33,10 +33,12 @@ pub enum Gate {
     ResyncAcked,
     /// A rotation stays open for the nodes that have to finish an earlier one first (R6).
     QueuedRotation,
+    /// A removed flow stays open when both of its ends are revoked (R8).
+    RevokedEnds,
 }
 
 impl Gate {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
@@ -50,6 +52,7 @@ impl Gate {
         Self::ControllerFailover,
         Self::ResyncAcked,
         Self::QueuedRotation,
+        Self::RevokedEnds,
     ];
 
     /// Returns `condition`, unless a test has removed this gate.

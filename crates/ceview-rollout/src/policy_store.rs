@@ -27,6 +27,7 @@ pub(crate) struct QueuedRuleChange {
     pub rules: Option<Arc<RuleDelta>>,
     pub retags: Arc<[(NodeId, Arc<Identity>)]>,
     pub is_overlapping: bool,
+    pub is_serial: bool,
     pub version: Arc<PolicyVersion>,
 }
 
@@ -91,6 +92,11 @@ impl PolicyStore {
 
     pub fn current_id(&self) -> ChangeId {
         self.current_id
+    }
+
+    /// Makes the queued changes wait for earlier ones, whatever the settings say.
+    pub fn mark_queue_serial(&mut self) {
+        self.queue.iter_mut().for_each(|queued| queued.is_serial = true);
     }
 
     pub fn queue(&self) -> &VecDeque<QueuedRuleChange> {

@@ -7,9 +7,9 @@ mod rule_edits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleSet, Subject};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::drafts::draft_reclassified_rules;
@@ -22,8 +22,7 @@ use crate::node_map::iter_ids;
 use crate::policy_store::QueuedRuleChange;
 use crate::{ClusterTime, Gate, InvariantError, OpenFlow, PendingResponse, ResponseKind};
 
-/// How long the search for open flows waits for live nodes, whose acks each shorten it.
-const SEARCH_DELAY: Duration = Duration::from_millis(500);
+type Identities = BTreeMap<NodeId, Arc<Identity>>;
 
 /// A rule change that has started and is not complete.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,17 +36,27 @@ pub(crate) struct RuleChange {
 /// The traffic that a change removed and that may still flow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Exposure {
-    /// Not searched for yet. The search compares with the current state, so it has to run before
-    /// rules, tags or target addresses change again.
+    /// Not searched for yet.
     Unknown {
         previous_rules: Arc<RuleSet>,
-        previous_identities: Arc<BTreeMap<NodeId, Arc<Identity>>>,
+        previous_identities: Arc<Identities>,
+        /// The rules that the change led to, once a later change has replaced them.
+        #[serde(with = "ceview_model::encoding::added")]
+        rules: Option<Arc<RuleSet>>,
     },
     /// A superset of the open flows, which shrinks from its end.
     Flows(Arc<Vec<OpenFlow>>),
 }
 
 impl RuleChange {
+    /// Returns `None` once the change has been searched.
+    fn get_previous_identities(&self) -> Option<&Identities> {
+        match &self.exposure {
+            Exposure::Unknown { previous_identities, .. } => Some(previous_identities),
+            Exposure::Flows(_) => None,
+        }
+    }
+
     /// Returns whether nothing that this change removed can flow (R8).
     pub fn are_flows_closed(&self) -> bool {
         Gate::RemovedFlows
@@ -98,24 +107,21 @@ impl RuleChanges {
         }
         let affects_peerings =
             !identities.is_empty() || changes_relations(&delta, &previous_rules, rules);
+        if let Some(RuleChange { exposure: Exposure::Unknown { rules, .. }, .. }) =
+            self.open.last_mut()
+        {
+            *rules = Some(previous_rules.clone());
+        }
         let exposure = if delta.removed.is_empty() && identities.is_empty() {
             Exposure::Flows(Arc::default())
         } else {
             let get_previous = |id| (id, common.members[id].record.identity.clone());
             let previous_identities = Arc::new(identities.into_keys().map(get_previous).collect());
-            Exposure::Unknown { previous_rules, previous_identities }
+            Exposure::Unknown { previous_rules, previous_identities, rules: None }
         };
         let (generation, started_at) = (common.generations.get_next_generation(), common.now());
         self.open.push(RuleChange { id: queued.id, generation, started_at, exposure });
         (draft, affects_peerings)
-    }
-
-    /// Returns whether waiting for more acknowledgements would not shorten the search much.
-    pub fn is_search_due(&self, common: &Common) -> bool {
-        self.open.last().is_some_and(|newest| {
-            common.is_enforced(newest.generation)
-                || common.now() >= newest.started_at + SEARCH_DELAY
-        })
     }
 
     pub fn remove_oldest(&mut self) {
@@ -129,12 +135,20 @@ impl RuleChanges {
         rules: &RuleSet,
     ) -> Vec<PendingResponse> {
         let Some(change) = self.find(id) else { return Vec::new() };
-        let mut nodes =
-            common.generations.get_pending(change.generation) & common.members.reachable();
         let flows = self.list_open_flows(id, common, rules, &|_| true);
-        nodes.extend(flows.iter().flat_map(|flow| [flow.source.0, flow.destination.0]));
-        let build_response = |id| PendingResponse::new(id, ResponseKind::Ack, change.started_at);
-        iter_ids(&nodes).map(build_response).collect()
+        let ends: RoaringBitmap =
+            flows.iter().flat_map(|it| [it.source.0, it.destination.0]).collect();
+        let reachable =
+            common.generations.get_pending(change.generation) & common.members.reachable();
+        let build_response = |node_id: NodeId| {
+            let response = PendingResponse::new(node_id, ResponseKind::Ack, change.started_at);
+            if ends.contains(node_id.0) {
+                response
+            } else {
+                response.exempt_from_deadline(common.version)
+            }
+        };
+        iter_ids(&(reachable | &ends)).map(build_response).collect()
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantError> {
@@ -145,8 +159,8 @@ impl RuleChanges {
                 "rule change {id} is out of order"
             );
             ensure!(
-                matches!(earlier.exposure, Exposure::Flows(_)),
-                "rule change {id} was not searched"
+                !matches!(earlier.exposure, Exposure::Unknown { rules: None, .. }),
+                "rule change {id} has lost the rules to search"
             );
         }
         Ok(())

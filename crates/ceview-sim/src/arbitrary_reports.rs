@@ -81,6 +81,7 @@ impl Generator {
                 grants: Some(vec![Grant::allow_all(1 + self.draw(2) as u16)]),
                 retags: vec![(slot, other as u8)],
                 is_overlapping: self.draw(4) == 0,
+                is_serial: self.draw(2) == 0,
             }),
             3 => Operation::ChangeRules(RuleChange::from_grants([Grant::between(slot, other, 1)])),
             4 => Operation::Renumber("10.20.0.0/29".parse().unwrap()),

@@ -94,6 +94,7 @@ impl Operation {
                     policy,
                     retags,
                     is_overlapping,
+                    is_serial: change.is_serial,
                     deadline,
                     ..PolicyRequest::default()
                 })

@@ -76,6 +76,7 @@ pub struct RuleChange {
     /// The new tag of each retagged slot.
     pub retags: Vec<(Slot, u8)>,
     pub is_overlapping: bool,
+    pub is_serial: bool,
 }
 
 impl RuleChange {

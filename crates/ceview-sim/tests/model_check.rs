@@ -22,7 +22,9 @@ fn removing_any_gate_breaks_a_promise() {
     let configurations = list_quick_configurations();
     for gate in Gate::ALL {
         let (name, expected_violation) = match gate {
-            Gate::RemovedFlows | Gate::PreviousRuleChange => ("rules", "P2"),
+            Gate::RemovedFlows => ("rules", "P2"),
+            Gate::PreviousRuleChange => ("rules-serial", "P2"),
+            Gate::RevokedEnds => ("rules-revoke", "P2"),
             Gate::DroppedPeering => ("rules-peering", "P2"),
             Gate::LeaseOutlivesCutOff => ("rules-deadline", "P2"),
             Gate::LeaseGeneration => ("rules-restart", "P2"),

@@ -113,6 +113,7 @@ expectations = [{ name = "refused", at = "pause.start", unavailable = true, with
 fn report_has_the_time_for_which_a_change_was_queued() {
     let timeline = r#"
 controllers = 1
+settings.overlap = false
 faults = [{ name = "island", kind = "isolate", nodes = "all", until = "queued.done+2s" }]
 changes = [
   { name = "close", at = "island.start", wait = "saved", action.policy.remove = "legacy" },

@@ -61,7 +61,7 @@ pub struct Change {
     pub deadline_unix_ms: Option<u64>,
 }
 
-/// A change and what it waits for. The lists are empty once it has ended.
+/// A change and what it waits for. Only `cut_off_nodes` stays once it has ended.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ChangeDetail {
     #[serde(flatten)]
@@ -73,6 +73,20 @@ pub struct ChangeDetail {
     /// What a rule change removed and can still flow, cut to the request's `limit`.
     pub open_flows: Vec<OpenFlow>,
     pub open_flow_count: u64,
+    /// The nodes that the deadline has cut off, cut to the request's `limit`.
+    #[serde(default)]
+    pub cut_off_nodes: Vec<String>,
+    #[serde(default)]
+    pub cut_off_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DeadlineRequest {
+    /// The time from now until the new deadline.
+    #[serde(with = "humantime_serde")]
+    #[schema(value_type = String, example = "30m")]
+    pub deadline: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

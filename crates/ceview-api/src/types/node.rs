@@ -54,6 +54,8 @@ pub struct NodeDetail {
     pub lease_expires_unix_ms: Option<u64>,
     /// When the node is cut off unless it renews its lease.
     pub cut_off_unix_ms: Option<u64>,
+    /// The change whose deadline sets `cut_off_unix_ms`. Null if the end of the lease does.
+    pub cut_off_by: Option<u64>,
     pub keys_created_unix_ms: Option<u64>,
     /// The open changes that wait for this node.
     pub awaited_by: Vec<u64>,

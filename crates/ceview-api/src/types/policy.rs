@@ -12,8 +12,11 @@ use crate::InventoryRow;
 pub struct RuleChangeOptions {
     /// Refuse unless this is the ID of the newest saved rule change; 0 stands for none.
     pub if_match: Option<u64>,
-    /// Start without waiting for earlier rule changes to complete.
+    /// Start without waiting for earlier rule changes, whatever the `overlap` setting says.
     pub overlap: bool,
+    /// Start only once no flow that an earlier rule change removed can pass.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_overlap: bool,
     #[serde(with = "humantime_serde")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,

@@ -5,8 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use ceview_api::{
-    Change, ChangeDetail, ChangeFilter, ChangeState, DetailQuery, Outcome, Page, PageQuery,
-    ReadQuery, WaitQuery, WriteQuery,
+    Change, ChangeDetail, ChangeFilter, ChangeState, DeadlineRequest, DetailQuery, Outcome, Page,
+    PageQuery, ReadQuery, WaitQuery, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, Mesh};
@@ -31,6 +31,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(abort_change))
         .routes(routes!(approve_retire))
         .routes(routes!(approve_cut_off))
+        .routes(routes!(set_deadline))
 }
 
 /// List changes, newest first
@@ -113,4 +114,12 @@ async fn approve_retire(Path(id): Path<ChangeId>, submission: Submission) -> Jso
     responses((status = OK, body = Outcome)))]
 async fn approve_cut_off(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
     submission.submit_bodiless(Action::ApproveCutOff(id)).await
+}
+
+/// Shorten or extend the deadline of an open change
+#[utoipa::path(post, path = "/v1/changes/{id}/deadline", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    request_body = DeadlineRequest, responses((status = OK, body = Outcome)))]
+async fn set_deadline(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    let DeadlineRequest { deadline } = submission.parse_body()?;
+    submission.submit_action(Action::SetDeadline { id, deadline }).await
 }

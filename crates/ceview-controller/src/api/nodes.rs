@@ -102,6 +102,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
     let mut peers: Vec<_> =
         mesh.iter_peers(node.id()).map(|id| get_known_node(mesh, id).name()).collect();
     peers.sort_unstable();
+    let cut_off = mesh.predict_cut_off(node.id());
     NodeDetail {
         node: to_node(mesh, node),
         cut_off_reason: match node.get_state(mesh.now()) {
@@ -114,7 +115,11 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
             node.offline_since,
         ),
         lease_expires_unix_ms: get_time_if(node.is_leased(mesh.now()), node.lease.expires_at),
-        cut_off_unix_ms: get_time_if(node.is_active(), node.cut_off_at),
+        cut_off_unix_ms: cut_off.map(|(time, _)| mesh.to_unix_ms(time)),
+        cut_off_by: match cut_off {
+            Some((_, rollout::CutOffReason::Deadline(id))) => Some(id.0),
+            _ => None,
+        },
         keys_created_unix_ms: mesh
             .get_keys_created_at(node.id())
             .and_then(|created_at| get_time_if(node.is_member(), created_at)),

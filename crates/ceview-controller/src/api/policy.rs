@@ -114,9 +114,13 @@ fn build_request(
 ) -> Result<rollout::PolicyRequest, Refusal> {
     let if_match = options.if_match.map(ChangeId);
     mesh.check_if_match(if_match)?;
+    if options.overlap && options.no_overlap {
+        return Err(Refusal::invalid("overlap and no_overlap exclude each other"));
+    }
     Ok(rollout::PolicyRequest {
         if_match: if_match.or(depends_on_tags.then_some(mesh.get_saved_policy().0)),
         is_overlapping: options.overlap,
+        is_serial: options.no_overlap,
         deadline: options.deadline,
         ..rollout::PolicyRequest::default()
     })

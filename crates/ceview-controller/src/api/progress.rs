@@ -21,6 +21,7 @@ pub fn describe_progress(
         done_count: step.done_count,
         total_count: step.total_count,
     });
+    let cut_off_nodes = || mesh.get_change(id).into_iter().flat_map(|it| &it.cut_off_nodes);
     ChangeDetail {
         change,
         steps: steps.collect(),
@@ -33,6 +34,8 @@ pub fn describe_progress(
             .map(|it| describe_flow(mesh, it))
             .collect(),
         open_flow_count: progress.open_flows.len() as u64,
+        cut_off_nodes: cut_off_nodes().take(limit).map(ToString::to_string).collect(),
+        cut_off_count: cut_off_nodes().count() as u64,
     }
 }
 
@@ -51,7 +54,7 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
     match hold {
         rollout::Hold::EarlierChange(earlier) => {
             let responses = mesh.get_progress(earlier).pending_responses;
-            let message = format!("rule change {earlier} is still open");
+            let message = format!("change {earlier} is still open");
             Hold {
                 change: Some(earlier.0),
                 until_unix_ms: describe_stragglers(mesh, earlier, &responses, 0).until_unix_ms,

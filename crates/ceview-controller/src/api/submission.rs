@@ -158,7 +158,8 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let message =
             self.query.message.as_deref().filter(|it| !it.trim().is_empty()).map(Into::into);
         let prepare = move |mesh: &Mesh| {
-            let Proposal { action, warnings } = prepare(mesh)?;
+            let Proposal { action, mut warnings } = prepare(mesh)?;
+            warnings.extend(mesh.check_deadline_against_leases(&action));
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             Ok((mesh.prepare_request(request)?, warnings))
         };

@@ -101,7 +101,12 @@ impl IntendedMesh {
         let request = PolicyRequest {
             text,
             inventory,
-            options: RuleChangeOptions { if_match: None, overlap: is_overlapping, deadline },
+            options: RuleChangeOptions {
+                if_match: None,
+                overlap: edit.overlap == Some(true),
+                no_overlap: edit.overlap == Some(false),
+                deadline,
+            },
         };
         Ok((
             Operation::ApplyPolicy(request),

@@ -9,7 +9,7 @@ use crate::change::Deadlines;
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
 use crate::{
-    ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse, format_duration,
+    Action, ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse, format_duration,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
@@ -35,8 +35,15 @@ impl Mesh {
         Some(earliest)
     }
 
-    /// Returns a warning if leases end, and so cut off silent nodes, before `deadline` has passed.
-    pub fn check_deadline_against_leases(&self, deadline: Duration) -> Option<String> {
+    /// Returns a warning if leases end, and so cut off silent nodes, before the deadline of `action`.
+    pub fn check_deadline_against_leases(&self, action: &Action) -> Option<String> {
+        let deadline = match action {
+            Action::ApplyPolicy(request) => request.deadline?,
+            Action::Renumber(request) => request.deadline?,
+            &Action::RotateKeys { deadline, .. } => deadline?,
+            &Action::SetDeadline { deadline, .. } => deadline,
+            _ => return None,
+        };
         let active = self.iter_nodes().filter(|node| node.is_active());
         // A connected node renews its lease until it goes offline.
         let remaining = active.map(|node| match node.replica {

@@ -50,8 +50,17 @@ impl Mesh {
             ..PolicyVersion::new(id, ChangeKind::Policy, actor, &description, &self.common)
         });
         let (retags, is_overlapping) = (retags.into(), request.is_overlapping);
-        self.policies
-            .enqueue(QueuedRuleChange { id, rules, retags, is_overlapping, version }, texts);
+        self.policies.enqueue(
+            QueuedRuleChange {
+                id,
+                rules,
+                retags,
+                is_overlapping,
+                is_serial: request.is_serial,
+                version,
+            },
+            texts,
+        );
         Ok(id)
     }
 
@@ -93,8 +102,13 @@ impl Mesh {
     pub(super) fn advance_rule_changes(&mut self, observer: &mut dyn Observer) {
         let mut cost = 0;
         loop {
-            if !self.policies.queue().is_empty() || self.rule_changes.is_search_due(&self.common) {
-                self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+            let rules = &self.policies.current().rules;
+            let needs_search =
+                !self.may_overlap() || self.common.version.searches_before_each_start();
+            if needs_search && !self.policies.queue().is_empty() {
+                self.rule_changes.search_open_flows(&self.common, rules);
+            } else {
+                self.rule_changes.search_due_changes(&self.common, rules);
             }
             self.settle_rule_changes();
             if !self.may_start_rule_change() || cost >= MAX_START_COST {
@@ -109,13 +123,17 @@ impl Mesh {
     }
 
     fn may_start_rule_change(&self) -> bool {
+        let are_flows_closed = || self.rule_changes.iter().all(RuleChange::are_flows_closed);
+        !self.policies.queue().is_empty()
+            && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
+    }
+
+    /// Returns whether the oldest queued change may start while removed flows can pass (R9).
+    fn may_overlap(&self) -> bool {
         let queue = self.policies.queue();
-        // Changes start in saved order, so an overlapping one releases those before it.
-        !queue.is_empty()
-            && (self.settings().is_overlapping
-                || queue.iter().any(|queued| queued.is_overlapping)
-                || Gate::PreviousRuleChange
-                    .is_open(self.rule_changes.iter().all(RuleChange::are_flows_closed)))
+        // Changes start in saved order, so one that asks to overlap releases those before it.
+        queue.iter().any(|queued| queued.is_overlapping)
+            || self.settings().is_overlapping && queue.front().is_some_and(|it| !it.is_serial)
     }
 
     /// Forgets closed flows, and advances the state of each running change.
@@ -125,7 +143,14 @@ impl Mesh {
         let changes =
             self.rule_changes.iter().map(|it| (it.id, it.started_at, it.are_flows_closed()));
         for (id, started_at, are_flows_closed) in changes.collect::<Vec<_>>() {
-            if self.enforcements.are_rules_enforced(id, is_enforced, &self.changes, &self.common) {
+            if self.changes.get(id).enforced_unix_ms.is_none()
+                && self.enforcements.are_rules_enforced(
+                    id,
+                    is_enforced,
+                    &self.changes,
+                    &self.common,
+                )
+            {
                 self.mark_enforced(id);
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();

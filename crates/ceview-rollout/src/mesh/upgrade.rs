@@ -40,6 +40,16 @@ use crate::{
 
 /// Each predicate names one way in which version 2 behaves differently.
 impl FormatVersion {
+    /// The search for open flows runs ahead of the next rule change, also of one that overlaps.
+    pub(crate) fn searches_before_each_start(self) -> bool {
+        self == Self::V2
+    }
+
+    /// Revoking both ends of a removed flow completes the rule change.
+    pub(crate) fn closes_flows_of_revoked_ends(self) -> bool {
+        self == Self::V2
+    }
+
     /// A deadline cuts a node off for any missing response, also a retire acknowledgement or one
     /// that a controller's failure delayed. Each response gets its own grace period, an abort keeps
     /// the deadline, and a change does not record whom it cut off.
@@ -95,6 +105,10 @@ impl Mesh {
         self.policies = PolicyStoreV2::new(self).into_store(self);
         self.text_history_v2 = TextHistoryV2::default();
         self.common.members.expire_reachable(self.now());
+        // Version 2 stored its default, which cannot be told from an operator's choice.
+        if !std::mem::replace(&mut Arc::make_mut(&mut self.common.settings).is_overlapping, true) {
+            self.policies.mark_queue_serial();
+        }
         for change in self.changes.iter_open() {
             self.deadlines.restart(change.id, self.common.settings.offline_deadline);
         }

@@ -1,30 +1,74 @@
 //! Finds the traffic that a rule change removed and that can still flow (R8).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ceview_model::{ChangeId, Generation, NodeId, RuleSet, Service, Subject, subtract_services};
 use foldhash::HashMap;
 
 use super::{Exposure, RuleChange, RuleChanges};
-use crate::OpenFlow;
 use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
 use crate::common::Common;
+use crate::{Gate, Node, OpenFlow};
+
+/// How long the search waits for live nodes, whose acks each shorten it.
+const SEARCH_DELAY: Duration = Duration::from_millis(500);
+/// Each change that waits for its search holds two rule sets.
+const MAX_UNSEARCHED_COUNT: usize = 4;
 
 /// One updated end closes a flow (R7), and so does an end that may not forward.
 fn is_flow_open(flow: &OpenFlow, generation: Generation, common: &Common) -> bool {
-    let is_lagging = |&end| common.members.may_enforce_older(end, generation, common.now());
-    [flow.source, flow.destination].iter().all(is_lagging)
-        && common.peerings.get(flow.source).contains_key(&flow.destination)
+    let ends = [flow.source, flow.destination];
+    // The peering of two revoked nodes is forgotten without an acknowledgement from either.
+    let are_both_revoked = || {
+        !common.version.closes_flows_of_revoked_ends()
+            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
+    };
+    ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
+        && (common.peerings.get(flow.source).contains_key(&flow.destination) || are_both_revoked())
+}
+
+/// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
+fn is_outside_audience(node: &Node, generation: Generation, common: &Common) -> bool {
+    node.is_active()
+        && (node.snapshot_generation..generation).contains(&node.acked)
+        && !common.generations.get_pending(generation).contains(node.id().0)
 }
 
 impl RuleChanges {
-    /// Resolves the exposure of the newest rule change, the only one that can be unknown. `rules`
-    /// are the current ones.
+    /// Searches the changes for which more acknowledgements would not shorten the search much.
+    /// `rules` are the current ones.
+    pub fn search_due_changes(&mut self, common: &Common, rules: &RuleSet) {
+        let mut remaining_count =
+            self.iter().filter(|it| it.get_previous_identities().is_some()).count();
+        self.search_while(common, rules, |change| {
+            remaining_count -= 1;
+            remaining_count >= MAX_UNSEARCHED_COUNT
+                || common.is_enforced(change.generation)
+                || common.now() >= change.started_at + SEARCH_DELAY
+        });
+    }
+
+    /// Searches every change. Call before a target address changes or a node is revoked.
     pub fn search_open_flows(&mut self, common: &Common, rules: &RuleSet) {
-        if let Some(&RuleChange { id, exposure: Exposure::Unknown { .. }, .. }) = self.open.last() {
-            let flows = Arc::new(self.list_open_flows(id, common, rules, &|_| true));
-            self.open.last_mut().expect("the change was just read").exposure =
-                Exposure::Flows(flows);
+        self.search_while(common, rules, |_| true);
+    }
+
+    /// Searches in saved order, because a search reads the previous identities of later changes.
+    fn search_while(
+        &mut self,
+        common: &Common,
+        rules: &RuleSet,
+        mut is_due: impl FnMut(&RuleChange) -> bool,
+    ) {
+        for index in 0..self.open.len() {
+            if let Exposure::Unknown { .. } = self.open[index].exposure {
+                if !is_due(&self.open[index]) {
+                    return;
+                }
+                let flows = self.list_open_flows(self.open[index].id, common, rules, &|_| true);
+                self.open[index].exposure = Exposure::Flows(Arc::new(flows));
+            }
         }
     }
 
@@ -43,79 +87,104 @@ impl RuleChanges {
         &self,
         id: ChangeId,
         common: &Common,
-        rules: &RuleSet,
+        current_rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<OpenFlow> {
-        let Some(change) = self.find(id) else { return Vec::new() };
-        let generation = change.generation;
-        let (previous_rules, previous_identities) = match &change.exposure {
-            Exposure::Unknown { previous_rules, previous_identities } => {
-                (previous_rules, previous_identities)
-            }
-            Exposure::Flows(flows) => {
-                return flows
-                    .iter()
-                    .filter(|flow| is_flow_open(flow, generation, common))
-                    .filter(|flow| is_included(flow.source) && is_included(flow.destination))
-                    .cloned()
-                    .collect();
-            }
+        let Ok(index) = self.open.binary_search_by_key(&id, |change| change.id) else {
+            return Vec::new();
         };
-        let mut classifier =
-            Classifier::new(previous_rules.as_slice().iter().chain(rules.as_slice()));
-        // Removed nodes are included: a peer that has not heard of the removal still trusts them.
-        let mut lagging = vec![None; common.members.get_next_id().0 as usize];
-        for node_id in (0..lagging.len() as u32).map(NodeId) {
-            if common.members.may_enforce_older(node_id, generation, common.now())
-                && is_included(node_id)
-            {
-                let subject = common.members[node_id].record.as_subject();
-                let identity =
-                    previous_identities.get(&node_id).map_or(subject.identity, Arc::as_ref);
-                let previous = Subject { identity, ..subject };
-                lagging[node_id.0 as usize] =
-                    Some([previous, subject].map(|it| classifier.classify(it)));
+        let generation = self.open[index].generation;
+        match &self.open[index].exposure {
+            Exposure::Flows(flows) => flows
+                .iter()
+                .filter(|flow| is_flow_open(flow, generation, common))
+                .filter(|flow| is_included(flow.source) && is_included(flow.destination))
+                .cloned()
+                .collect(),
+            Exposure::Unknown { previous_rules, rules, .. } => {
+                let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
+                let pairs = list_lagging_pairs(generation, common, is_included);
+                compare_verdicts(pairs, &self.open[index..], rule_sets, common)
             }
         }
-        let mut sets = ServiceSets::default();
-        let relations = [previous_rules, rules]
-            .map(|rules| Relations::new(&classifier, rules, |group| sets.intern_services(group)));
-        let mut removed_by_sets = HashMap::default();
-        let mut list_removed = |from: [u32; 2], to: [u32; 2]| {
-            let ids = [0, 1].map(|side| {
-                let mut ids = SetIds::from_iter(relations[side].iter_between(
-                    &classifier,
-                    from[side],
-                    to[side],
-                ));
-                ids.sort_unstable();
-                ids.dedup();
-                ids
-            });
-            let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
-                Arc::<[Service]>::from(match common.version.has_unbounded_rule_changes() {
-                    true => {
-                        subtract_services(sets.list_services(previous), sets.list_services(current))
-                    }
-                    false => sets.list_removed(previous, current),
-                })
-            });
-            services.clone()
-        };
-        let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
-        let mut flows = Vec::new();
-        for (source, end) in (0..).map(NodeId).zip(&lagging) {
-            let Some(from) = end else { continue };
-            for (&destination, peering) in common.peerings.get(source).iter() {
-                let Some(to) = &lagging[destination.0 as usize] else { continue };
-                let services = removed_by_classes
-                    .entry((*from, *to))
-                    .or_insert_with(|| list_removed(*from, *to));
-                if !services.is_empty() && peering.created < generation {
-                    flows.push(OpenFlow { source, destination, services: services.clone() });
-                }
-            }
-        }
-        flows
     }
+}
+
+/// Lists both directions of each peering whose ends may both be before `generation`.
+fn list_lagging_pairs(
+    generation: Generation,
+    common: &Common,
+    is_included: &dyn Fn(NodeId) -> bool,
+) -> Vec<[NodeId; 2]> {
+    // Removed nodes are included: a peer that has not heard of the removal still trusts them.
+    let mut is_lagging = vec![false; common.members.get_next_id().0 as usize];
+    for node in common.members.iter_all() {
+        is_lagging[node.id().0 as usize] = !is_outside_audience(node, generation, common)
+            && common.members.may_enforce_older(node.id(), generation, common.now())
+            && is_included(node.id());
+    }
+    let mut pairs = Vec::new();
+    for (source, _) in (0..).map(NodeId).zip(&is_lagging).filter(|(_, is_lagging)| **is_lagging) {
+        for (&destination, peering) in common.peerings.get(source).iter() {
+            if is_lagging[destination.0 as usize] && peering.created < generation {
+                pairs.push([source, destination]);
+            }
+        }
+    }
+    pairs
+}
+
+/// Lists what the first of `changes` removed from `pairs`. The others are the later changes.
+fn compare_verdicts(
+    pairs: Vec<[NodeId; 2]>,
+    changes: &[RuleChange],
+    [previous_rules, rules]: [&RuleSet; 2],
+    common: &Common,
+) -> Vec<OpenFlow> {
+    if pairs.is_empty() {
+        return Vec::new();
+    }
+    let mut classifier = Classifier::new(previous_rules.as_slice().iter().chain(rules.as_slice()));
+    let mut classes = vec![[0; 2]; common.members.get_next_id().0 as usize];
+    for &[node_id, _] in pairs.chunk_by(|first, second| first[0] == second[0]).map(|it| &it[0]) {
+        let current = common.members[node_id].record.as_subject();
+        classes[node_id.0 as usize] = [changes, &changes[1..]].map(|changes| {
+            let retagged =
+                changes.iter().find_map(|it| it.get_previous_identities()?.get(&node_id));
+            classifier.classify(Subject {
+                identity: retagged.map_or(current.identity, Arc::as_ref),
+                ..current
+            })
+        });
+    }
+    let mut sets = ServiceSets::default();
+    let relations = [previous_rules, rules]
+        .map(|rules| Relations::new(&classifier, rules, |group| sets.intern_services(group)));
+    let mut removed_by_sets = HashMap::default();
+    let mut list_removed = |from: [u32; 2], to: [u32; 2]| {
+        let ids = [0, 1].map(|side| {
+            let mut ids =
+                SetIds::from_iter(relations[side].iter_between(&classifier, from[side], to[side]));
+            ids.sort_unstable();
+            ids.dedup();
+            ids
+        });
+        let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
+            Arc::<[Service]>::from(match common.version.has_unbounded_rule_changes() {
+                true => {
+                    subtract_services(sets.list_services(previous), sets.list_services(current))
+                }
+                false => sets.list_removed(previous, current),
+            })
+        });
+        services.clone()
+    };
+    let mut removed_by_classes: HashMap<_, Arc<[Service]>> = HashMap::default();
+    let to_flow = |[source, destination]: [NodeId; 2]| {
+        let [from, to] = [source, destination].map(|end| classes[end.0 as usize]);
+        let services =
+            removed_by_classes.entry((from, to)).or_insert_with(|| list_removed(from, to));
+        (!services.is_empty()).then(|| OpenFlow { source, destination, services: services.clone() })
+    };
+    pairs.into_iter().filter_map(to_flow).collect()
 }

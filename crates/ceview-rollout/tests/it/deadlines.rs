@@ -87,8 +87,10 @@ fn a_deadline_can_be_extended_and_shortened_and_the_prediction_follows() {
     fleet.submit(Action::SetDeadline { id, deadline: three_days });
     fleet.run_for(30 * SECOND);
     assert_eq!(fleet.mesh.predict_cut_off(node_id).unwrap().1, CutOffReason::LeaseExpired);
-    assert!(fleet.mesh.check_deadline_against_leases(three_days).unwrap().contains("3 nodes"));
-    assert_eq!(fleet.mesh.check_deadline_against_leases(3600 * SECOND), None);
+    let check_deadline =
+        |deadline| fleet.mesh.check_deadline_against_leases(&Action::SetDeadline { id, deadline });
+    assert!(check_deadline(three_days).unwrap().contains("3 nodes"));
+    assert_eq!(check_deadline(3600 * SECOND), None);
 
     fleet.submit(Action::SetDeadline { id, deadline: 5 * SECOND });
     let expected = (fleet.mesh.now() + 5 * SECOND, CutOffReason::Deadline(id));

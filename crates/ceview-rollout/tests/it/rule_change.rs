@@ -27,10 +27,12 @@ fn an_offline_node_holds_nothing_once_its_peer_has_acked() {
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
 }
 
-/// Returns a fleet with a removal that two offline ends hold open, and a change queued behind it.
+/// Returns a serial fleet with a removal that two offline ends hold open, and a change queued behind it.
 fn block_removal() -> (Fleet, ChangeId, ChangeId) {
     let mut fleet = Fleet::new_site();
-    fleet.edit_settings(|settings| settings.offline_deadline = Duration::from_secs(60));
+    fleet.edit_settings(|settings| {
+        (settings.offline_deadline, settings.is_overlapping) = (Duration::from_secs(60), false)
+    });
     fleet.enroll("server-2").unwrap();
     fleet.take_offline("server-2");
     fleet.run_for(Duration::from_secs(1));
@@ -177,4 +179,94 @@ fn a_change_waits_for_the_nodes_of_a_silent_replica() {
     let id = fleet.apply_grants(ONLY_HTTPS);
     fleet.run_for(Duration::from_secs(9));
     assert_eq!(fleet.get_state(id), ChangeState::Running);
+}
+
+/// Returns a fleet with default settings, and a removal that an isolated pair holds open.
+fn isolate_removal() -> (Fleet, ChangeId) {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("server-1");
+    fleet.take_offline("scanner-1");
+    let deadline = Some(Duration::from_secs(20));
+    let removal = fleet.submit(Action::ApplyPolicy(PolicyRequest {
+        deadline,
+        ..fleet.make_policy_request(ONLY_HTTPS)
+    }));
+    (fleet, removal)
+}
+
+#[test]
+fn by_default_later_changes_start_at_once_and_complete_in_order() {
+    let (mut fleet, removal) = isolate_removal();
+    let addition = fleet.apply_grants(&[ONLY_HTTPS[0], ("scanner-2", "tag:server", "tcp:80")]);
+    assert_eq!(fleet.get_view("scanner-2").rules.as_slice().len(), 2);
+    fleet.run_for(Duration::from_secs(5));
+    assert_eq!([removal, addition].map(|id| fleet.get_state(id)), [ChangeState::Enforced; 2]);
+    fleet.bring_online("server-1");
+    assert_eq!([removal, addition].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}
+
+#[test]
+fn a_serial_change_waits_and_keeps_later_ones_behind_it() {
+    let (mut fleet, _) = isolate_removal();
+    let serial = fleet.submit(Action::ApplyPolicy(PolicyRequest {
+        is_serial: true,
+        ..fleet.make_policy_request(&[])
+    }));
+    let later = fleet.apply_grants(ONLY_HTTPS);
+    assert_eq!([serial, later].map(|id| fleet.get_state(id)), [ChangeState::Queued; 2]);
+    fleet.bring_online("server-1");
+    assert_eq!([serial, later].map(|id| fleet.get_state(id)), [ChangeState::Complete; 2]);
+}
+
+#[test]
+fn each_overlapping_change_lists_the_flows_that_it_removed_itself() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("server-1");
+    fleet.freeze("scanner-1");
+    let first = fleet.apply_grants(ONLY_HTTPS);
+    let retags = vec![Identity {
+        name: "scanner-1".into(),
+        tags: vec!["tag:quarantine".into()],
+        user: None,
+    }];
+    let second =
+        fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+    let third = fleet.apply_grants(&[]);
+    for phase in ["before the search", "after the search"] {
+        let services = [first, second, third].map(|id| {
+            let flows = fleet.mesh.get_progress(id).open_flows;
+            String::from_iter(
+                flows.iter().flat_map(|flow| flow.services.iter().map(ToString::to_string)),
+            )
+        });
+        assert_eq!(services, ["tcp:22", "tcp:443", ""], "{phase}");
+        fleet.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_deadline_cuts_off_only_the_ends_of_open_flows_and_counts_them_as_unacknowledged() {
+    let mut fleet = Fleet::new_site();
+    fleet.enroll("guest-1").unwrap();
+    ["server-1", "scanner-1", "guest-1"].iter().for_each(|name| fleet.freeze(name));
+    let request = fleet.make_policy_request(&[("tag:guest", "scanner-2", "tcp:80")]);
+    let id = fleet
+        .submit(Action::ApplyPolicy(PolicyRequest { deadline: Some(Duration::ZERO), ..request }));
+    fleet.run_for(Duration::from_secs(12));
+    let change = fleet.mesh.get_change(id).unwrap();
+    assert_eq!(Vec::from_iter(&change.cut_off_nodes), ["scanner-1", "server-1"]);
+    let step = fleet.mesh.get_progress(id).steps[0];
+    assert_eq!((step.done_count, step.total_count), (1, 4));
+}
+
+#[test]
+fn revoking_both_ends_keeps_a_removal_open_until_one_is_known_to_be_down() {
+    let (mut fleet, removal) = isolate_removal();
+    for name in ["server-1", "scanner-1"] {
+        fleet.submit(Action::Revoke(name.into()));
+    }
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!(fleet.mesh.get_progress(removal).open_flows.len(), 1);
+    fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
+    assert_eq!(fleet.get_state(removal), ChangeState::Complete);
 }

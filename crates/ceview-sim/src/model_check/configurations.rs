@@ -92,6 +92,11 @@ impl Configuration {
         Self { is_peered: false, ..self }
     }
 
+    fn with_serial_order(mut self) -> Self {
+        self.settings.is_overlapping = false;
+        self
+    }
+
     fn with_deadline(self) -> Self {
         Self { deadline: Some(SECOND), ..self }
     }
@@ -113,9 +118,15 @@ fn allow_ports(ports: &[u16]) -> Operation {
     )))
 }
 
-fn overlap_ports(ports: &[u16]) -> Operation {
+/// Asks for overlap or for the serial order, whatever the settings say.
+fn order_ports(ports: &[u16], is_overlapping: bool) -> Operation {
     let change = allow_ports(ports).get_rule_change().cloned().unwrap_or_default();
-    Operation::ChangeRules(RuleChange { is_overlapping: true, ..change })
+    Operation::ChangeRules(RuleChange { is_overlapping, is_serial: !is_overlapping, ..change })
+}
+
+/// Closes the flows of slot 0, and then opens one from slot 2 to the same hub.
+fn move_access() -> [Operation; 2] {
+    [1, 2].map(|port| Operation::ChangeRules(RuleChange::from_grants([Grant::between(2, 1, port)])))
 }
 
 /// Swaps the tags of slots 0 and 1 along with the rule's, so only a mixture allows 1 to reach 0.
@@ -144,12 +155,19 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
     let abort_renumber = [Renumber(NEW_RANGE), Abort(ChangeKind::Renumber)];
     vec![
         new("rules", &close_and_reopen, budget!(disconnects: 2)).with_two_faulty_nodes(),
+        new("rules-serial", &close_and_reopen, budget!(disconnects: 2))
+            .with_two_faulty_nodes()
+            .with_serial_order(),
         new(
-            "rules-overlap",
-            &[allow_ports(&[1]), overlap_ports(&[2]), allow_ports(&[])],
+            "rules-mixed-order",
+            &[allow_ports(&[1]), order_ports(&[2], false), order_ports(&[], true)],
             budget!(disconnects: 2),
         )
         .with_two_faulty_nodes(),
+        new("rules-hub", &move_access(), budget!(disconnects: 2))
+            .with_third_node()
+            .with_two_faulty_nodes(),
+        new("rules-revoke", &[allow_ports(&[1]), Revoke(0), Revoke(1)], budget!(ticks: 1)),
         new("rules-retag", &swap_tags(), budget!(crashes: 1)),
         new("rules-peering", &close, budget!(ticks: 1, disconnects: 2, peering_drops: 1))
             .with_two_faulty_nodes(),
@@ -204,6 +222,9 @@ pub fn list_full_configurations() -> Vec<Configuration> {
     let peering = budget!(ticks: 2, peering_drops: 1, peering_requests: 1);
     vec![
         new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
+            .with_third_node()
+            .with_two_faulty_nodes(),
+        new("rules-hub-faults", &move_access(), budget!(ticks: 1, disconnects: 2, crashes: 1))
             .with_third_node()
             .with_two_faulty_nodes(),
         new("rules-leases-failover", &close_twice[..1], budget!(ticks: 2, failovers: 1))

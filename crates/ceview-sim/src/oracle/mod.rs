@@ -32,6 +32,8 @@ struct Member {
     incarnation: u32,
     /// The generation of the node's last enrollment, cut-off or resync.
     joined: Generation,
+    /// The newest version that started before the node was revoked.
+    last_version: usize,
 }
 
 /// What the `enforced` time of a started rule change will claim.
@@ -181,7 +183,7 @@ impl Oracle {
     }
 
     fn start_rule_change(&mut self, mesh: &Mesh, generation: Generation) -> Result<()> {
-        let is_released = mesh.settings().is_overlapping
+        let is_released = mesh.settings().is_overlapping && !self.queued[0].1.is_serial
             || self.queued.iter().any(|queued| queued.1.is_overlapping);
         let (id, change) = self.queued.remove(0);
         let previous = &self.versions[self.get_newest_version()];
@@ -200,10 +202,13 @@ impl Oracle {
     }
 
     fn follow_members(&mut self, mesh: &Mesh, previous_change: ChangeId) {
+        let last_version = self.get_newest_version();
         for (&node_id, member) in &mut self.members {
             let node = mesh.get_node(node_id);
             member.is_active &= node.is_some_and(|node| node.is_active());
-            if !node.is_some_and(|node| node.is_member()) {
+            if node.is_some_and(|node| node.is_member()) {
+                member.last_version = last_version;
+            } else {
                 self.revocations
                     .entry(node_id)
                     .or_insert(ChangeId(previous_change.0 + 1)..=self.last_change);
@@ -216,6 +221,7 @@ impl Oracle {
                     is_active: true,
                     incarnation: node.incarnation,
                     joined: mesh.head().generation,
+                    last_version,
                 };
             }
         }
@@ -244,6 +250,17 @@ impl Oracle {
     /// Returns the versions that count as old or new now (P2).
     pub fn get_versions_in_force(&self) -> RangeInclusive<usize> {
         self.oldest_version..=self.get_newest_version()
+    }
+
+    /// Returns the versions that count for a pair: once either end has acknowledged a generation,
+    /// only its version and later ones.
+    fn get_versions_of_pair(&self, mesh: &Mesh, ends: [NodeId; 2]) -> RangeInclusive<usize> {
+        let acked = ends.iter().filter_map(|&end| mesh.get_node(end)).map(|node| node.acked);
+        let acked_version = self.get_version_at(acked.max().unwrap_or_default());
+        // Two revoked nodes are bound only by the changes that started while one was a member.
+        let bound_version = ends.map(|end| self.members[&end].last_version).into_iter().max();
+        self.oldest_version.min(bound_version.unwrap_or(0)).max(acked_version)
+            ..=self.get_newest_version()
     }
 
     /// Returns the version that a node at `generation` has to enforce.

@@ -1,14 +1,16 @@
 //! The invariants on what nodes enforce. They read views, so they also cover traffic that no probe
 //! happens to send.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use ceview_model::{Addresses, Keys, NodeRecord, NodeView, UDP};
 use ceview_node::ControlClient;
 use ceview_rollout::{Mesh, NodeState};
 
-use super::Oracle;
-use crate::PORTS;
+use super::{Oracle, Version};
 use crate::policy::get_slot;
+use crate::{PORTS, Slot};
 
 /// A node that has a view, at one moment.
 #[derive(Clone, Copy)]
@@ -59,18 +61,31 @@ pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result
 impl Oracle {
     pub fn check_nodes(&self, mesh: &Mesh, nodes: &[RunningNode]) -> Result<()> {
         let forwarding = || nodes.iter().filter(|node| node.is_forwarding);
+        let mut flows_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in forwarding() {
             self.check_forwarding_node(mesh, node)?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
-                    if is_member(mesh, local) || is_member(mesh, remote) {
-                        self.check_rules(node, remote, other, local)?;
+                    for flow in self.check_rules(mesh, node, remote, other, local)? {
+                        [local.id, remote.id]
+                            .iter()
+                            .for_each(|&end| flows_by_node.entry(end).or_default().push(flow));
                     }
                     if self.are_current_members(node, other) {
                         check_tunnel(node, remote, other, local)?;
                     }
                 }
             }
+        }
+        // A node that ended both a stale flow and a newly opened one could relay between them.
+        for (node_id, flows) in flows_by_node {
+            let allows_all = |version: &Version| {
+                flows.iter().all(|&(from, to, port)| version.rules.allows(from, to, port))
+            };
+            ensure!(
+                self.versions.iter().any(allows_all),
+                "R9: no one version allows flows={flows:?} of node={node_id}"
+            );
         }
         Ok(())
     }
@@ -136,26 +151,29 @@ impl Oracle {
         Ok(())
     }
 
-    /// Checks P2: whatever both ends pass is allowed by a version in force.
+    /// Checks P2: whatever both ends pass is allowed by a version in force. Returns those flows.
     fn check_rules(
         &self,
+        mesh: &Mesh,
         source: &RunningNode,
         remote: &NodeRecord,
         destination: &RunningNode,
         local: &NodeRecord,
-    ) -> Result<()> {
+    ) -> Result<Vec<(Slot, Slot, u16)>> {
         let (from, to) = (source.view, destination.view);
+        let versions = self.get_versions_of_pair(mesh, [local.id, remote.id]);
+        let mut flows = Vec::new();
         for port in PORTS {
             let passes = from.rules.allows(from.local.as_subject(), remote.as_subject(), UDP, port)
                 && to.rules.allows(local.as_subject(), to.local.as_subject(), UDP, port);
-            let (flow, versions) =
-                ((get_slot(local), get_slot(remote), port), self.get_versions_in_force());
+            let flow = (get_slot(local), get_slot(remote), port);
             ensure!(
                 !passes || self.iter_verdicts(versions.clone(), flow).any(|is_allowed| is_allowed),
                 "P2: flow={flow:?} passes both ends, and versions={versions:?} deny it"
             );
+            flows.extend(passes.then_some(flow));
         }
-        Ok(())
+        Ok(flows)
     }
 
     /// Returns whether P3 and P4 cover the two nodes: neither is cut off, and each knows of the

@@ -198,8 +198,14 @@ impl Simulation {
                     .iter()
                     .all(|it| mesh.get_node(it.node_id).is_some_and(is_revoked_and_leased))
         };
-        let is_unfinished = |change: &&Change| {
-            change.kind != ChangeKind::Revocation || !awaits_only_revoked_peers(change.id)
+        let is_unfinished = |change: &&Change| match change.kind {
+            ChangeKind::Revocation => !awaits_only_revoked_peers(change.id),
+            ChangeKind::Policy => {
+                let progress = mesh.get_progress(change.id);
+                let is_only_held = progress.hold.is_some() && progress.pending_responses.is_empty();
+                !is_only_held && !awaits_only_revoked_peers(change.id)
+            }
+            ChangeKind::Renumber | ChangeKind::KeyRotation => true,
         };
         if let Some(change) = mesh.iter_open_changes().find(is_unfinished) {
             return Some(format!(

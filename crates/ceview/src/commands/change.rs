@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use ceview_api::{AddressMap, Change, ChangeFilter, ChangeKind, OldAddressUse, Operation};
+use ceview_api::{
+    AddressMap, Change, ChangeFilter, ChangeKind, DeadlineRequest, OldAddressUse, Operation,
+};
 
 use crate::operator::change_text::{format_state, render_detail};
 use crate::operator::format::{format_count, format_relative, format_table};
-use crate::operator::submit::{SubmitArguments, submit_change};
+use crate::operator::submit::{DryRunArguments, SubmitArguments, submit_action, submit_change};
 use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
@@ -61,6 +63,15 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
+    /// Shorten or extend the deadline of an open change
+    SetDeadline {
+        id: u64,
+        /// The time from now after which late nodes are cut off
+        #[arg(value_parser = humantime::parse_duration, value_name = "DURATION")]
+        deadline: Duration,
+        #[command(flatten)]
+        preview: DryRunArguments,
+    },
     /// Print a renumber's old and new addresses as CSV
     AddressMap { id: u64 },
     /// List the nodes that still open flows to an open renumber's old addresses
@@ -93,6 +104,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
         Arguments::ApproveCutOff { id, submit } => {
             submit_change(options, &Operation::ApproveCutOff(id), submit)
+        }
+        Arguments::SetDeadline { id, deadline, preview } => {
+            let operation = Operation::SetDeadline(id, DeadlineRequest { deadline });
+            let confirmation = format!(
+                "the deadline of change {id} is in {}",
+                humantime::format_duration(deadline)
+            );
+            submit_action(options, &operation, preview, confirmation)
         }
         Arguments::AddressMap { id } => options.run_with_client(async |client| {
             print_result(options.json, &client.get_address_map(id).await?, format_address_map)

@@ -195,7 +195,10 @@ fn render_detail(detail: &NodeDetail) -> String {
         ("lease ends", detail.lease_expires_unix_ms.map(format_time)),
         (
             "cut-off",
-            detail.cut_off_unix_ms.map(|it| format!("{}, unless it renews", format_time(it))),
+            detail.cut_off_unix_ms.map(|it| match detail.cut_off_by {
+                Some(id) => format!("{}, unless it answers change {id}", format_time(it)),
+                None => format!("{}, unless it renews", format_time(it)),
+            }),
         ),
         ("public keys", Some(format_list(&node.public_keys))),
         ("keys created", detail.keys_created_unix_ms.map(format_time)),

@@ -1,8 +1,7 @@
 //! Renders a change: its state, its steps, and what it waits for.
 
 use ceview_api::{
-    Change, ChangeDetail, ChangeKind, ChangeState, HoldKind, NodeState, OpenFlow, Step, Straggler,
-    Stragglers,
+    Change, ChangeDetail, ChangeState, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
 };
 
 use super::format::{
@@ -60,6 +59,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         render_hold(detail),
         render_stragglers("Waits for", &detail.stragglers),
         render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
+        render_cut_offs(detail),
         render_next_steps(detail),
     ];
     join_sections(sections)
@@ -163,6 +163,15 @@ pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) ->
     format!("{heading}, because neither end has the change\n{}{omitted}", indent(&table))
 }
 
+fn render_cut_offs(ChangeDetail { cut_off_nodes, cut_off_count, .. }: &ChangeDetail) -> String {
+    if *cut_off_count == 0 {
+        return String::new();
+    }
+    let names = String::from_iter(cut_off_nodes.iter().map(|name| format!("  {name}\n")));
+    let omitted = format_omitted(cut_off_nodes.len(), *cut_off_count);
+    format!("Its deadline cut off {}\n{names}{omitted}", format_quantity(*cut_off_count, "node"))
+}
+
 fn render_next_steps(detail: &ChangeDetail) -> String {
     let ChangeDetail { change, hold, stragglers, .. } = detail;
     let (id, mut steps) = (change.id, Vec::new());
@@ -190,9 +199,6 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
     let mut members = stragglers.nodes.iter().filter(|node| node.state != NodeState::Revoked);
     if let Some(node) = members.find(|node| node.error.is_some()) {
         add(format!("ceview node show {}", node.name), "see why it cannot apply changes");
-    }
-    if change.kind == ChangeKind::Policy && detail.open_flow_count > 0 {
-        add("ceview policy apply FILE --overlap".into(), "start the next rule change anyway");
     }
     if steps.is_empty() {
         String::new()

@@ -48,9 +48,12 @@ pub struct RuleChangeArguments {
     /// Refuse unless this is the newest saved rule change; 0 stands for none
     #[arg(long, value_name = "ID")]
     if_match: Option<u64>,
-    /// Start without waiting for earlier rule changes, whose removed flows may then still pass
+    /// Start at once, along with any queued rule changes [default: the overlap setting]
     #[arg(long)]
     overlap: bool,
+    /// Start only once no flow that an earlier rule change removed can pass
+    #[arg(long, conflicts_with = "overlap")]
+    no_overlap: bool,
     #[command(flatten)]
     deadline: DeadlineArguments,
     #[command(flatten)]
@@ -62,6 +65,7 @@ impl RuleChangeArguments {
         RuleChangeOptions {
             if_match: self.if_match,
             overlap: self.overlap,
+            no_overlap: self.no_overlap,
             deadline: self.deadline.deadline,
         }
     }

@@ -4,12 +4,15 @@ use std::convert::Infallible;
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use ceview_api::{Change, ChangeDetail, ChangeState, Client, ClientError, HoldKind};
+use ceview_api::{
+    Change, ChangeDetail, ChangeKind, ChangeState, Client, ClientError, HoldKind, MAX_PAGE_SIZE,
+};
 use derive_more::Display;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 
-use super::change_text::{render_headline, render_steps, summarize_wait};
+use super::change_text::{render_headline, render_open_flows, render_steps, summarize_wait};
+use super::format::format_quantity;
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
 use crate::output::{escape_lines, note, print_result, warn};
@@ -67,7 +70,8 @@ pub async fn wait_and_print(
         }
     };
     print_result(options.json, &latest, render_headline)?;
-    result?;
+    let listing = warn_of_open_flows(client, &latest).await;
+    result.and(listing)?;
     let is_unexpected_end = match latest.state {
         ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
         ChangeState::Complete => milestone == Milestone::Aborted,
@@ -79,6 +83,29 @@ pub async fn wait_and_print(
             "change {id} is complete, but a live node did not acknowledge it within step_timeout; \
              `ceview node list --lag` lists the nodes that are behind"
         ));
+    }
+    Ok(())
+}
+
+/// Names every pair of nodes between which a flow that `change` removed can still pass (R9).
+async fn warn_of_open_flows(client: &Client, change: &Change) -> Result<(), Failure> {
+    let &Change { id, kind: ChangeKind::Policy, state: ChangeState::Enforced, .. } = change else {
+        return Ok(());
+    };
+    let detail = client.get_change(id, MAX_PAGE_SIZE).await.map_err(|error| {
+        Failure::unknown(format!(
+            "change {id} is enforced, but its open flows are unknown: {error}"
+        ))
+    })?;
+    if detail.open_flow_count > 0 {
+        let flows = format_quantity(detail.open_flow_count, "flow");
+        warn(&format!(
+            "change {id} has not closed {flows}; `ceview change show {id}` has the remedies"
+        ));
+        note(
+            render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count)
+                .trim_end(),
+        );
     }
     Ok(())
 }

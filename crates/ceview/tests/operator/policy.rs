@@ -158,16 +158,44 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
         ["Waits for 2 offline nodes", "Can still flow", "tcp:443", "ceview node confirm-down"];
     assert_contains(&cluster.succeed("change show 2"), &expected);
 
-    assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--dry-run")["queued_behind"], 2);
-    assert_eq!(cluster.apply_grants(&[("*", "*", "icmp:*")], "--wait saved")["state"], "queued");
+    assert_eq!(
+        cluster.apply_grants(&[("*", "*", "icmp:*")], "--no-overlap --dry-run")["queued_behind"],
+        2
+    );
+    assert_eq!(
+        cluster.apply_grants(&[("*", "*", "icmp:*")], "--no-overlap --wait saved")["state"],
+        "queued"
+    );
     assert_eq!(cluster.get_json("change show 3")["hold"]["change"], 2);
     assert_eq!(cluster.get_json("change abort 3")["state"], "aborted");
     assert_eq!(cluster.run("change wait 3").status, 1);
-    assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "--overlap")["state"], "enforced");
+    assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "")["state"], "enforced");
 
     cluster.succeed("node confirm-down scanner");
     assert_eq!(cluster.get_json("change wait 4 --until complete")["state"], "complete");
     assert_contains(&cluster.succeed("node show scanner"), &["cut_off, because an operator"]);
+}
+
+#[test]
+fn an_apply_names_its_open_flows_and_a_shortened_deadline_lists_whom_it_cut_off() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("settings set grace=0s");
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "--dry-run");
+    let output = cluster.run("policy apply policy.hujson --deadline 72h");
+    assert_eq!(output.status, 0, "{output:?}");
+    assert_contains(
+        &output.stderr,
+        &["beyond the lease of 2 nodes", "Can still flow", "scanner", "server"],
+    );
+
+    cluster.succeed("change set-deadline 2 1h");
+    assert_contains(&cluster.succeed("node show scanner"), &["unless it answers change 2"]);
+    cluster.succeed("change set-deadline 2 0s");
+    wait_until("both ends are cut off", || {
+        cluster.get_json("change show 2")["cut_off_nodes"] == json!(["scanner", "server"])
+    });
+    assert_contains(&cluster.succeed("change show 2"), &["0 / 2", "Its deadline cut off 2 nodes"]);
 }
 
 #[test]

@@ -123,7 +123,10 @@ impl PolicyStoreV2 {
             let texts = store.patch_texts(edit.as_ref()).expect("the patch was just computed");
             let version = Arc::new(mesh.build_policy_version(mesh.changes.get(id)));
             let rules = edit.map(|edit| edit.rules);
-            store.enqueue(QueuedRuleChange { id, rules, retags, is_overlapping, version }, texts);
+            store.enqueue(
+                QueuedRuleChange { id, rules, retags, is_overlapping, is_serial: false, version },
+                texts,
+            );
         }
         store
     }

@@ -87,7 +87,7 @@ fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
         replica_timeout: choose_ms(&[3000, 10_000]),
         peering_idle_timeout: choose_ms(&[5000, 3_600_000]),
         key_lifetime: random.random_bool(0.05).then_some(Duration::from_secs(15)),
-        is_overlapping: random.random_bool(0.1),
+        is_overlapping: random.random_bool(0.7),
         offline_start_tags: (0..TAG_COUNT)
             .filter(|_| random.random_bool(0.05))
             .map(format_tag)

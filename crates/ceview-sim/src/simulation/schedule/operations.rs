@@ -107,7 +107,8 @@ impl Schedule {
             .collect();
         retags.retain(|retag| !self.has_removals || retag.0 + 1 < self.simulation.machines.len());
         let grants = (retags.is_empty() || self.draw(2) > 0).then_some(grants);
-        RuleChange { grants, retags, is_overlapping: self.draw(5) == 0 }
+        let order = self.draw(5);
+        RuleChange { grants, retags, is_overlapping: order == 0, is_serial: order == 1 }
     }
 
     fn draw_selector(&mut self) -> Selector {
