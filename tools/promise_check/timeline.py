@@ -61,9 +61,9 @@ class Timeline:
             change = self.changes.get(request.change_id or 0)
             if change is None or change["state"] == "aborted":
                 continue
-            # R9: a change starts when its predecessor is exclusive, unless --overlap released it.
+            # R9: --no-overlap waits for the earlier changes, unless a later --overlap releases it.
             started = self.started.get(change["id"], inf)
-            if not any(
+            if "--no-overlap" in request.arguments and not any(
                 "--overlap" in other.arguments and request.start <= other.start < started
                 for other in requests
             ):

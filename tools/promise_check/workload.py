@@ -61,7 +61,8 @@ class Workload:
             node: [*get_fixed_tags(node), *random.sample(VARIABLE_TAGS, random.randrange(3))]
             for node in random.sample(NODES, random.randrange(4))
         }
-        options = draw_deadline(random, 0.2) + ["--overlap"] * (random.random() < 0.1)
+        options = draw_deadline(random, 0.2)
+        options += random.choice([[]] * 7 + [["--no-overlap"]] * 2 + [["--overlap"]])
         if self._rules and random.random() < 0.1:
             await self._submit_stale_policy()
         change_id = await self.submit_policy(rules, retags, options)
