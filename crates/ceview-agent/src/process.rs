@@ -17,13 +17,15 @@ use crate::local::{Server, Services};
 use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 
 const NODES_PER_THREAD: usize = 250;
+/// As many as one busy node can use. An idle thread sleeps, and takes little memory.
+const MIN_THREAD_COUNT: usize = 8;
 
 pub struct AgentOptions {
     pub data_directory: PathBuf,
     pub nodes: Vec<NodeConfig>,
     /// Started only if there is exactly one node.
     pub apps: AppArgs,
-    /// The default is 1 for each 250 nodes, up to the number of cores.
+    /// The default is 8, or 1 for each 250 nodes, up to the number of cores.
     pub thread_count: Option<usize>,
 }
 
@@ -38,7 +40,8 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
 
 fn build_runtime(thread_count: Option<usize>, node_count: usize) -> std::io::Result<Runtime> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    match thread_count.unwrap_or(node_count.div_ceil(NODES_PER_THREAD).min(core_count)) {
+    let useful_count = node_count.div_ceil(NODES_PER_THREAD).max(MIN_THREAD_COUNT);
+    match thread_count.unwrap_or(useful_count.min(core_count)) {
         1 => Builder::new_current_thread().enable_all().build(),
         thread_count => {
             Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()

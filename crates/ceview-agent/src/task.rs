@@ -4,7 +4,9 @@ mod commands;
 mod control_events;
 mod crypto;
 mod packets;
+mod receive;
 mod report;
+mod send_queues;
 
 use std::cell::RefCell;
 use std::pin::Pin;
@@ -20,6 +22,8 @@ use tokio::time::Sleep;
 use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
 use self::packets::DriverDrops;
+use self::receive::ReceiveState;
+use self::send_queues::SendQueues;
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlSockets;
 use crate::handle::Command;
@@ -39,7 +43,7 @@ const PEERS_PER_EXTRA_WEIGHT: usize = 64;
 
 thread_local! {
     /// Empty between turns, so the nodes of a thread share them.
-    static BUFFERS: RefCell<(Output, ReceiveBuffer)> = RefCell::default();
+    static BUFFERS: RefCell<(Output, ReceiveBuffer)> = RefCell::new((Output::with_deferred_encryption(), ReceiveBuffer::default()));
 }
 
 /// What the handlers of one turn share.
@@ -82,7 +86,10 @@ pub struct NodeTask {
     host: Arc<HostState>,
     config: NodeConfig,
     wakers: Wakers,
-    socket: Box<dyn DatagramSocket>,
+    socket: Arc<dyn DatagramSocket>,
+    receive: ReceiveState,
+    /// Started by the first bulk transfer.
+    send_queues: Option<Box<SendQueues>>,
     control: ControlSockets,
     commands: mpsc::Receiver<Command>,
     port: Option<mpsc::Sender<PortEvent>>,
@@ -120,7 +127,9 @@ impl NodeTask {
             node,
             host,
             config,
-            socket,
+            socket: socket.into(),
+            receive: ReceiveState::default(),
+            send_queues: None,
             commands,
             port: None,
             state,
@@ -166,6 +175,9 @@ impl NodeTask {
             }
             if Source::Control.is_in(events) || is_timer_due {
                 self.poll_control(turn, Source::Control.is_in(events));
+            }
+            if Source::Jobs.is_in(events) {
+                self.take_decrypted_batches(turn);
             }
             if Source::Socket.is_in(events) {
                 self.poll_socket(turn, receive_buffer);

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 
 use ceview_proto::{bind_udp_socket, to_canonical_address, to_socket_family};
@@ -24,6 +25,7 @@ pub struct ReceiveBuffer {
     bytes: Box<[u8]>,
     messages: [RecvMeta; RECEIVE_BATCH_SIZE],
     message_count: usize,
+    is_congested: bool,
 }
 
 impl Default for ReceiveBuffer {
@@ -32,6 +34,7 @@ impl Default for ReceiveBuffer {
             bytes: vec![0; RECEIVE_BATCH_SIZE * MESSAGE_CAPACITY].into(),
             messages: [RecvMeta::default(); RECEIVE_BATCH_SIZE],
             message_count: 0,
+            is_congested: false,
         }
     }
 }
@@ -42,8 +45,17 @@ impl ReceiveBuffer {
         self.message_count == RECEIVE_BATCH_SIZE
     }
 
+    /// Returns whether the socket's own buffer was close to overflowing after the last receive.
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.messages[..self.message_count].iter().map(|message| message.len).sum()
+    }
+
     pub fn clear(&mut self) {
-        self.message_count = 0;
+        (self.message_count, self.is_congested) = (0, false);
     }
 
     /// Appends one datagram. Panics if the buffer is full.
@@ -109,6 +121,7 @@ impl DatagramSocket for TunnelSocket {
             Err(error) => error.kind() == io::ErrorKind::WouldBlock,
         };
         buffer.message_count = result.unwrap_or(0);
+        buffer.is_congested = buffer.is_full() && is_nearly_full(self.socket.get_ref());
         // A short batch proves that the queue was empty, which saves the call that would fail.
         if is_drained {
             readiness.clear_ready();
@@ -137,4 +150,18 @@ impl DatagramSocket for TunnelSocket {
         let refused_chunks = chunks.filter(|chunk| send_chunk(chunk).is_err());
         refused_chunks.map(|chunk| chunk.len().div_ceil(segment_size)).sum()
     }
+}
+
+/// Returns whether over three quarters of the receive buffer of `socket` are in use.
+fn is_nearly_full(socket: &UdpSocket) -> bool {
+    // The first two values of `SO_MEMINFO`. They stay 0 if the call fails.
+    let mut values = [0_u32; 2];
+    let mut length = size_of_val(&values) as libc::socklen_t;
+    let (descriptor, pointer) = (socket.as_raw_fd(), values.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes, and any bytes are valid integers.
+    unsafe {
+        libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
+    };
+    let [used_byte_count, capacity] = values;
+    used_byte_count > capacity / 4 * 3
 }

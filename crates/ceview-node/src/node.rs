@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use ceview_model::control::PeerTarget;
 use ceview_model::{NodeId, NodeView, Prompt, UsageReport, ViewChange, WireguardKey};
 use ceview_tunnel::{
-    ComputedHandshakes, Config, Context, DataPlane, Entropy, Event, HandshakeBatch, HandshakeClass,
-    Output, PrivateKey,
+    ComputedHandshakes, Config, Context, DataPlane, DecryptedBatch, Entropy, Event, HandshakeBatch,
+    HandshakeClass, Output, PrivateKey,
 };
 use smol_str::SmolStr;
 
@@ -154,6 +154,11 @@ impl Node {
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_stream_frame(context, relay, bytes)
         });
+    }
+
+    /// See [`DataPlane::handle_batch`].
+    pub fn handle_batch(&mut self, batch: &DecryptedBatch, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));
     }
 
     /// Handles an IP packet from a local application.

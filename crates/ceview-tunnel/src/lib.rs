@@ -18,17 +18,19 @@ mod packet;
 mod packet_queue;
 mod peering;
 pub mod relay;
+mod shedding;
 mod time;
 mod transport;
 mod tunnel;
 mod upgrade;
 
 pub use ceview_wireguard::PrivateKey;
-pub use data_plane::{Config, Context, DataPlane};
+pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
-pub use output::{Output, StreamCommand, Transmit};
+pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
+pub use shedding::LoadShedder;
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.
 pub const DEFAULT_MTU: usize = 1280;

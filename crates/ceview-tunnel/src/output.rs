@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use ceview_wireguard::{Cipher, TransportKeys, get_datagram_size};
+
 use crate::Event;
 use crate::relay::Hop;
 
@@ -25,6 +27,36 @@ impl<'a> Transmit<'a> {
     }
 }
 
+/// A transmit that borrows nothing, so that another thread can encrypt and send it.
+pub struct PendingTransmit {
+    pub destination: SocketAddr,
+    contents: Vec<u8>,
+    segments: Segments,
+}
+
+impl PendingTransmit {
+    pub fn encrypt_datagrams(&mut self) -> Transmit<'_> {
+        self.segments.encrypt_contents(&mut self.contents);
+        let (destination, segment_size) = (self.destination, self.segments.size);
+        Transmit { destination, contents: &self.contents, segment_size }
+    }
+}
+
+/// Describes the datagrams of a transmit.
+struct Segments {
+    size: usize,
+    /// Set while the datagrams are still in plain text.
+    pending_keys: Option<TransportKeys>,
+}
+
+impl Segments {
+    fn encrypt_contents(&mut self, contents: &mut [u8]) {
+        if let Some(keys) = self.pending_keys.take() {
+            contents.chunks_mut(self.size).for_each(|datagram| keys.encrypt_datagram(datagram));
+        }
+    }
+}
+
 /// What to do with the TLS connection to or from a relay, which its remote address names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamCommand<'a> {
@@ -35,11 +67,12 @@ pub enum StreamCommand<'a> {
 
 /// Collects the output of any number of calls. The driver owns it, so that the nodes of one thread
 /// can share its allocations.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Output {
     pub events: Vec<Event>,
     datagram_bytes: Arena,
-    transmits: Vec<(SocketAddr, Range<usize>, usize)>,
+    transmits: Vec<(SocketAddr, Range<usize>, Segments)>,
+    defers_encryption: bool,
     is_transmit_ended: bool,
     stream_bytes: Arena,
     /// An empty range closes the connection.
@@ -49,12 +82,41 @@ pub struct Output {
 }
 
 impl Output {
-    /// Iterates over the datagrams to send from the node's UDP socket.
+    /// Creates an output that leaves the encryption of direct datagrams to
+    /// [`Self::encrypt_transmits`] or to the results of [`Self::take_transmits`].
+    pub fn with_deferred_encryption() -> Self {
+        Self { defers_encryption: true, ..Self::default() }
+    }
+
+    pub fn encrypt_transmits(&mut self) {
+        for (_, range, segments) in &mut self.transmits {
+            segments.encrypt_contents(&mut self.datagram_bytes.bytes[range.clone()]);
+        }
+    }
+
+    pub fn take_transmits(&mut self) -> impl Iterator<Item = PendingTransmit> {
+        self.datagram_bytes.length = 0;
+        self.transmits.drain(..).map(|(destination, range, segments)| {
+            let contents = self.datagram_bytes.bytes[range].to_vec();
+            PendingTransmit { destination, contents, segments }
+        })
+    }
+
+    pub fn count_transmits(&self) -> usize {
+        self.transmits.len()
+    }
+
+    pub fn count_datagram_bytes(&self) -> usize {
+        self.datagram_bytes.length
+    }
+
+    /// Iterates over the datagrams to send from the node's UDP socket. Panics on one whose
+    /// encryption is still deferred.
     pub fn iter_transmits(&self) -> impl Iterator<Item = Transmit<'_>> {
-        self.transmits.iter().map(|(destination, range, segment_size)| Transmit {
-            destination: *destination,
-            contents: &self.datagram_bytes.bytes[range.clone()],
-            segment_size: *segment_size,
+        self.transmits.iter().map(|&(destination, ref range, ref segments)| {
+            assert!(segments.pending_keys.is_none(), "encrypt_transmits has not been called");
+            let contents = &self.datagram_bytes.bytes[range.clone()];
+            Transmit { destination, contents, segment_size: segments.size }
         })
     }
 
@@ -92,20 +154,48 @@ impl Output {
 
     /// Appends a datagram of `size > 0` bytes, all of which the caller must overwrite.
     pub(crate) fn append_datagram(&mut self, destination: SocketAddr, size: usize) -> &mut [u8] {
+        self.append_segment(destination, size, None)
+    }
+
+    pub(crate) fn append_transport_message(
+        &mut self,
+        destination: SocketAddr,
+        cipher: &mut Cipher,
+        plaintext: &[u8],
+    ) {
+        let size = get_datagram_size(plaintext.len());
+        if self.defers_encryption {
+            let datagram = self.append_segment(destination, size, Some(cipher.get_keys()));
+            cipher.write_unencrypted(plaintext, datagram);
+        } else {
+            cipher.write_encrypted(plaintext, self.append_datagram(destination, size));
+        }
+    }
+
+    fn append_segment(
+        &mut self,
+        destination: SocketAddr,
+        size: usize,
+        pending_keys: Option<&TransportKeys>,
+    ) -> &mut [u8] {
         let range = self.datagram_bytes.reserve(size);
         self.datagram_bytes.length = range.end;
         let is_ended = std::mem::take(&mut self.is_transmit_ended);
         match self.transmits.last_mut().filter(|_| !is_ended) {
-            Some((last_destination, last, segment_size))
+            Some((last_destination, last, segments))
                 if *last_destination == destination
-                    && size <= *segment_size
-                    && last.len() % *segment_size == 0
-                    && last.len() / *segment_size < MAX_SEGMENT_COUNT
+                    && segments.pending_keys.as_ref() == pending_keys
+                    && size <= segments.size
+                    && last.len() % segments.size == 0
+                    && last.len() / segments.size < MAX_SEGMENT_COUNT
                     && last.len() + size <= MAX_TRANSMIT_SIZE =>
             {
                 last.end = range.end;
             }
-            _ => self.transmits.push((destination, range.clone(), size)),
+            _ => {
+                let segments = Segments { size, pending_keys: pending_keys.cloned() };
+                self.transmits.push((destination, range.clone(), segments));
+            }
         }
         &mut self.datagram_bytes.bytes[range]
     }

@@ -72,6 +72,7 @@ impl NodeTask {
             Command::HandleRouteChange => self.handle_route_change(turn),
             Command::ShutDown => {
                 self.flush_output(turn);
+                self.flush_send_queues();
                 self.node.shut_down();
                 self.shutdown_deadline.get_or_insert(turn.now.instant + SHUTDOWN_TIMEOUT);
             }

@@ -99,6 +99,7 @@ impl NodeTask {
         let now = turn.now;
         match event {
             ControlEvent::Message(message) => {
+                self.flush_send_queues();
                 if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
                     self.handle_client_event(event, now);
                 }

@@ -1,19 +1,18 @@
-//! The packet path between the UDP socket, the data plane and the applications.
+//! The path of the data plane's output to the UDP socket and to the applications.
 
-use std::task::Poll;
-
+use ceview_node::Millis;
 use ceview_tunnel::Event;
 use tokio::sync::mpsc::error::TrySendError;
 
+use super::receive::MIN_PARALLEL_BYTE_COUNT;
+use super::send_queues::{SendQueues, SendRequest};
 use super::{NodeTask, TurnContext};
 use crate::clock::read_now;
-use crate::udp::ReceiveBuffer;
 use crate::wakers::Source;
 use crate::{PacketBatch, PortEvent};
 
-/// A busy node alternates between turns for packets and for handshakes. This many datagrams take
-/// several times as long as a turn of handshakes.
-const MAX_DATAGRAMS_PER_TURN: usize = 256;
+/// Each transmit takes a system call, which costs more than the rest of a small packet.
+const MIN_PARALLEL_TRANSMIT_COUNT: usize = 16;
 /// A packet handler that answers its own node's packets would otherwise never let the turn end.
 const MAX_REPLY_ROUND_COUNT: usize = 4;
 
@@ -22,40 +21,11 @@ const MAX_REPLY_ROUND_COUNT: usize = 4;
 pub(super) struct DriverDrops {
     pub send_failed: u64,
     pub port_full: u64,
+    /// Datagrams of the heaviest senders, which the node had no time for.
+    pub overload: u64,
 }
 
 impl NodeTask {
-    pub(super) fn poll_socket(&mut self, turn: &mut TurnContext<'_>, buffer: &mut ReceiveBuffer) {
-        self.poll_relay_streams(turn);
-        let mut datagram_count = 0;
-        while datagram_count < MAX_DATAGRAMS_PER_TURN {
-            let context = &mut self.wakers.get_context(Source::Socket);
-            if self.socket.poll_receive(context, buffer).is_pending() {
-                return;
-            }
-            for (source, bytes) in buffer.iter_datagrams() {
-                datagram_count += 1;
-                self.node.handle_datagram(source, bytes, turn.now, turn.output);
-            }
-            if !buffer.is_full() {
-                return;
-            }
-            self.flush_output(turn);
-        }
-        self.wakers.mark_ready(Source::Socket);
-    }
-
-    fn poll_relay_streams(&mut self, turn: &mut TurnContext<'_>) {
-        for _ in 0..MAX_DATAGRAMS_PER_TURN {
-            let context = &mut self.wakers.get_context(Source::Socket);
-            let Poll::Ready((relay, frame)) = self.control.poll_relay_frame(context) else {
-                return;
-            };
-            self.node.handle_stream_frame(relay, &frame, turn.now, turn.output);
-        }
-        self.wakers.mark_ready(Source::Socket);
-    }
-
     pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
         for packet in batch.iter() {
             self.node.handle_packet(packet, turn.now, turn.output);
@@ -73,9 +43,7 @@ impl NodeTask {
             if turn.output.is_empty() {
                 return;
             }
-            for transmit in turn.output.iter_transmits() {
-                self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
-            }
+            self.send_transmits(turn);
             let (context, cluster) =
                 (self.wakers.get_context(Source::Socket), self.node.client().cluster());
             let commands = turn.output.iter_stream_commands();
@@ -87,7 +55,12 @@ impl NodeTask {
                     Event::FlowRefused(refusal) => {
                         self.send_to_port(PortEvent::Refused(refusal.into()))
                     }
-                    _ => self.handle_cut_off_notice(),
+                    Event::CutOffNotice(_) => self.handle_cut_off_notice(),
+                    Event::PeeringNeeded(_)
+                    | Event::KeysConfirmed(_)
+                    | Event::PeersIdle(_)
+                    | Event::EndpointsChanged(_)
+                    | Event::OldAddressUsed(_) => unreachable!("reconcile left event={event:?}"),
                 }
             }
             self.deliver_packets(turn);
@@ -99,6 +72,44 @@ impl NodeTask {
             if round_index < MAX_REPLY_ROUND_COUNT {
                 self.send_packets(&replies, turn);
             }
+        }
+    }
+
+    /// Returns once the other workers have sent everything, so that no packet leaves under rules or
+    /// a lease that the node has replaced or given up (R4).
+    pub(super) fn flush_send_queues(&self) {
+        self.send_queues.iter().for_each(|queues| queues.flush_requests());
+    }
+
+    /// Returns whether the applications are about to lose packets because they read too slowly.
+    pub(super) fn is_port_congested(&self) -> bool {
+        self.port.as_ref().is_some_and(|port| port.capacity() < port.max_capacity() / 4)
+    }
+
+    fn send_transmits(&mut self, turn: &mut TurnContext<'_>) {
+        let scheduler = &self.host.scheduler;
+        let is_bulk = turn.output.count_datagram_bytes() >= MIN_PARALLEL_BYTE_COUNT
+            || turn.output.count_transmits() >= MIN_PARALLEL_TRANSMIT_COUNT
+            || self.receive.jobs.count_pending() > 0;
+        // A datagram must not overtake those in a queue.
+        let is_idle = self.send_queues.as_ref().is_none_or(|queues| queues.is_idle());
+        if is_idle && !(is_bulk && scheduler.is_parallel()) {
+            turn.output.encrypt_transmits();
+            for transmit in turn.output.iter_transmits() {
+                self.drops.send_failed += self.socket.send_transmit(transmit) as u64;
+            }
+            return;
+        }
+        let queues = self.send_queues.get_or_insert_with(|| Box::new(SendQueues::start(scheduler)));
+        // Without a lease the output holds no packets.
+        let lease_expiry =
+            self.node.client().get_lease_expiry(turn.now.boot_ms).unwrap_or(Millis::MAX);
+        for transmit in turn.output.take_transmits() {
+            queues.push_request(SendRequest {
+                transmit,
+                socket: self.socket.clone(),
+                lease_expiry,
+            });
         }
     }
 

@@ -83,8 +83,12 @@ impl NodeTask {
     fn count_drops(&self) -> BTreeMap<String, u64> {
         let data_plane = self.node.data_plane();
         let drops = data_plane.iter().flat_map(|plane| plane.get_counters().iter_drops());
-        let driver_drops =
-            [("send_failed", self.drops.send_failed), ("port_full", self.drops.port_full)];
+        let refused_count = self.send_queues.as_ref().map_or(0, |it| it.count_refused_datagrams());
+        let driver_drops = [
+            ("send_failed", self.drops.send_failed + refused_count),
+            ("overload", self.drops.overload),
+            ("port_full", self.drops.port_full),
+        ];
         drops
             .map(|(reason, count)| (reason.to_string(), count))
             .chain(driver_drops.map(|(reason, count)| (reason.to_owned(), count)))

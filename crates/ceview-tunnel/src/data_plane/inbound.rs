@@ -14,7 +14,7 @@ use crate::packet::{Packet, Payload};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::relay::{Frame, Hop};
 use crate::transport::{Path, parse_unknown_session};
-use crate::tunnel::{Plaintext, TunnelContext};
+use crate::tunnel::{Plaintext, TransportPayload, TunnelContext};
 
 impl DataPlane {
     /// Handles one UDP datagram. The driver splits a GRO buffer into its segments.
@@ -82,7 +82,9 @@ impl DataPlane {
             return Ok(());
         }
         match Message::parse(bytes).ok_or(DropReason::InvalidDatagram)? {
-            Message::Transport(header) => self.handle_transport(context, path, header, bytes),
+            Message::Transport(header) => {
+                self.handle_transport(context, path, header, TransportPayload::Encrypted(bytes))
+            }
             Message::Initiation(initiation) => self.handle_initiation(context, path, initiation),
             Message::Response(response) => self.handle_response(path, response),
             Message::CookieReply(reply) => {
@@ -99,12 +101,12 @@ impl DataPlane {
         self.transport.peers_by_local_index.get(&index).copied().ok_or(DropReason::UnknownSession)
     }
 
-    fn handle_transport(
+    pub(super) fn handle_transport(
         &mut self,
         context: &mut Context<'_>,
         path: Path,
         header: TransportHeader,
-        datagram: &[u8],
+        payload: TransportPayload<'_>,
     ) -> Result<(), DropReason> {
         let peer_id = self.find_session_peer(header.receiver_index).inspect_err(|_| {
             self.transport.send_unknown_session(context, path, header.receiver_index);
@@ -118,7 +120,7 @@ impl DataPlane {
         }
         let tunnel_context =
             &mut TunnelContext { node: context, transport: &mut self.transport, peer };
-        let result = match state.tunnel.receive_transport(tunnel_context, path, header, datagram) {
+        let result = match state.tunnel.receive_transport(tunnel_context, path, header, payload) {
             Ok(Plaintext::Packet(length)) => {
                 let expires_at = context.now + QUEUE_TIMEOUT;
                 self.deliver_packet(context, peer_id, length, expires_at)

@@ -1,6 +1,7 @@
 //! The interface of the data plane, and the state that it keeps for each active peer.
 
 mod compromised;
+mod decryption;
 mod handshakes;
 mod inbound;
 mod old_flows;
@@ -28,6 +29,7 @@ use crate::relay::{Hop, NetworkFault, Underlay};
 use crate::transport::Transport;
 use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
 use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
+pub use decryption::{DatagramBatch, DecryptedBatch};
 use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;

@@ -1,4 +1,13 @@
 //! The path of a packet from a local application into a tunnel.
+//!
+//! The stages are parse, route, filter and encrypt, all within one call. With
+//! [`Output::with_deferred_encryption`](crate::Output::with_deferred_encryption) the last one only
+//! assigns the counter, and the driver does the arithmetic.
+//!
+//! `send_packet` re-enters. A packet that has no peering or no session waits in a queue, and
+//! `poll_peer` or `release_waiting_packets` later runs it through every stage again, under the rules
+//! of that time. `send_packet` itself calls `poll_peer`. The recursion ends because a queue is
+//! emptied before its packets are sent.
 
 use std::net::Ipv4Addr;
 use std::time::Instant;

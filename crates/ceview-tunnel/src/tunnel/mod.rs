@@ -23,7 +23,7 @@ pub(crate) use key_choice::get_replaced_key;
 use message::{Announcement, TunnelMessage};
 use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
 use reachability::Reachability;
-pub(crate) use receive::Plaintext;
+pub(crate) use receive::{Plaintext, TransportPayload};
 pub(crate) use refresh::{ChangeCounts, LocalChange};
 use schedule::Schedule;
 use session::Session;

@@ -2,20 +2,47 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_wireguard::{SessionIndex, TransportHeader};
+use ceview_wireguard::{SessionIndex, TransportHeader, TransportKeys, get_datagram_size};
 
 use super::message::{TunnelMessage, is_ip_packet};
 use super::reachability::Arrival;
 use super::session::{CONFIRMATION_TIMEOUT, REJECT_AFTER_TIME, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::transport::Path;
-use crate::{DropReason, Event};
+use crate::{DropReason, Event, Output};
 
 /// How long a replaced session still receives once the peer has stopped sending on it.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
 /// How long packets to a peer fail after it has said that the local node is cut off.
 const CUT_OFF_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// A whole transport message.
+#[derive(Clone, Copy)]
+pub(crate) enum TransportPayload<'a> {
+    Encrypted(&'a [u8]),
+    /// These keys have authenticated the message, and decrypted it in place.
+    Decrypted(&'a TransportKeys, &'a [u8]),
+}
+
+impl TransportPayload<'_> {
+    /// Stages the plaintext in `output`, and returns it if the message is authentic under `keys`.
+    fn stage_plaintext<'a>(
+        self,
+        keys: &TransportKeys,
+        header: TransportHeader,
+        output: &'a mut Output,
+    ) -> Option<&'a [u8]> {
+        let (Self::Encrypted(datagram) | Self::Decrypted(_, datagram)) = self;
+        let buffer = output.stage_packet(datagram.len() - TransportHeader::SIZE);
+        buffer.copy_from_slice(&datagram[TransportHeader::SIZE..]);
+        let is_authentic = match self {
+            Self::Encrypted(_) => keys.decrypt_payload(header, buffer).is_some(),
+            Self::Decrypted(used_keys, _) => used_keys == keys,
+        };
+        is_authentic.then_some(&buffer[..datagram.len() - get_datagram_size(0)])
+    }
+}
 
 pub(crate) enum Plaintext {
     /// An IP packet with this padded length is staged in the output.
@@ -25,12 +52,16 @@ pub(crate) enum Plaintext {
 }
 
 impl Tunnel {
+    pub fn find_transport_keys(&self, local_index: SessionIndex) -> Option<&TransportKeys> {
+        Some(self.sessions[self.find_index(local_index)?].cipher.as_ref()?.get_keys())
+    }
+
     pub fn receive_transport(
         &mut self,
         context: &mut TunnelContext<'_, '_>,
         path: Path,
         header: TransportHeader,
-        datagram: &[u8],
+        payload: TransportPayload<'_>,
     ) -> Result<Plaintext, DropReason> {
         let now = context.node.now;
         self.refresh(context);
@@ -40,11 +71,8 @@ impl Tunnel {
         let is_expired = now >= session.created_at + REJECT_AFTER_TIME;
         let cipher = session.cipher.as_mut().filter(|_| !is_expired);
         let cipher = cipher.ok_or(DropReason::InvalidDatagram)?;
-        let payload = &datagram[TransportHeader::SIZE..];
-        let buffer = context.node.output.stage_packet(payload.len());
-        buffer.copy_from_slice(payload);
         let is_newest = cipher.is_newest(header);
-        let plaintext = (cipher.get_keys().decrypt_payload(header, buffer))
+        let plaintext = (payload.stage_plaintext(cipher.get_keys(), header, context.node.output))
             .filter(|_| cipher.accept_counter(header))
             .ok_or(DropReason::InvalidDatagram)?;
         let packet_length = is_ip_packet(plaintext).then_some(plaintext.len());

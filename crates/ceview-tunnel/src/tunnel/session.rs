@@ -182,9 +182,13 @@ impl Session {
         plaintext: &[u8],
     ) -> bool {
         let Some(cipher) = &mut self.cipher else { return false };
-        let size = get_datagram_size(plaintext.len());
-        let datagram = context.transport.allocate_datagram(context.node, path, size);
-        cipher.write_encrypted(plaintext, datagram);
+        if let Path::Direct(destination) = path {
+            context.node.output.append_transport_message(destination, cipher, plaintext);
+        } else {
+            let size = get_datagram_size(plaintext.len());
+            let datagram = context.transport.allocate_datagram(context.node, path, size);
+            cipher.write_encrypted(plaintext, datagram);
+        }
         true
     }
 

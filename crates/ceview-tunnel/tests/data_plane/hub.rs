@@ -1,7 +1,9 @@
-//! A node with more tunnels than one call visits, and with handshakes that other threads compute.
+//! A node with more tunnels than one call visits, and with arithmetic that other threads do.
 
 use ceview_model::NodeId;
-use ceview_tunnel::{Config, DataPlane, Entropy, HandshakeClass};
+use ceview_tunnel::{
+    Config, Context, DataPlane, DatagramBatch, DropReason, Entropy, HandshakeClass, Output,
+};
 
 use crate::support::packets::build_udp;
 use crate::support::{Datagram, ECHO_PORT, Network, get_old_address, millis, seconds};
@@ -158,4 +160,39 @@ fn system_entropy_repeats_no_ephemeral_key() {
         sent[0].bytes[8..40].to_vec()
     };
     assert_ne!(capture_ephemeral_key(), capture_ephemeral_key());
+}
+
+/// Sends `count` requests from node 1 with deferred encryption, and returns the datagrams.
+fn send_with_deferred_encryption(network: &mut Network, count: usize) -> Vec<Vec<u8>> {
+    let (now, node, mut output) =
+        (network.now, &mut network[1], Output::with_deferred_encryption());
+    let context = &mut Context { view: &node.view, now, output: &mut output };
+    (0..count).for_each(|_| node.data_plane.handle_packet(context, &build_request(1, 0)));
+    let mut datagrams = Vec::new();
+    for mut transmit in output.take_transmits() {
+        datagrams.extend(transmit.encrypt_datagrams().iter_datagrams().map(<[u8]>::to_vec));
+    }
+    datagrams
+}
+
+#[test]
+fn decrypted_batch_meets_the_replay_window_and_the_rules_of_its_return() {
+    let mut network = connect_star(1);
+    let mut datagrams = send_with_deferred_encryption(&mut network, 6);
+    datagrams[1] = datagrams[0].clone();
+    datagrams[2][20] ^= 1;
+    let decrypt_batch = |datagrams: &[Vec<u8>]| {
+        let (mut batch, source) = (DatagramBatch::with_capacity(0), network[1].socket_address);
+        datagrams.iter().for_each(|it| network[0].data_plane.add_to_batch(&mut batch, source, it));
+        batch.decrypt_datagrams()
+    };
+    let (first, second) = (decrypt_batch(&datagrams[..4]), decrypt_batch(&datagrams[4..]));
+    let initial_count = network[0].data_plane.get_counters().received_packet_count;
+
+    network.call(0, |plane, context| plane.handle_batch(context, &first));
+    network.set_rules(&[0], &[]);
+    network.call(0, |plane, context| plane.handle_batch(context, &second));
+    assert_eq!(network[0].data_plane.get_counters().received_packet_count - initial_count, 2);
+    assert_eq!(network[0].get_drop_count(DropReason::InvalidDatagram), 2);
+    assert_eq!(network[0].get_drop_count(DropReason::IngressDenied), 2);
 }

@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Run N independent nodes, named NAME-1 to NAME-N
     #[arg(long = "nodes", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     node_count: Option<u32>,
-    /// Worker threads [default: 1 for each 250 nodes, up to the number of cores]
+    /// Worker threads [default: 8, or 1 for each 250 nodes, up to the number of cores]
     #[arg(long = "threads", value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     thread_count: Option<u16>,
     #[command(flatten)]
