@@ -20,6 +20,9 @@ use crate::*;
 /// The length of one long poll, which bounds how long a paused controller goes unnoticed.
 const POLL_DURATION: Duration = Duration::from_millis(500);
 
+/// A request that queries nodes gets this much longer before a second controller is sent a copy.
+const SURVEY_DURATION: Duration = Duration::from_millis(500);
+
 /// A body gets time to upload at this rate before a second controller is sent a copy.
 const UPLOAD_BYTES_PER_MS: u64 = 4000;
 
@@ -31,8 +34,7 @@ pub struct Client {
     failover: Arc<Failover>,
     timeout: Duration,
     is_stale_allowed: bool,
-    message: Option<String>,
-    is_forced: bool,
+    write_query: WriteQuery,
     known_policy: Arc<Mutex<KnownPolicy>>,
 }
 
@@ -47,8 +49,7 @@ impl Client {
             failover,
             timeout: Self::DEFAULT_TIMEOUT,
             is_stale_allowed: false,
-            message: None,
-            is_forced: false,
+            write_query: WriteQuery::default(),
             known_policy: Arc::default(),
         })
     }
@@ -63,14 +64,9 @@ impl Client {
         Self { is_stale_allowed, ..self }
     }
 
-    /// Sets the reason that is recorded with each submitted operation.
-    pub fn with_message(self, message: Option<String>) -> Self {
-        Self { message, ..self }
-    }
-
-    /// Lets a policy overwrite other operators' changes that this one has not read.
-    pub fn with_force(self, is_forced: bool) -> Self {
-        Self { is_forced, ..self }
+    /// Sets the `message`, `force` and `max_ended` of each submitted or previewed operation.
+    pub fn with_write_query(self, write_query: WriteQuery) -> Self {
+        Self { write_query, ..self }
     }
 
     pub fn get_known_policy(&self) -> KnownPolicy {
@@ -107,13 +103,12 @@ impl Client {
         operation: &Operation,
         dry_run: bool,
     ) -> Result<Outcome, ClientError> {
-        let query = &WriteQuery { dry_run, message: self.message.clone(), ..WriteQuery::default() };
+        let query = &WriteQuery { dry_run, ..self.write_query.clone() };
         let Operation::ApplyPolicy(request) = operation else {
             return self.send_write(operation.to_path_and_body(), query).await;
         };
         let known = self.get_known_policy();
-        let query =
-            &WriteQuery { last_read: known.last_read, force: self.is_forced, ..query.clone() };
+        let query = &WriteQuery { last_read: known.last_read, ..query.clone() };
         if let Some(patch) = known.to_patch(request) {
             match self.send_write(("/v1/policy/patch".into(), to_json(&patch)), query).await {
                 Err(ClientError::Refused(Problem { code: ProblemCode::NotFound, .. })) => {}
@@ -128,9 +123,12 @@ impl Client {
         (path, body): (String, Vec<u8>),
         query: &WriteQuery,
     ) -> Result<Outcome, ClientError> {
+        let hold_time = SURVEY_DURATION * u32::from(query.dry_run || query.max_ended.is_some());
         let idempotency_key = (!query.dry_run).then(rand::random);
         parse_json(
-            &self.post_bytes(format!("{path}?{}", to_query(query)), body, idempotency_key).await?,
+            &self
+                .post_bytes(format!("{path}?{}", to_query(query)), body, idempotency_key, hold_time)
+                .await?,
         )
     }
 
@@ -205,6 +203,10 @@ impl Client {
         limit: usize,
     ) -> Result<Vec<PolicyVersion>, ClientError> {
         self.list("/v1/policy/versions", &(), limit).await
+    }
+
+    pub async fn get_policy_usage(&self) -> Result<PolicyUsage, ClientError> {
+        parse_json(&self.get_bytes("/v1/policy/usage", &[], SURVEY_DURATION).await?)
     }
 
     pub async fn diff_policies(&self, query: DiffQuery) -> Result<PolicyDiff, ClientError> {
@@ -312,7 +314,11 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        parse_json(&self.post_bytes(path.into(), to_json(body), Some(rand::random())).await?)
+        parse_json(
+            &self
+                .post_bytes(path.into(), to_json(body), Some(rand::random()), Duration::ZERO)
+                .await?,
+        )
     }
 
     async fn list<T: DeserializeOwned>(
@@ -359,6 +365,7 @@ impl Client {
         path_and_query: String,
         body: Vec<u8>,
         idempotency_key: Option<u128>,
+        hold_time: Duration,
     ) -> Result<Bytes, ClientError> {
         if body.len() > MAX_BULK_BODY_BYTES {
             let message = format!(
@@ -371,7 +378,7 @@ impl Client {
                 help: None,
             }));
         }
-        let hold_time = Duration::from_millis(body.len() as u64 / UPLOAD_BYTES_PER_MS);
+        let hold_time = hold_time + Duration::from_millis(body.len() as u64 / UPLOAD_BYTES_PER_MS);
         let (method, body) = (Method::POST, body.into());
         let call = Call { method, path_and_query, body, idempotency_key, hold_time };
         self.send(&call).await

@@ -13,6 +13,7 @@ pub mod provision;
 pub mod raft;
 mod relay;
 pub mod state;
+mod usage_queries;
 mod web;
 
 pub use process::run_controller;

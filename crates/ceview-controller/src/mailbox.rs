@@ -29,6 +29,14 @@ struct Inner {
     notices: Vec<Notice>,
     closed: Option<MailboxClosed>,
     waker: Option<Waker>,
+    usage_support: Option<UsageSupport>,
+}
+
+/// The link of a node that answers usage queries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum UsageSupport {
+    Unmetered,
+    Metered,
 }
 
 impl Mailbox {
@@ -39,6 +47,16 @@ impl Mailbox {
             None if inner.notices.len() < MAX_NOTICE_COUNT => inner.notices.push(notice),
             None => (inner.notices, inner.closed) = (Vec::new(), Some(MailboxClosed::Overflow)),
         });
+    }
+
+    pub fn set_usage_support(&self, support: UsageSupport) {
+        self.0.lock().usage_support = Some(support);
+    }
+
+    /// Returns `None` also if the connection has ended.
+    pub fn get_usage_support(&self) -> Option<UsageSupport> {
+        let inner = self.0.lock();
+        inner.usage_support.filter(|_| inner.closed.is_none())
     }
 
     /// `Superseded` outranks the other reasons, because it decides who reports the node offline.

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use ceview_model::{Head, NodeId};
+use ceview_model::{Head, NodeId, UsageQuery};
 use ceview_rollout::{
     Admission, AdmissionRequest, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId, Reply,
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use crate::mailbox::{Mailbox, MailboxClosed};
+use crate::mailbox::{Mailbox, MailboxClosed, UsageSupport};
+use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
 /// The mailboxes of deleted nodes are dropped once in this many node IDs.
 const PRUNE_INTERVAL: usize = 1024;
@@ -39,6 +40,7 @@ pub struct SharedState {
     head: RwLock<Head>,
     format_version: RwLock<FormatVersion>,
     applied: watch::Sender<()>,
+    pub(crate) usage_queries: UsageQueries,
 }
 
 impl SharedState {
@@ -83,6 +85,43 @@ impl SharedState {
         if let Some(mut mailboxes) = self.mailboxes.try_lock() {
             mailboxes.notify(node_id, notice);
         }
+    }
+
+    /// Queries those nodes of `request` that are connected to this replica.
+    pub(crate) async fn collect_usage(
+        self: &Arc<Self>,
+        mut request: UsageRequest,
+    ) -> UsageResponse {
+        let (state, nodes) = (self.clone(), std::mem::take(&mut request.nodes));
+        // The mailboxes are locked while an entry is applied.
+        let mailboxes = tokio::task::spawn_blocking(move || {
+            let mailboxes = &state.mailboxes.lock().0;
+            Vec::from_iter(
+                nodes
+                    .iter()
+                    .filter_map(|id| Some((NodeId(id), mailboxes.get(id as usize)?.clone()?))),
+            )
+        });
+        let (mut mailboxes, mut response) =
+            (mailboxes.await.unwrap_or_default(), UsageResponse::default());
+        mailboxes.retain(|(node_id, mailbox)| match mailbox.get_usage_support() {
+            Some(UsageSupport::Metered) if !request.metered_nodes.contains_key(node_id) => {
+                response.skipped_nodes.insert(node_id.0);
+                false
+            }
+            support => support.is_some(),
+        });
+        let open = self.usage_queries.open_query(mailboxes.iter().map(|(id, _)| id.0).collect());
+        let shared = Arc::new(UsageQuery { id: open.id, ..request.query });
+        for (node_id, mailbox) in mailboxes {
+            let query =
+                request.metered_nodes.remove(&node_id).map_or(shared.clone(), |excluded_peers| {
+                    Arc::new(UsageQuery { excluded_peers, ..UsageQuery::clone(&shared) })
+                });
+            mailbox.push(Notice::QueryUsage(query));
+            tokio::task::coop::consume_budget().await;
+        }
+        UsageResponse { reports: open.wait_for_reports().await, ..response }
     }
 
     /// Returns a copy-on-write clone, for reads that take longer than a millisecond.

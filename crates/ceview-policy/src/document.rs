@@ -129,7 +129,13 @@ impl Reader {
             resolver.diagnostics.add_warning(router.start(), message);
             return Ok(());
         }
-        self.add_statement(Statement { offset: grant.start(), sources, destinations, services })
+        self.add_statement(Statement {
+            offset: grant.start(),
+            end_offset: grant.end(),
+            sources,
+            destinations,
+            services,
+        })
     }
 
     fn read_acl(&mut self, resolver: &mut Resolver, acl: &Value<'_>) -> Result<()> {
@@ -149,7 +155,13 @@ impl Reader {
                 return Ok(());
             }
             let sources = sources.clone();
-            self.add_statement(Statement { offset: acl.start(), sources, destinations, services })
+            self.add_statement(Statement {
+                offset: acl.start(),
+                end_offset: acl.end(),
+                sources,
+                destinations,
+                services,
+            })
         });
         Ok(())
     }
@@ -202,7 +214,7 @@ impl Reader {
     }
 
     fn add_statement(&mut self, mut statement: Statement) -> Result<()> {
-        let Statement { offset, sources, destinations, services } = &mut statement;
+        let Statement { offset, sources, destinations, services, .. } = &mut statement;
         services.sort_unstable();
         services.dedup();
         let pair_count = sources.len() * destinations.len();

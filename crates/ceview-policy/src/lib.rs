@@ -33,7 +33,7 @@ pub use limits::{
     MAX_ASSERTION_COUNT, MAX_CSV_BYTES, MAX_POLICY_BYTES, MAX_RULE_COUNT, MAX_VALUE_COUNT,
 };
 pub use names::{find_similar, validate_name, validate_tag, validate_user};
-pub use policy::{CheckReport, Explanation, Policy, RuleMatch};
+pub use policy::{CheckReport, Explanation, Policy, PolicyEntry, RuleMatch};
 pub use rewrite::rewrite_networks;
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};

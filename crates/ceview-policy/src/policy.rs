@@ -35,6 +35,15 @@ pub struct RuleMatch {
     pub rule: Rule,
 }
 
+/// An entry of `grants` or `acls`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PolicyEntry {
+    pub line: usize,
+    /// The start of its text, on one line.
+    pub excerpt: String,
+    pub rules: Vec<Rule>,
+}
+
 /// Why a flow is allowed or denied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Explanation {
@@ -132,6 +141,35 @@ impl Policy {
         translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
     ) -> Result<Option<String>, PolicyErrors> {
         rewrite_literals(&self.text, &self.document.references.literals, translate)
+    }
+
+    /// Lists the entries that expand to at least one rule, in text order.
+    pub fn list_entries(&self) -> Vec<PolicyEntry> {
+        const MAX_EXCERPT_BYTES: usize = 160;
+        let mut statements = Vec::from_iter(&self.document.statements);
+        statements.sort_by_key(|statement| statement.offset);
+        let (mut line, mut counted_length) = (1, 0);
+        let entries =
+            statements.chunk_by(|first, second| first.offset == second.offset).map(|entry| {
+                let Statement { offset, end_offset, .. } = *entry[0];
+                line += self.text[std::mem::replace(&mut counted_length, offset)..offset]
+                    .matches('\n')
+                    .count();
+                let mut excerpt =
+                    Vec::from_iter(self.text[offset..end_offset].split_whitespace()).join(" ");
+                if excerpt.len() > MAX_EXCERPT_BYTES {
+                    excerpt = format!(
+                        "{}...",
+                        &excerpt[..excerpt.floor_char_boundary(MAX_EXCERPT_BYTES)]
+                    );
+                }
+                PolicyEntry {
+                    line,
+                    excerpt,
+                    rules: entry.iter().flat_map(|it| it.expand()).collect(),
+                }
+            });
+        entries.collect()
     }
 
     /// Explains the verdict on a flow from `source` to `port` on `destination`.

@@ -10,6 +10,7 @@ use crate::service::Services;
 pub struct Statement {
     /// The offset of the entry in the policy text.
     pub offset: usize,
+    pub end_offset: usize,
     pub sources: Selectors,
     pub destinations: Selectors,
     pub services: Services,

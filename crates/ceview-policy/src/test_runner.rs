@@ -189,8 +189,7 @@ fn describe_failure(
             .iter()
             .any(|&protocol| rule.service.contains(protocol, assertion.port));
         if is_match {
-            cause =
-                format!(", but {} -> {} {} allows it", rule.source, rule.destination, rule.service);
+            cause = format!(", but {rule} allows it");
         }
         is_match
     });

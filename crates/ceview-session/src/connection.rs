@@ -86,6 +86,11 @@ impl Connection {
         self.session.node_id()
     }
 
+    /// Only a metered node asks for a longer timeout than the one for an answer.
+    pub fn is_metered(&self) -> bool {
+        self.heartbeat_timeout > ANSWER_TIMEOUT
+    }
+
     /// Returns whether the caller stops reading, because reports wait for the next window.
     pub fn is_throttled(&self) -> bool {
         !self.reports.is_empty()

@@ -11,6 +11,7 @@ mod node;
 mod policy;
 mod preview;
 mod token;
+mod usage;
 
 pub use change::*;
 pub use cluster::*;
@@ -20,6 +21,7 @@ pub use policy::*;
 pub use preview::*;
 use serde::{Deserialize, Serialize};
 pub use token::*;
+pub use usage::*;
 use utoipa::{IntoParams, ToSchema};
 
 /// The body of every response with a status of 400 or above.
@@ -89,6 +91,9 @@ pub struct WriteQuery {
     /// Overwrite changes to the policy that the caller has not read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
+    /// Refuse a rule change that ends more connections than this: the `open_count` plus the
+    /// `recent_count` of its dry run's `impact`.
+    pub max_ended: Option<u64>,
 }
 
 /// The response to a write.

@@ -15,6 +15,8 @@ pub struct Preview {
     /// The open rule change behind which this one would queue.
     pub queued_behind: Option<u64>,
     pub flows: Option<FlowDiff>,
+    /// Set for a rule change.
+    pub impact: Option<crate::Impact>,
     /// A unified diff from the newest saved policy. For a renumber, the rewritten literals.
     pub text_diff: Option<String>,
     pub address_map: Option<AddressMap>,

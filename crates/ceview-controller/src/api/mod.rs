@@ -14,6 +14,7 @@ mod error;
 mod events;
 mod extract;
 mod health;
+mod impact;
 mod listener;
 mod metrics;
 mod nodes;
@@ -21,6 +22,7 @@ mod openapi;
 mod paging;
 mod policy;
 mod policy_queries;
+mod policy_usage;
 mod policy_versions;
 mod preview;
 mod progress;
@@ -28,6 +30,7 @@ mod reader;
 mod request_metrics;
 mod settings;
 mod submission;
+mod survey;
 mod tokens;
 mod transitions;
 
@@ -64,6 +67,7 @@ fn build_router(api: Api) -> Router {
         .merge(nodes::build_routes())
         .merge(policy::build_routes())
         .merge(policy_queries::build_routes())
+        .merge(policy_usage::build_routes())
         .merge(policy_versions::build_routes())
         .merge(settings::build_routes())
         .merge(tokens::build_routes())

@@ -91,7 +91,7 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
     };
     let to_location = |RuleMatch { location, rule }| RuleLocation {
         line: location.line as u64,
-        text: format!("{} -> {} {}", rule.source, rule.destination, rule.service),
+        text: rule.to_string(),
     };
     let states = [source, destination].map(|node| (node.name(), get_node_state(mesh, node)));
     let absent = states.into_iter().filter(|&(_, state)| state != NodeState::Live);

@@ -8,12 +8,13 @@ use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::request::Parts;
 use ceview_api::{
     FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES, Outcome,
-    ProblemCode, WriteQuery,
+    Preview, ProblemCode, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{
     Action, Command, Mesh, PolicyBasis, Refusal, RefusalKind, Reply, Request, Settings,
 };
+use futures::future::OptionFuture;
 use serde::de::DeserializeOwned;
 
 use super::auth::Caller;
@@ -22,6 +23,7 @@ use super::context::{Api, JsonResult};
 use super::convert::to_change;
 use super::error::ApiError;
 use super::extract::Query;
+use super::impact::{check_impact, measure_impact};
 use super::preview::preview_request;
 use super::reader::Reader;
 
@@ -163,24 +165,59 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             let request = Request { message: message.clone(), ..Request::new(key, &actor, action) };
             Ok((mesh.prepare_request(request)?, warnings))
         };
+        let mut prepare: Arc<Prepare> = Arc::new(prepare);
         if self.query.dry_run {
-            self.api.replica.ensure_linearizable().await?;
-            let reader = Reader::open(&self.api).await;
-            self.caller.revalidate(&reader.mesh)?;
-            let preview = move |mesh: &Mesh| {
-                let (request, warnings) = prepare(mesh)?;
-                Ok(Outcome {
-                    change: None,
-                    preview: Some(preview_request(mesh, request)?),
-                    warnings,
-                })
-            };
-            return reader.scan_to_json(preview).await;
+            return self.run_dry(prepare).await.map(Json);
         }
-        let (change_id, warnings) = self.commit(Arc::new(prepare)).await?;
+        if let Some(refusal) = self.check_ended_connections(&prepare).await? {
+            // An earlier attempt may have been saved, so the refusal takes the usual path.
+            prepare = Arc::new(move |_| Err(refusal.clone()));
+        }
+        let (change_id, warnings) = self.commit(prepare).await?;
         let mesh = self.api.read_state();
         let change = change_id.and_then(|id| mesh.get_change(id).ok());
         Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
+    }
+
+    async fn run_dry(&self, prepare: Arc<Prepare>) -> Result<Outcome, ApiError> {
+        self.api.replica.ensure_linearizable().await?;
+        let reader = Reader::open(&self.api).await;
+        self.caller.revalidate(&reader.mesh)?;
+        let (result, reader) =
+            tokio::task::spawn_blocking(move || (prepare(&reader.mesh), reader)).await?;
+        let (request, warnings) = result?;
+        let impact = match &request.action {
+            Action::ApplyPolicy(change) => {
+                Some(measure_impact(&self.api, reader.mesh.clone(), change.clone()))
+            }
+            _ => None,
+        };
+        let preview = reader.scan(move |mesh| preview_request(mesh, request));
+        let (impact, preview) = tokio::join!(OptionFuture::from(impact), preview);
+        let preview = Preview { impact: impact.transpose()?, ..preview? };
+        if let Some((impact, max_count)) = preview.impact.as_ref().zip(self.query.max_ended) {
+            check_impact(impact, max_count)?;
+        }
+        Ok(Outcome { change: None, preview: Some(preview), warnings })
+    }
+
+    /// Returns the refusal of a rule change that ends more connections than its `max_ended`.
+    async fn check_ended_connections(
+        &self,
+        prepare: &Arc<Prepare>,
+    ) -> Result<Option<Refusal>, ApiError> {
+        let Some(max_count) = self.query.max_ended else { return Ok(None) };
+        self.api.replica.ensure_linearizable().await?;
+        let (mesh, prepare) = (self.api.read_state().clone(), prepare.clone());
+        let _permit = self.api.prepare_permits.acquire().await;
+        let (result, mesh) = tokio::task::spawn_blocking(move || (prepare(&mesh), mesh)).await?;
+        let change = match result {
+            Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => change,
+            Ok(_) => return Err(ApiError::invalid("max_ended applies only to rule changes")),
+            Err(refusal) => return Ok(Some(refusal)),
+        };
+        let impact = measure_impact(&self.api, mesh, change).await?;
+        Ok(check_impact(&impact, max_count).err())
     }
 
     async fn commit(

@@ -95,7 +95,13 @@ impl ConnectionTask {
         Ok(())
     }
 
-    fn handle_message(&mut self, server: &Server, message: NodeMessage) -> anyhow::Result<()> {
+    fn handle_message(&mut self, server: &Server, mut message: NodeMessage) -> anyhow::Result<()> {
+        if let NodeMessage::Usage(report) = &mut message {
+            server
+                .state
+                .usage_queries
+                .add_report(self.connection.node_id(), std::mem::take(report));
+        }
         let replica =
             ReplicaStatus { head: server.state.head(), health: server.committer.get_health() };
         if self.can_queue() {

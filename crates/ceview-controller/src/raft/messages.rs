@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::recovery::Probe;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
+use crate::usage_queries::{UsageRequest, UsageResponse};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 pub const MAX_COMMAND_BYTES: usize = 96 << 20;
@@ -84,6 +85,7 @@ pub enum Request {
     Leader(LeaderRequest),
     /// Asks for the newest version of the mesh state that the controller supports.
     GetFormatVersion,
+    CollectUsage(Box<UsageRequest>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,6 +100,7 @@ pub enum Response {
     /// The controller did nothing, for this reason.
     Refused(String),
     FormatVersion(FormatVersion),
+    Usage(UsageResponse),
 }
 
 #[derive(Serialize, Deserialize)]

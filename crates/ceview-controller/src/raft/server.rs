@@ -127,6 +127,9 @@ async fn handle_request(
     Ok(match request {
         Request::Probe => Response::Probe(Box::new(replica.answer_probe(sender))),
         Request::GetStatus => Response::Status(Box::new(replica.get_status())),
+        Request::CollectUsage(request) => {
+            Response::Usage(replica.machine.get_shared_state().collect_usage(*request).await)
+        }
         Request::GetFormatVersion => Response::FormatVersion(FormatVersion::LATEST),
         Request::PreVote(request) => {
             Response::Vote(check_candidate(&request, replica).await?.pre_vote(request).await?)

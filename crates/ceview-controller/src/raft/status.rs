@@ -1,6 +1,7 @@
 //! Describes this replica and the cluster to operators.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 use std::time::SystemTime;
 
 use base64::Engine;
@@ -17,6 +18,7 @@ use super::planning::{describe_cluster, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
+use crate::usage_queries::{REPORT_TIMEOUT, UsageRequest, UsageResponse};
 
 /// Warnings start in the last fifth of the authority's lifetime.
 const WARNING_DIVISOR: u32 = 5;
@@ -140,6 +142,27 @@ impl Replica {
             .into_iter()
             .flatten()
             .collect()
+    }
+
+    /// Has each member query its own nodes, and returns the responses that arrive in time.
+    pub(crate) async fn collect_usage(&self, request: UsageRequest) -> Vec<UsageResponse> {
+        const TRANSFER_TIMEOUT: Duration = Duration::from_millis(300);
+        if request.nodes.is_empty() {
+            return Vec::new();
+        }
+        let message = &Request::CollectUsage(Box::new(request.clone()));
+        let ids = Vec::from_iter(self.get_membership().nodes().map(|(&id, _)| id));
+        let calls = ids.into_iter().filter(|&id| id != self.id).map(|id| async move {
+            match self.connections.call(id, message, REPORT_TIMEOUT + TRANSFER_TIMEOUT).await {
+                Ok(Response::Usage(response)) => Some(response),
+                _ => None,
+            }
+        });
+        let (local, remote) = tokio::join!(
+            self.machine.get_shared_state().collect_usage(request),
+            futures::future::join_all(calls)
+        );
+        remote.into_iter().flatten().chain([local]).collect()
     }
 
     /// Returns whom an unfinished recovery waits for, and why.

@@ -13,3 +13,4 @@ mod relay_failover;
 mod robustness;
 mod support;
 mod underlays;
+mod usage;

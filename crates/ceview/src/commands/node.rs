@@ -110,7 +110,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             let TagEdit { tags, set, add, remove, clear, user } = edit;
             let set = Some([tags, set].concat()).filter(|tags| clear || !tags.is_empty());
             let request = TagRequest { set, add, remove, user, options: change.to_options() };
-            submit_change(options, &Operation::TagNode(name, request), change.submit)
+            submit_change(options, &Operation::TagNode(name, request), change.into_submit(false))
         }
         Arguments::ConfirmDown { name, submit } => confirm_down(options, &name, submit.preview),
         Arguments::Revoke { name, submit } => {

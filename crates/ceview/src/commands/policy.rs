@@ -19,7 +19,8 @@ use crate::operator::format::{
 use crate::operator::input::{read_csv, read_inventory_rows, read_policy};
 use crate::operator::policy_cache::PolicyCache;
 use crate::operator::preview_text::render_flow_diff;
-use crate::operator::submit::{RuleChangeArguments, SubmitArguments, fetch_preview, submit_change};
+use crate::operator::submit::{RuleChangeArguments, fetch_preview, submit_change};
+use crate::operator::usage_text::render_usage;
 use crate::options::GlobalOptions;
 use crate::output::{note, print_bytes, print_result, warn};
 
@@ -82,6 +83,12 @@ pub enum Arguments {
         #[arg(long, default_value_t = 50)]
         limit: usize,
     },
+    /// Ask the nodes when each rule was last used
+    Usage {
+        /// List only the rules that no node has used
+        #[arg(long)]
+        unused: bool,
+    },
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
@@ -95,16 +102,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
 
                 options: change.to_options(),
             };
-            submit_change(
-                options,
-                &Operation::ApplyPolicy(request),
-                SubmitArguments { is_forced: force, ..change.submit },
-            )
+            submit_change(options, &Operation::ApplyPolicy(request), change.into_submit(force))
         }
         Arguments::Get { id } => print_policy(options, id),
         Arguments::Rollback { id, change } => {
             let request = RollbackRequest { id, options: change.to_options() };
-            submit_change(options, &Operation::RollBackPolicy(request), change.submit)
+            submit_change(options, &Operation::RollBackPolicy(request), change.into_submit(false))
         }
         Arguments::Check { file, inventory } => check_policy(options, &file, inventory.as_deref()),
         Arguments::Explain { source, destination, port } => {
@@ -131,6 +134,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                     render_diff(&from, &to, &diff.text_diff, &diff.flows)
                 },
             )
+        }),
+        Arguments::Usage { unused } => options.run_with_client(async |client| {
+            let mut usage = client.get_policy_usage().await?;
+            usage.rules.retain(|rule| !unused || rule.last_used_unix_ms.is_none());
+            print_result(options.json, &usage, render_usage)
         }),
         Arguments::History { limit } => options.run_with_client(async |client| {
             let versions = client.list_policy_versions(limit).await?;

@@ -1,9 +1,11 @@
 //! What the operator subcommands share: reading input files, submitting, waiting and rendering.
 
 pub mod change_text;
+pub mod confirmation;
 pub mod format;
 pub mod input;
 pub mod policy_cache;
 pub mod preview_text;
 pub mod submit;
+pub mod usage_text;
 pub mod wait;

@@ -6,6 +6,7 @@ use super::change_text::{join_sections, render_open_flows, render_stragglers};
 use super::format::{
     format_count, format_list, format_omitted, format_quantity, format_table, indent,
 };
+use super::usage_text::render_impact;
 
 /// `--json` prints the longer lists.
 const MAX_ROW_COUNT: usize = 20;
@@ -28,6 +29,7 @@ pub fn render_preview(preview: &Preview) -> String {
     join_sections([
         headline,
         preview.flows.as_ref().map(render_flow_diff).unwrap_or_default(),
+        preview.impact.as_ref().map(render_impact).unwrap_or_default(),
         preview.address_map.as_ref().map(render_address_map).unwrap_or_default(),
         text_diff.map(render_rewritten_literals).unwrap_or_default(),
         match preview.kind {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use ceview_api::{Client, ClientError, Operation, Outcome, RuleChangeOptions};
+use ceview_api::{Client, ClientError, Operation, Outcome, RuleChangeOptions, WriteQuery};
 
 use super::change_text::render_headline;
+use super::confirmation::{ask_confirmation, is_interactive};
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
+use super::usage_text::render_impact;
 use super::wait::{Milestone, wait_and_print};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
@@ -23,9 +25,8 @@ pub struct SubmitArguments {
     /// The reason, which is kept with the change and in the audit log
     #[arg(long, short, value_name = "TEXT")]
     pub message: Option<String>,
-    /// Only `policy apply` has the flag.
     #[arg(skip)]
-    pub is_forced: bool,
+    guards: RuleChangeGuards,
     #[command(flatten)]
     pub preview: DryRunArguments,
     /// Return once the change is in this state or a later one
@@ -34,6 +35,14 @@ pub struct SubmitArguments {
     /// Stop waiting after this time and exit with status 3; the change goes on
     #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
     pub wait_timeout: Option<Duration>,
+}
+
+/// What protects against a wrong rule change.
+#[derive(Clone, Copy, Default)]
+struct RuleChangeGuards {
+    is_forced: bool,
+    max_ended: Option<u64>,
+    needs_confirmation: bool,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -54,13 +63,28 @@ pub struct RuleChangeArguments {
     /// Start only once no flow that an earlier rule change removed can pass
     #[arg(long, conflicts_with = "overlap")]
     no_overlap: bool,
+    /// Refuse if the change ends more connections than this, open now or used in the last 24 h
+    #[arg(long, value_name = "COUNT")]
+    max_ended: Option<u64>,
+    /// On a terminal, do not ask before ending connections that are in use
+    #[arg(long, short)]
+    yes: bool,
     #[command(flatten)]
     deadline: DeadlineArguments,
     #[command(flatten)]
-    pub submit: SubmitArguments,
+    submit: SubmitArguments,
 }
 
 impl RuleChangeArguments {
+    pub fn into_submit(self, is_forced: bool) -> SubmitArguments {
+        let Self { max_ended, yes, .. } = self;
+        let needs_confirmation = !yes && max_ended.is_none() && is_interactive();
+        SubmitArguments {
+            guards: RuleChangeGuards { is_forced, max_ended, needs_confirmation },
+            ..self.submit
+        }
+    }
+
     pub fn to_options(&self) -> RuleChangeOptions {
         RuleChangeOptions {
             if_match: self.if_match,
@@ -78,12 +102,17 @@ pub fn submit_change(
     arguments: SubmitArguments,
 ) -> anyhow::Result<()> {
     options.run_with_client(async |client| {
-        let client =
-            &client.clone().with_message(arguments.message).with_force(arguments.is_forced);
+        let RuleChangeGuards { is_forced: force, max_ended, needs_confirmation } = arguments.guards;
+        let query =
+            WriteQuery { message: arguments.message, force, max_ended, ..WriteQuery::default() };
+        let client = &client.clone().with_write_query(query);
         let has_text = matches!(operation, Operation::ApplyPolicy(_));
         let cache = has_text.then(|| PolicyCache::load(options, client)).flatten();
         if arguments.preview.dry_run {
             return print_preview(options, client, operation).await;
+        }
+        if needs_confirmation {
+            confirm_impact(client, operation).await?;
         }
         let outcome = report_warnings(client.submit(operation).await?);
         // The cluster records this change as seen, so a stale cache only costs a longer request.
@@ -114,6 +143,16 @@ pub fn submit_action(
             confirmation
         })
     })
+}
+
+/// Shows the connections in use that `operation` would end, if any, and asks whether to go on.
+async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Result<()> {
+    let impact = client.preview(operation).await?.preview.and_then(|preview| preview.impact);
+    let Some(impact) = impact.filter(|it| it.group_count + it.unknown_live_pair_count > 0) else {
+        return Ok(());
+    };
+    note(&render_impact(&impact));
+    ask_confirmation("Apply the change?")
 }
 
 async fn print_preview(

@@ -3,7 +3,9 @@
 mod cluster;
 mod credentials;
 mod failover;
+mod history;
 mod http;
+mod impact;
 mod nodes;
 mod policy;
 #[path = "../support/mod.rs"]

@@ -1,0 +1,70 @@
+//! What nodes report about the connections that they carry.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The connections, open now or used in the last 24 h, that a rule change would end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Impact {
+    /// The 1,000 groups with the most connections. The counts cover all of them.
+    pub groups: Vec<EndedConnections>,
+    pub group_count: u64,
+    pub open_count: u64,
+    pub recent_count: u64,
+    /// Nodes that did not report. Connections between two of them are missing.
+    pub unheard_nodes: NodeNames,
+    /// Nodes whose record is shorter than 24 h, mostly because their agent restarted.
+    pub partial_nodes: NodeNames,
+    /// Peered pairs of `live` nodes that lose a service, and of which neither end reported.
+    pub unknown_live_pair_count: u64,
+}
+
+/// The ended connections to one service that one rule allows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EndedConnections {
+    pub rule: String,
+    pub service: String,
+    /// Open connections. A UDP flow is open until 3 minutes after its last datagram.
+    pub open_count: u64,
+    /// Pairs of nodes that used the service in the last 24 h, and have no connection open.
+    pub recent_count: u64,
+    pub pair_count: u64,
+    pub source_count: u64,
+    pub destination_count: u64,
+    pub last_used_unix_ms: u64,
+    /// The five pairs that used it last.
+    pub examples: Vec<NodePair>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodePair {
+    pub source: String,
+    pub destination: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeNames {
+    /// At most 100.
+    pub names: Vec<String>,
+    pub total_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PolicyUsage {
+    /// Each entry of `grants` and `acls` that allows something, in file order.
+    pub rules: Vec<RuleUsage>,
+    /// Nodes that did not report. Uses between two of them are missing.
+    pub unheard_nodes: NodeNames,
+    /// Nodes whose record is shorter than 30 days, mostly because their agent restarted.
+    pub partial_nodes: NodeNames,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RuleUsage {
+    pub line: u64,
+    /// The start of the entry.
+    pub text: String,
+    /// Null if no node remembers a use in the last 30 days.
+    pub last_used_unix_ms: Option<u64>,
+    pub open_count: u64,
+}

@@ -1,0 +1,87 @@
+//! Renders what nodes report about their connections.
+
+use ceview_api::{EndedConnections, Impact, NodeNames, PolicyUsage, RuleUsage};
+
+use super::change_text::join_sections;
+use super::format::{
+    format_count, format_omitted, format_quantity, format_relative, format_table, indent,
+};
+
+const MAX_ROW_COUNT: usize = 20;
+const MAX_NAME_COUNT: usize = 8;
+
+pub fn render_impact(impact: &Impact) -> String {
+    let to_row = |group: &EndedConnections| {
+        let examples =
+            group.examples.iter().take(2).map(|it| format!("{} -> {}", it.source, it.destination));
+        [
+            group.rule.clone(),
+            group.service.clone(),
+            format_count(group.open_count),
+            format_count(group.recent_count),
+            format!(
+                "{} -> {}",
+                format_count(group.source_count),
+                format_count(group.destination_count)
+            ),
+            format_relative(group.last_used_unix_ms),
+            Vec::from_iter(examples).join(", "),
+        ]
+    };
+    let gaps = render_gaps(&impact.unheard_nodes, &impact.partial_nodes, "24 h");
+    if impact.groups.is_empty() {
+        return format!("Ends no connection that a node reports for the last 24 h.\n{gaps}");
+    }
+    let header = ["RULE", "SERVICE", "OPEN", "EARLIER", "NODES", "LAST USED", "EXAMPLES"];
+    format!(
+        "Ends {}, and {} more used in the last 24 h\n{}{}{gaps}",
+        format_quantity(impact.open_count, "open connection"),
+        format_count(impact.recent_count),
+        indent(&format_table(header, impact.groups.iter().take(MAX_ROW_COUNT).map(to_row))),
+        format_omitted(MAX_ROW_COUNT, impact.group_count),
+    )
+}
+
+pub fn render_usage(usage: &PolicyUsage) -> String {
+    let to_used_row = |rule: &RuleUsage| {
+        Some([
+            rule.line.to_string(),
+            format_relative(rule.last_used_unix_ms?),
+            format_count(rule.open_count),
+            rule.text.clone(),
+        ])
+    };
+    let used = Vec::from_iter(usage.rules.iter().filter_map(to_used_row));
+    let unused = usage.rules.iter().filter(|rule| rule.last_used_unix_ms.is_none());
+    let unused = Vec::from_iter(unused.map(|rule| [rule.line.to_string(), rule.text.clone()]));
+    join_sections([
+        match used.is_empty() {
+            true => String::new(),
+            false => format!(
+                "Used\n{}",
+                indent(&format_table(["LINE", "LAST USED", "OPEN", "RULE"], used))
+            ),
+        },
+        match unused.is_empty() {
+            true => "No rule is unused.\n".into(),
+            false => format!(
+                "Unused in the last 30 days\n{}",
+                indent(&format_table(["LINE", "RULE"], unused))
+            ),
+        },
+        render_gaps(&usage.unheard_nodes, &usage.partial_nodes, "30 days"),
+    ])
+}
+
+fn render_gaps(unheard: &NodeNames, partial: &NodeNames, period: &str) -> String {
+    let render = |nodes: &NodeNames, predicate: &str| {
+        let names = nodes.names[..nodes.names.len().min(MAX_NAME_COUNT)].join(", ");
+        let ellipsis = if nodes.total_count > MAX_NAME_COUNT as u64 { ", ..." } else { "" };
+        match nodes.total_count {
+            0 => String::new(),
+            count => format!("{} {predicate}: {names}{ellipsis}\n", format_quantity(count, "node")),
+        }
+    };
+    render(unheard, "did not report, and connections between such nodes are missing")
+        + &render(partial, &format!("reported less than {period}, as after a restart"))
+}

@@ -1,0 +1,114 @@
+//! Several operators edit one policy, and its history says who changed what, and why.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::cluster::{Cluster, assert_contains, render_policy, run_command};
+
+/// Writes a configuration for a second operator, and returns the option that selects it.
+fn add_operator(cluster: &Cluster, name: &str) -> String {
+    let mut config = ceview_api::Config::load(&cluster.get_config_path()).unwrap();
+    let token = cluster.get_json(&format!("token create --operator {name}"));
+    config.token = token["token"].as_str().unwrap().into();
+    config.save(&cluster.get_path(&format!("{name}.toml"))).unwrap();
+    format!("--config {name}.toml")
+}
+
+#[test]
+fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
+    let cluster = Cluster::start_with_inventory();
+    let other = add_operator(&cluster, "ada");
+    // A text of this length is sent as a patch whenever its base is the saved one.
+    let write_policy = |port: u16| {
+        let grant = render_policy(&[("*", "*", &format!("tcp:{port}"))]);
+        cluster.write_file("policy.hujson", "// comment\n".repeat(1000) + &grant);
+    };
+    let apply_port = |port, options: &str| {
+        write_policy(port);
+        cluster.succeed(&format!("policy apply policy.hujson {options}"));
+    };
+    apply_port(1, "");
+    cluster.succeed(&format!("node tag scanner --add spare {other}"));
+    apply_port(2, "");
+    cluster.succeed(&format!("policy get {other}"));
+    apply_port(3, &format!("{other} --message TICKET-7"));
+
+    write_policy(4);
+    for expected in [
+        "change 4 by ada",
+        "TICKET-7",
+        "+    {\"src\": [\"*\"], \"dst\": [\"*\"], \"ip\": [\"tcp:3\"]}",
+    ] {
+        cluster.refuse("policy apply policy.hujson", 1, expected);
+    }
+    apply_port(4, "--force");
+    write_policy(5);
+    cluster.refuse(&format!("policy apply policy.hujson {other}"), 1, "change 5 by");
+    apply_port(5, &format!("{other} --if-match 5"));
+    fs::write(cluster.get_path("ada.toml.policy"), "{").unwrap();
+    apply_port(6, &other);
+    apply_port(7, &other);
+    assert_eq!(
+        cluster.succeed("policy get"),
+        fs::read_to_string(cluster.get_path("policy.hujson")).unwrap()
+    );
+}
+
+#[test]
+fn history_credits_retags_and_renumbers_and_keeps_messages() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.apply_grants(&[("tag:scanner", "10.10.1.0/24", "tcp:1")], "");
+    cluster.apply_grants(&[("tag:scanner", "10.10.1.5", "tcp:2")], "--message narrow");
+    cluster.succeed("node tag scanner spare --message quarantine");
+    cluster.succeed("renumber 10.20.0.0/16 --node server=10.20.9.9 --message move --wait complete");
+
+    let versions = cluster.get_json("policy history");
+    let rows = versions
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| [&it["id"], &it["kind"], &it["state"], &it["message"]]);
+    let expected = json!([
+        [4, "renumber", "in_force", "move"],
+        [3, "policy", "superseded", "quarantine"],
+        [2, "policy", "superseded", "narrow"],
+        [1, "policy", "superseded", null],
+    ]);
+    assert_eq!(json!(Vec::from_iter(rows)), expected);
+    assert_contains(&cluster.succeed("change show 4"), &["message", "move"]);
+    assert_contains(&cluster.succeed("audit"), &["quarantine"]);
+    for (options, expected) in
+        [("--to 2", [1, 1]), ("--to 3", [0, 1]), ("--to 4", [0, 0]), ("--from 1", [0, 1])]
+    {
+        let flows = &cluster.get_json(&format!("policy diff {options}"))["flows"];
+        assert_eq!([&flows["opened_count"], &flows["closed_count"]], expected, "options={options}");
+    }
+    assert_contains(&cluster.succeed("policy diff"), &["+++ change 4", "10.20.9.9"]);
+    cluster.refuse("policy rollback 1", 1, "moves to 10.20.9.9");
+    cluster.refuse(
+        &format!("policy rollback 2 --message {}", "x".repeat(1001)),
+        1,
+        "limit of 1000",
+    );
+    assert_contains(
+        &cluster.run("policy rollback 2").stderr,
+        &["restores tags: scanner [tag:scanner]"],
+    );
+    assert_contains(&cluster.succeed("policy explain scanner server 2"), &["allowed:"]);
+}
+
+#[test]
+fn parallel_retags_all_take_effect() {
+    let cluster = Cluster::start_with_inventory();
+    std::thread::scope(|scope| {
+        for index in 0..16 {
+            let name = ["scanner", "server"][index % 2];
+            let command = cluster.build_command(&format!("node tag {name} --add t{index}"));
+            scope.spawn(|| assert_eq!(run_command(command).status, 0));
+        }
+    });
+    for node in cluster.get_json("node list").as_array().unwrap() {
+        assert_eq!(node["tags"].as_array().unwrap().len(), 9, "{node}");
+    }
+}

@@ -1,0 +1,144 @@
+//! A rule change shows the connections that it would end.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, assert_contains, wait_until};
+use crate::support::{Agent, allocate_address, exchange_echo, send_signal, start_echo_server};
+
+const GRANTS: [(&str, &str, &str); 3] = [
+    ("tag:scanner", "tag:server", "tcp:443"),
+    ("tag:scanner", "tag:server", "tcp:5000-5999"),
+    ("tag:scanner", "tag:server", "tcp:22"),
+];
+
+/// A scanner with an open connection under each of the first two grants.
+struct Site {
+    agents: [Agent; 2],
+    streams: [TcpStream; 2],
+    cluster: Cluster,
+}
+
+impl Site {
+    fn start(controller_count: usize, [scanner_options, server_options]: [&str; 2]) -> Self {
+        let cluster = Cluster::start(controller_count);
+        let (echo, [first, second]) = (start_echo_server(), [(); 2].map(|()| allocate_address()));
+        let forwards =
+            format!("--forward tcp:{first}=server:443 --forward tcp:{second}=server:5432");
+        let exposures = format!("--expose tcp:443={echo} --expose tcp:5432={echo}");
+        cluster.apply_grants(&GRANTS, "");
+        let agents = [
+            cluster.spawn_agent(
+                "scanner",
+                "--tag scanner",
+                &format!("{forwards} {scanner_options}"),
+            ),
+            cluster.spawn_agent("server", "--tag server", &format!("{exposures} {server_options}")),
+        ];
+        agents.iter().for_each(|agent| drop(agent.wait_until_forwarding()));
+        let streams = [first, second].map(|address| TcpStream::connect(address).unwrap());
+        streams.iter().for_each(|stream| exchange_echo(stream).unwrap());
+        Self { agents, streams, cluster }
+    }
+
+    fn preview_grants(&self, grants: &[(&str, &str, &str)]) -> Value {
+        self.cluster.apply_grants(grants, "--dry-run")["impact"].take()
+    }
+}
+
+#[test]
+fn dry_run_names_exactly_the_connection_that_the_change_ends() {
+    let site = Site::start(3, ["", ""]);
+    let cluster = &site.cluster;
+    let usage = cluster.get_json("policy usage");
+    let rules = usage["rules"].as_array().unwrap().iter();
+    assert_eq!(
+        json!(Vec::from_iter(rules.map(|it| [&it["line"], &it["open_count"]]))),
+        json!([[3, 1], [4, 1], [5, 0]])
+    );
+    let unused = cluster.succeed("policy usage --unused");
+    assert!(unused.contains("tcp:22") && !unused.contains("tcp:443"), "{unused}");
+    assert_eq!(site.preview_grants(&[GRANTS[0], ("*", "server", "tcp:5432")])["groups"], json!([]));
+    assert_eq!(cluster.get_json("node tag scanner spare --dry-run")["impact"]["open_count"], 2);
+
+    let impact = site.preview_grants(&GRANTS[..1]);
+    let group = &impact["groups"][0];
+    assert_eq!(
+        json!([
+            impact["group_count"],
+            group["rule"],
+            group["service"],
+            group["open_count"],
+            group["examples"]
+        ]),
+        json!([1, "tag:scanner -> tag:server tcp:5000-5999", "tcp:5432", 1, [{"source": "scanner", "destination": "server"}]])
+    );
+    assert_contains(
+        &cluster.succeed("policy apply policy.hujson --dry-run"),
+        &["Ends 1 open connection", "scanner -> server"],
+    );
+    cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "tcp:5432");
+    exchange_echo(&site.streams[1]).unwrap();
+    cluster.succeed("policy apply policy.hujson --max-ended 1");
+    assert_eq!(site.streams.each_ref().map(|stream| exchange_echo(stream).is_ok()), [true, false]);
+}
+
+#[test]
+fn closed_connection_still_counts() {
+    let Site { agents: _agents, streams, cluster } = Site::start(1, ["", ""]);
+    drop(streams);
+    wait_until("both connections count as earlier uses", || {
+        let impact = &cluster.apply_grants(&[], "--dry-run")["impact"];
+        [&impact["open_count"], &impact["recent_count"]] == [0, 2]
+    });
+    cluster.refuse("policy apply policy.hujson --max-ended 1", 1, "2 exceed the limit of 1");
+}
+
+#[test]
+fn metered_node_is_asked_only_if_its_peer_cannot_report() {
+    let site = Site::start(1, ["--metered", ""]);
+    let [scanner, server] = site.agents.each_ref().map(Agent::get_pid);
+    for (paused_pids, expected) in [
+        (&[scanner][..], json!([2, 0, 0])),
+        (&[server], json!([2, 1, 0])),
+        (&[scanner, server], json!([0, 2, 1])),
+    ] {
+        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+        let impact = site.preview_grants(&[]);
+        let limited = site.cluster.run("policy apply policy.hujson --dry-run --max-ended 2");
+        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        let counts = json!([
+            impact["open_count"],
+            impact["unheard_nodes"]["total_count"],
+            impact["unknown_live_pair_count"]
+        ]);
+        assert_eq!(counts, expected);
+        assert_eq!(limited.status, expected[2], "{limited:?}");
+    }
+}
+
+#[test]
+fn terminal_asks_before_connections_end() {
+    let site = Site::start(1, ["", ""]);
+    let test_cases = [(2, "", true), (1, "n\n", false), (1, "\n", false), (1, "y\n", true)];
+    for (grant_count, answer, is_applied) in test_cases {
+        site.preview_grants(&GRANTS[..grant_count]);
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let mut master = File::from(openpt(flags).unwrap());
+        unlockpt(&master).unwrap();
+        let terminal = ioctl_tiocgptpeer(&master, flags).unwrap();
+        // An unexpected question reads the end of the input, and not a missing answer.
+        write!(master, "{answer}\x04").unwrap();
+        let previous_id = site.cluster.get_json("policy get")["id"].take();
+        let mut command = site.cluster.build_command("policy apply policy.hujson");
+        let output =
+            command.stdin(terminal.try_clone().unwrap()).stderr(terminal).output().unwrap();
+        assert_eq!(output.status.success(), is_applied, "answer={answer:?}");
+        assert_eq!(site.cluster.get_json("policy get")["id"] != previous_id, is_applied);
+    }
+}
