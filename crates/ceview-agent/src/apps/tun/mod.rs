@@ -4,6 +4,7 @@
 //! stack, so the kernel's connections also outlive a renumber (R16).
 
 mod interface;
+mod packets;
 
 use std::io;
 use std::net::Ipv4Addr;
@@ -11,24 +12,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
+use tokio_util::task::AbortOnDropHandle;
 
 pub(super) use self::interface::Interface;
-use crate::{NodeHandle, PacketBatch, PacketPort, PacketSender, PortEvent};
+use self::packets::{PacketWriters, read_packets, read_source};
+use crate::{NodeHandle, PacketPort, PortEvent};
 
 /// How often the routes are compared with the node's peers.
 const ROUTE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// How often to look for retired addresses that no socket uses any more.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
-/// Holds one offloaded super-packet.
-const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
-const IPV4_SOURCE_OFFSET: usize = 12;
 
 /// Moves packets, and keeps the interface's addresses and routes current, until the node stops.
 pub(super) async fn run_interface(node: NodeHandle, interface: Arc<Interface>) {
     let PacketPort { sender, receiver } = node.open_packet_port().await;
+    let reader = AbortOnDropHandle::new(tokio::spawn(read_packets(interface.clone(), sender)));
     tokio::select! {
-        Err(error) = read_packets(&interface.device, sender) => {
+        Ok(Err(error)) = reader => {
             tracing::error!(%error, "cannot read from the --tun interface");
         }
         () = write_packets(&node, &interface, receiver) => {}
@@ -36,37 +36,14 @@ pub(super) async fn run_interface(node: NodeHandle, interface: Arc<Interface>) {
     }
 }
 
-async fn read_packets(device: &AsyncDevice, sender: PacketSender) -> io::Result<()> {
-    let mut raw_buffer = vec![0; BUFFER_CAPACITY];
-    let mut packets = vec![vec![0; ceview_tunnel::DEFAULT_MTU]; IDEAL_BATCH_SIZE];
-    let mut lengths = [0; IDEAL_BATCH_SIZE];
-    loop {
-        let packet_count =
-            match device.recv_multiple(&mut raw_buffer, &mut packets, &mut lengths, 0).await {
-                Ok(packet_count) => packet_count,
-                // The device is intact, and one packet was malformed or exceeded the MTU.
-                Err(error) if error.raw_os_error().is_none() => continue,
-                Err(error) => return Err(error),
-            };
-        let mut batch = PacketBatch::default();
-        batch.reserve(packet_count, lengths[..packet_count].iter().sum());
-        for (packet, &length) in packets.iter().zip(&lengths[..packet_count]) {
-            batch.push(&packet[..length]);
-        }
-        if sender.send(batch).await.is_err() {
-            return Ok(());
-        }
-    }
-}
-
 async fn write_packets(
     node: &NodeHandle,
-    interface: &Interface,
+    interface: &Arc<Interface>,
     mut receiver: tokio::sync::mpsc::Receiver<PortEvent>,
 ) {
     let mut state = node.watch_state();
     state.mark_changed();
-    let (mut gro_table, mut buffers) = (GROTable::default(), Vec::<Vec<u8>>::new());
+    let mut writers = PacketWriters::new(interface.clone());
     loop {
         // The kernel must have a new address before the first packet to it.
         let batch = tokio::select! {
@@ -86,46 +63,12 @@ async fn write_packets(
                 None => return,
             },
         };
-        let mut packets = batch.iter().peekable();
-        while packets.peek().is_some() {
-            let packet_count =
-                fill_buffers(&mut buffers, packets.by_ref().take(IDEAL_BATCH_SIZE), interface);
-            let write = interface.device.send_multiple(
-                &mut gro_table,
-                &mut buffers[..packet_count],
-                VIRTIO_NET_HDR_LEN,
-            );
-            if let Err(error) = write.await {
-                tracing::debug!(%error, "cannot write to the --tun interface");
-            }
-        }
+        // Replies need a route.
+        let mut sources: Vec<_> = batch.iter().filter_map(read_source).collect();
+        sources.dedup();
+        interface.add_routes(sources);
+        writers.write_batch(batch).await;
     }
-}
-
-/// Copies `packets` behind their offload headers, and makes sure that replies have a route.
-fn fill_buffers<'a>(
-    buffers: &mut Vec<Vec<u8>>,
-    packets: impl Iterator<Item = &'a [u8]>,
-    interface: &Interface,
-) -> usize {
-    let (mut packet_count, mut previous_source) = (0, None);
-    for packet in packets {
-        let source = packet.get(IPV4_SOURCE_OFFSET..).and_then(<[u8]>::first_chunk::<4>);
-        if let Some(&octets) = source.filter(|_| source != previous_source) {
-            interface.add_routes([Ipv4Addr::from(octets)]);
-        }
-        previous_source = source;
-        if packet_count == buffers.len() {
-            // Segments are merged into the spare capacity of the first one.
-            buffers.push(Vec::with_capacity(BUFFER_CAPACITY));
-        }
-        let buffer = &mut buffers[packet_count];
-        buffer.clear();
-        buffer.resize(VIRTIO_NET_HDR_LEN, 0);
-        buffer.extend_from_slice(packet);
-        packet_count += 1;
-    }
-    packet_count
 }
 
 async fn maintain_routes(node: &NodeHandle, interface: &Interface) {

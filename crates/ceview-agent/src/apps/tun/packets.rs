@@ -1,0 +1,119 @@
+//! Moves packets between the kernel interface and the node.
+//!
+//! One task reads, which keeps the order. A write runs the kernel's receive path on the caller's
+//! core, so several tasks write, and the source address of a packet selects one of them.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
+
+use super::Interface;
+use crate::{PacketBatch, PacketSender};
+
+/// Holds one offloaded super-packet.
+const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
+const IPV4_SOURCE_OFFSET: usize = 12;
+/// The reader stops adding to a batch at this many packets.
+const MAX_READ_BATCH_LENGTH: usize = 64;
+const WRITER_COUNT: usize = 16;
+const WRITER_QUEUE_LENGTH: usize = 16;
+
+/// Returns when the node has stopped.
+pub(super) async fn read_packets(
+    interface: Arc<Interface>,
+    sender: PacketSender,
+) -> io::Result<()> {
+    let (device, mut raw_buffer) = (&interface.device, vec![0; BUFFER_CAPACITY]);
+    let mut packets = vec![vec![0; ceview_tunnel::DEFAULT_MTU]; IDEAL_BATCH_SIZE];
+    let mut lengths = [0; IDEAL_BATCH_SIZE];
+    loop {
+        let mut batch = PacketBatch::default();
+        while batch.len() < MAX_READ_BATCH_LENGTH {
+            let read = device.recv_multiple(&mut raw_buffer, &mut packets, &mut lengths, 0);
+            let result = if batch.is_empty() { Some(read.await) } else { read.now_or_never() };
+            let lengths = match result {
+                None => break,
+                Some(Ok(packet_count)) => &lengths[..packet_count],
+                // The device is intact, and one packet was malformed or exceeded the MTU.
+                Some(Err(error)) if error.raw_os_error().is_none() => continue,
+                Some(Err(error)) => return Err(error),
+            };
+            batch.reserve(lengths.len(), lengths.iter().sum());
+            packets.iter().zip(lengths).for_each(|(packet, &length)| batch.push(&packet[..length]));
+        }
+        if sender.send(batch).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+/// Starts each writer with its first packet. Dropping it stops them.
+pub(super) struct PacketWriters {
+    interface: Arc<Interface>,
+    queues: [Option<mpsc::Sender<Arc<PacketBatch>>>; WRITER_COUNT],
+    tasks: JoinSet<()>,
+}
+
+impl PacketWriters {
+    pub fn new(interface: Arc<Interface>) -> Self {
+        Self { interface, queues: Default::default(), tasks: JoinSet::new() }
+    }
+
+    /// Gives `batch` to each writer that has packets in it, and waits while a queue is full.
+    pub async fn write_batch(&mut self, batch: PacketBatch) {
+        let (batch, mut has_packets) = (Arc::new(batch), [false; WRITER_COUNT]);
+        batch.iter().for_each(|packet| has_packets[select_writer(packet)] = true);
+        for index in (0..WRITER_COUNT).filter(|&index| has_packets[index]) {
+            let queue = self.queues[index].get_or_insert_with(|| {
+                let (sender, receiver) = mpsc::channel(WRITER_QUEUE_LENGTH);
+                self.tasks.spawn(run_writer(self.interface.clone(), index, receiver));
+                sender
+            });
+            // A writer ends only with the runtime.
+            let _ = queue.send(batch.clone()).await;
+        }
+    }
+}
+
+pub(super) fn read_source(packet: &[u8]) -> Option<Ipv4Addr> {
+    packet.get(IPV4_SOURCE_OFFSET..)?.first_chunk().copied().map(Ipv4Addr::from_octets)
+}
+
+fn select_writer(packet: &[u8]) -> usize {
+    read_source(packet).map_or(0, |source| source.to_bits() as usize % WRITER_COUNT)
+}
+
+async fn run_writer(
+    interface: Arc<Interface>,
+    index: usize,
+    mut batches: mpsc::Receiver<Arc<PacketBatch>>,
+) {
+    let (mut gro_table, mut buffers) = (GROTable::default(), Vec::new());
+    while let Some(batch) = batches.recv().await {
+        let packets: Vec<_> = batch.iter().filter(|it| select_writer(it) == index).collect();
+        for packets in packets.chunks(IDEAL_BATCH_SIZE) {
+            let buffers = fill_buffers(&mut buffers, packets);
+            let write = interface.device.send_multiple(&mut gro_table, buffers, VIRTIO_NET_HDR_LEN);
+            if let Err(error) = write.await {
+                tracing::debug!(%error, "cannot write to the --tun interface");
+            }
+        }
+    }
+}
+
+/// Copies `packets` behind their offload headers, and returns the buffers that hold them.
+fn fill_buffers<'a>(buffers: &'a mut Vec<Vec<u8>>, packets: &[&[u8]]) -> &'a mut [Vec<u8>] {
+    // Segments are merged into the spare capacity of the first one.
+    buffers.resize_with(buffers.len().max(packets.len()), || Vec::with_capacity(BUFFER_CAPACITY));
+    for (buffer, packet) in buffers.iter_mut().zip(packets) {
+        buffer.clear();
+        buffer.resize(VIRTIO_NET_HDR_LEN, 0);
+        buffer.extend_from_slice(packet);
+    }
+    &mut buffers[..packets.len()]
+}
