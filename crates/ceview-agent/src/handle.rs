@@ -9,7 +9,7 @@ use ceview_node::{Refusal, StopReason};
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::{AgentError, PacketBatch, PacketPort, PacketSender, PortEvent, StatusReport};
+use crate::{AgentError, PacketBatch, PacketPort, PacketSender, PortEvent, StatusReport, doctor};
 
 const PORT_QUEUE_LENGTH: usize = 256;
 
@@ -34,6 +34,7 @@ pub(crate) enum Command {
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadView(ViewReader),
     GetStatus(oneshot::Sender<StatusReport>),
+    GetDoctorSubject(oneshot::Sender<doctor::Subject>),
     SetListenersBound,
     HandleRouteChange,
     ShutDown,
@@ -98,6 +99,12 @@ impl NodeHandle {
 
     pub async fn get_status(&self) -> Result<StatusReport, AgentError> {
         self.request(Command::GetStatus).await
+    }
+
+    /// Runs the checks of `ceview doctor`. `has_tun` adds those of the kernel interface.
+    pub async fn run_checks(&self, has_tun: bool) -> Result<Vec<doctor::Check>, AgentError> {
+        let subject = self.request(Command::GetDoctorSubject).await?;
+        Ok(doctor::run_checks(&subject, has_tun).await)
     }
 
     /// Lets a node with [`crate::NodeConfig::waits_for_listeners`] forward.

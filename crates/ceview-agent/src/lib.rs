@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod control;
 mod descriptors;
+pub mod doctor;
 mod enrollment;
 mod error;
 mod handle;

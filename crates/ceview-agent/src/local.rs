@@ -1,5 +1,5 @@
-//! The Unix socket in the data directory, through which `ceview status` and `ceview ping` reach a
-//! running agent. A connection carries one JSON request line and one JSON reply.
+//! The Unix socket in the data directory, through which `ceview status`, `ping` and `doctor` reach
+//! a running agent. A connection carries one JSON request line and one JSON reply.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::apps::{Apps, PingRequest};
 use crate::descriptors::reserve_descriptor;
+use crate::doctor::Check;
 use crate::{Host, NodeHandle, StatusReport};
 
 const SOCKET_NAME: &str = "agent.sock";
@@ -36,6 +37,8 @@ pub enum Request {
     Status { name: Option<String> },
     /// Answered with a `Result<PingReply, String>`.
     Ping(PingRequest),
+    /// Answered with the [`Check`]s of the named node, or of the first.
+    Doctor { name: Option<String> },
 }
 
 /// What an agent process runs.
@@ -125,6 +128,7 @@ async fn answer_client(mut stream: UnixStream, services: Arc<Services>) -> anyho
             serde_json::to_vec(&Ok::<_, String>(apps.ping(&request).await))
         }
         (Ok(Request::Ping(_)), None) => encode_error("ping needs an agent with one node".into()),
+        (Ok(Request::Doctor { name }), _) => serde_json::to_vec(&run_checks(&services, name).await),
         (Err(error), _) => encode_error(format!("invalid request: {error}")),
     };
     Ok(stream.write_all(&reply?).await?)
@@ -139,13 +143,21 @@ async fn list_statuses(
     name: Option<String>,
 ) -> Result<Vec<StatusReport>, String> {
     let mut reports = Vec::new();
-    for node in nodes.iter().filter(|node| name.as_ref().is_none_or(|name| name == node.name())) {
+    for node in select_nodes(nodes, name)? {
         reports.push(node.get_status().await.map_err(|error| error.to_string())?);
     }
-    match name {
-        Some(name) if reports.is_empty() => {
-            Err(format!("this agent runs no node with name={name:?}"))
-        }
-        _ => Ok(reports),
-    }
+    Ok(reports)
+}
+
+async fn run_checks(services: &Services, name: Option<String>) -> Result<Vec<Check>, String> {
+    let node = select_nodes(&services.nodes, name)?.first().ok_or("this agent runs no node")?;
+    let has_tun = services.apps.as_ref().is_some_and(Apps::has_tun);
+    Box::pin(node.run_checks(has_tun)).await.map_err(|error| error.to_string())
+}
+
+/// Returns the node with `name`, or all nodes.
+fn select_nodes(nodes: &[NodeHandle], name: Option<String>) -> Result<&[NodeHandle], String> {
+    let Some(name) = name else { return Ok(nodes) };
+    let node = nodes.iter().find(|node| *node.name() == name);
+    node.map(std::slice::from_ref).ok_or(format!("this agent runs no node with name={name:?}"))
 }

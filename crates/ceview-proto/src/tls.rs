@@ -32,6 +32,17 @@ pub enum HandshakeError {
 }
 
 impl HandshakeError {
+    /// Returns whether the local clock is before or after the certificate's validity period.
+    pub fn is_outside_validity_period(&self) -> bool {
+        use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+        matches!(
+            self,
+            Self::UntrustedCertificate(rustls::Error::InvalidCertificate(
+                ExpiredContext { .. } | NotValidYetContext { .. }
+            ))
+        )
+    }
+
     /// Classifies the `error` of a handshake that offered `protocol`.
     pub fn from_io(error: io::Error, protocol: &'static str) -> Self {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {

@@ -62,6 +62,8 @@ enum Command {
     Agent(Box<commands::agent::Arguments>),
     /// Show the state of the node on this machine
     Status(commands::status::Arguments),
+    /// Test the network of the node on this machine, and name what to repair
+    Doctor(commands::doctor::Arguments),
     /// Send echo requests from the node on this machine to a peer
     Ping(commands::ping::Arguments),
     /// Create, run and administer controllers
@@ -91,6 +93,7 @@ fn main() -> ExitCode {
         Command::Events(arguments) => commands::events::run(arguments, &options),
         Command::Agent(arguments) => commands::agent::run(*arguments),
         Command::Status(arguments) => commands::status::run(arguments, &options),
+        Command::Doctor(arguments) => commands::doctor::run(arguments, &options),
         Command::Ping(arguments) => commands::ping::run(arguments, &options),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Lab(arguments) => commands::lab::run(arguments, &options),

@@ -79,6 +79,10 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
 }
 
 impl Apps {
+    pub fn has_tun(&self) -> bool {
+        self.sockets.is_none()
+    }
+
     /// Tells the peers that the open connections end. Call it before the node shuts down.
     pub async fn reset_connections(&self) {
         if let Some(sockets) = &self.sockets {

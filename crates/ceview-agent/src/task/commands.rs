@@ -65,6 +65,9 @@ impl NodeTask {
             }
             Command::ReadView(read) => read(self.node.client().view()),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
+            Command::GetDoctorSubject(reply) => {
+                drop(reply.send(self.build_doctor_subject(turn.now)))
+            }
             Command::SetListenersBound => {
                 self.node.set_listeners_bound();
                 self.flush_output(turn);

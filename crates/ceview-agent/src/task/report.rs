@@ -8,6 +8,7 @@ use ceview_tunnel::DataPlane;
 use ceview_tunnel::relay::Hop;
 
 use super::NodeTask;
+use crate::doctor::Subject;
 use crate::{PeerReport, RelayReport, StatusReport};
 
 pub(super) const CUT_OFF_NOTICE: &str =
@@ -50,6 +51,19 @@ impl NodeTask {
             peers,
             drops: self.count_drops(),
             control: self.control.get_counters(),
+        }
+    }
+
+    pub(super) fn build_doctor_subject(&self, now: Now) -> Subject {
+        let client = self.node.client();
+        let describe_peer = |Peer { record, endpoints }: &Peer| {
+            (record.identity.name.clone(), record.addresses.active(), endpoints.direct.clone())
+        };
+        let peers = client.view().into_iter().flat_map(|view| view.peers.values());
+        Subject {
+            status: self.build_report(now),
+            dialer: self.control.create_relay_dialer(client.cluster()),
+            peers: peers.map(describe_peer).collect(),
         }
     }
 

@@ -5,6 +5,7 @@ pub mod change;
 pub mod completions;
 pub mod controller;
 pub mod demo;
+pub mod doctor;
 pub mod events;
 pub mod inventory;
 pub mod key;

@@ -1,0 +1,244 @@
+//! Turns measurements into findings and remedies.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use ceview_node::StopReason;
+use ceview_proto::HandshakeError;
+
+use super::probes::{Controller, Measurements, PROBED_MTUS, Path};
+use super::{Check, Verdict};
+use crate::control::DialError;
+
+/// A larger offset suggests a clock that nothing synchronizes.
+const MAX_CLOCK_OFFSET_S: f64 = 60.0;
+const CLOCK_REMEDY: &str = "set the clock, and enable NTP (`timedatectl set-ntp true`)";
+
+/// A verdict, the finding and the remedy.
+struct Outcome(Verdict, String, Option<String>);
+
+impl Outcome {
+    fn ok(finding: impl Into<String>) -> Self {
+        Self(Verdict::Ok, finding.into(), None)
+    }
+
+    fn skipped(finding: &str) -> Self {
+        Self(Verdict::Skipped, finding.into(), None)
+    }
+
+    fn warning(finding: impl Into<String>, remedy: impl Into<String>) -> Self {
+        Self(Verdict::Warning, finding.into(), Some(remedy.into()))
+    }
+
+    fn failed(finding: impl Into<String>, remedy: impl Into<String>) -> Self {
+        Self(Verdict::Failed, finding.into(), Some(remedy.into()))
+    }
+}
+
+/// Lists causes before their effects, so that the first failure is the one to repair.
+pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
+    let outcomes = [
+        ("routes", check_routes(measurements)),
+        ("clock", check_clock(measurements)),
+        ("mtu", check_mtu(measurements)),
+        ("controllers", check_controllers(measurements)),
+        ("udp", check_udp(measurements)),
+        ("address families", check_families(measurements)),
+        ("nat", check_nat(measurements)),
+        ("agent", check_agent(measurements)),
+    ];
+    let build_check = |(name, Outcome(verdict, finding, remedy)): (&str, _)| Check {
+        name: name.into(),
+        verdict,
+        finding,
+        remedy,
+    };
+    outcomes.map(build_check).into()
+}
+
+fn check_routes(measurements: &Measurements) -> Outcome {
+    let is_overlay = |ip| measurements.overlay_addresses.iter().any(|&it| ip == IpAddr::V4(it));
+    let mut paths = measurements.iter_paths();
+    if let Some(path) = paths.clone().find(|path| path.source.is_some_and(is_overlay)) {
+        let finding = format!("the route to controller={} leads into the tunnel", path.remote);
+        return Outcome::failed(finding, "add a route to it through the real gateway");
+    }
+    if let Some(address) = measurements.unrouted_peers.first() {
+        let finding = format!("the kernel does not route peer address={address} into the tunnel");
+        return Outcome::failed(
+            finding,
+            format!("remove the route that `ip route get {address}` shows"),
+        );
+    }
+    match paths.clone().next() {
+        None => Outcome::skipped("no controller's name resolves"),
+        Some(_) if paths.any(|path| path.source.is_some()) => {
+            Outcome::ok("the controllers have a route outside the tunnel")
+        }
+        Some(path) => Outcome::failed(
+            format!("no controller has a route, such as {}", path.remote),
+            "connect the uplink; if it lacks that address family, give the controllers names with A and AAAA records",
+        ),
+    }
+}
+
+fn check_clock(measurements: &Measurements) -> Outcome {
+    let results = measurements.iter_paths().map(|path| &path.tls);
+    let fastest = results.clone().flatten().min_by_key(|tls| tls.handshake_time);
+    let time_error = results.filter_map(|result| result.as_ref().err()).find(
+        |error| matches!(error, DialError::Handshake(error) if error.is_outside_validity_period()),
+    );
+    match (fastest.map(|tls| tls.clock_offset_s), time_error) {
+        (Some(offset_s), _) => {
+            let finding = format!("{offset_s:+.1} s from the controller's");
+            match offset_s.abs() <= MAX_CLOCK_OFFSET_S {
+                true => Outcome::ok(finding),
+                false => Outcome::warning(finding, CLOCK_REMEDY),
+            }
+        }
+        (None, Some(error)) => Outcome::failed(error.to_string(), CLOCK_REMEDY),
+        (None, None) => Outcome::skipped("no controller reported its time"),
+    }
+}
+
+fn check_mtu(measurements: &Measurements) -> Outcome {
+    const REMEDY: &str =
+        "raise the path's MTU to 1,280, or set the uplink's MTU to that of the path";
+    let mut connections = measurements.iter_paths().flat_map(|path| &path.tls).peekable();
+    if connections.peek().is_some() && connections.all(|tls| !tls.carries_full_segments) {
+        return Outcome::failed(
+            "the path to the controllers drops full TCP segments silently",
+            REMEDY,
+        );
+    }
+    let [min_mtu, .., max_mtu] = PROBED_MTUS;
+    match measurements.mtu {
+        None => Outcome::skipped("no relay answers over UDP"),
+        Some(0) => Outcome::failed(format!("the path drops packets of {min_mtu} bytes"), REMEDY),
+        Some(mtu) if mtu == max_mtu => Outcome::ok(format!("at least {mtu} bytes")),
+        Some(mtu) => Outcome::ok(format!(
+            "at least {mtu} and under {max_mtu} bytes; tunnels fragment what does not fit"
+        )),
+    }
+}
+
+/// A controller of release 0.1.0 refuses the relay's protocol, which shows that it is reachable.
+fn is_reachable(path: &Path) -> bool {
+    matches!(path.tls, Ok(_) | Err(DialError::Handshake(HandshakeError::WrongProtocol(_))))
+}
+
+fn check_controllers(measurements: &Measurements) -> Outcome {
+    let total_count = measurements.controllers.len();
+    let is_down = |controller: &&Controller| !controller.iter_paths().any(is_reachable);
+    let down: Vec<_> = measurements.controllers.iter().filter(is_down).collect();
+    let summary = format!("{} of {total_count} answer", total_count - down.len());
+    let Some(Controller { name, paths }) = down.first() else { return Outcome::ok(summary) };
+    let best_path = paths.as_ref().map(|paths| paths.iter().min_by_key(|it| it.source.is_none()));
+    let (cause, remedy) = match best_path.map(|path| path?.tls.as_ref().err()) {
+        Ok(Some(error @ DialError::Handshake(HandshakeError::UntrustedCertificate(_)))) => {
+            (error.to_string(), format!("check the clock, and exempt {name} from TLS inspection"))
+        }
+        Ok(Some(error)) => (
+            error.to_string(),
+            format!(
+                "check that it runs and that TCP to {name} is allowed; controllers can use port 443"
+            ),
+        ),
+        Ok(None) => ("it has no address".into(), "repair its DNS records".into()),
+        Err(error) => (error.clone(), "repair this machine's resolver, or the DNS records".into()),
+    };
+    let verdict = if down.len() == total_count { Verdict::Failed } else { Verdict::Warning };
+    Outcome(verdict, format!("{summary}; {name}: {cause}"), Some(remedy))
+}
+
+fn check_udp(measurements: &Measurements) -> Outcome {
+    let has_udp =
+        |controller: &Controller| controller.iter_paths().any(|it| it.public_address.is_some());
+    let controllers = measurements.controllers.iter();
+    let blocked = controllers.clone().find(|it| it.iter_paths().any(is_reachable) && !has_udp(it));
+    let answer_count = controllers.filter(|controller| has_udp(controller)).count();
+    let Some(Controller { name, .. }) = blocked else {
+        return match answer_count {
+            0 => Outcome::skipped("no controller answers"),
+            _ => Outcome::ok("each reachable controller's relay answers"),
+        };
+    };
+    let remedy = format!("allow outbound UDP, to {name} and to peers");
+    if answer_count > 0 {
+        Outcome::warning(format!("the relay at {name} does not answer over UDP"), remedy)
+    } else if measurements.iter_paths().any(|path| path.tls.is_ok()) {
+        Outcome::warning("UDP is blocked, so tunnels use a relay over TLS, which is slower", remedy)
+    } else {
+        let finding = "UDP is blocked, and no controller relays over TLS";
+        Outcome::failed(finding, format!("{remedy}, or upgrade the controllers"))
+    }
+}
+
+fn check_families(measurements: &Measurements) -> Outcome {
+    let has_family =
+        |is_ipv4| measurements.local_addresses.iter().any(|it| it.is_ipv4() == is_ipv4);
+    let families = match (has_family(true), has_family(false)) {
+        (false, false) => return Outcome::skipped("the node has not reached a controller"),
+        (true, true) => "IPv4 and IPv6",
+        (true, false) => "IPv4 only",
+        (false, true) => "IPv6 only",
+    };
+    let Some(peer) = measurements.other_family_peers.first() else { return Outcome::ok(families) };
+    let has_both_families = |controller: &Controller| {
+        [true, false]
+            .iter()
+            .all(|&it| controller.iter_paths().any(|path| path.remote.is_ipv4() == it))
+    };
+    if measurements.controllers.iter().any(has_both_families) {
+        return Outcome::ok(format!(
+            "{families}; peers of the other family, such as {peer}, are relayed"
+        ));
+    }
+    Outcome::failed(
+        format!("{families}; peer={peer} has only the other family, and no controller has both"),
+        "give the controllers names with A and AAAA records, and let them listen on [::]",
+    )
+}
+
+fn check_nat(measurements: &Measurements) -> Outcome {
+    let paths = measurements.iter_paths().filter(|path| path.public_address.is_some());
+    let is_translated = |path: &&Path| {
+        path.public_address != path.source.map(|ip| SocketAddr::new(ip, measurements.probe_port))
+    };
+    let translated = paths.clone().filter(is_translated);
+    let addresses: BTreeSet<_> = translated.filter_map(|path| path.public_address).collect();
+    let is_symmetric = addresses.iter().filter(|address| address.is_ipv4()).count() > 1;
+    match addresses.first().map(SocketAddr::ip) {
+        None if paths.count() == 0 => Outcome::skipped("no relay answers over UDP"),
+        None => Outcome::ok("none"),
+        Some(ip) if is_symmetric => Outcome::ok(format!(
+            "symmetric, as {ip}; traffic with peers behind other NATs is relayed"
+        )),
+        Some(ip) => Outcome::ok(format!("behind NAT, as {ip}")),
+    }
+}
+
+fn check_agent(measurements: &Measurements) -> Outcome {
+    const EARLIER_CHECKS: &str = "repair what the other checks name";
+    let Measurements { stop_reason, agent_error, network_error, .. } = measurements;
+    match (stop_reason, network_error, agent_error) {
+        (Some(StopReason::Revoked), ..) => {
+            Outcome::failed("the node was revoked", "enroll it again with an empty data directory")
+        }
+        (Some(reason), _, error) => Outcome::failed(
+            format!(
+                "not forwarding: {reason}{}",
+                error.as_ref().map_or(String::new(), |it| format!("; {it}"))
+            ),
+            format!("{EARLIER_CHECKS}; the node resumes once it reaches a majority of controllers"),
+        ),
+        (None, Some(error), _) => Outcome::failed(
+            error.as_str(),
+            format!("{EARLIER_CHECKS}, and run `ceview doctor` on the peer"),
+        ),
+        (None, None, Some(error)) => {
+            Outcome::warning(format!("forwarding; {error}"), EARLIER_CHECKS)
+        }
+        (None, None, None) => Outcome::ok("forwarding"),
+    }
+}

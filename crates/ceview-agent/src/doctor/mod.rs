@@ -1,0 +1,46 @@
+//! `ceview doctor`: tests the network of a running node, and names the remedy for each fault.
+//!
+//! The probes run inside the agent, so that they meet the routes and firewall rules of its sockets.
+
+mod diagnosis;
+mod probes;
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::StatusReport;
+use crate::control::RelayDialer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Ok,
+    /// The node carries traffic, but slower, at more cost or with less redundancy than it could.
+    Warning,
+    Failed,
+    /// Another check's result leaves nothing to measure.
+    Skipped,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub name: SmolStr,
+    pub verdict: Verdict,
+    pub finding: String,
+    pub remedy: Option<String>,
+}
+
+/// What the node's task knows.
+pub(crate) struct Subject {
+    pub status: StatusReport,
+    pub dialer: RelayDialer,
+    /// The name, overlay address and direct endpoints of each peer.
+    pub peers: Vec<(SmolStr, Ipv4Addr, Vec<SocketAddr>)>,
+}
+
+/// Takes up to about 20 s, and sends a few kilobytes to each controller.
+pub(crate) async fn run_checks(subject: &Subject, has_tun: bool) -> Vec<Check> {
+    diagnosis::diagnose_node(&probes::measure_network(subject, has_tun).await)
+}

@@ -1,0 +1,215 @@
+//! Measures the paths from a node to each address of each controller.
+
+use std::future::poll_fn;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant, SystemTime};
+
+use ceview_node::StopReason;
+use ceview_proto::create_frame_queue;
+use ceview_tunnel::Transmit;
+use ceview_tunnel::relay::{decode_public_address, encode_query};
+use futures::future::join_all;
+use smol_str::SmolStr;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::Subject;
+use crate::control::{DialError, RelayDialer};
+use crate::platform::{DatagramSocket, ReceiveBuffer};
+use crate::routes::find_source_address;
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(5);
+/// Takes more than one full TCP segment.
+const LARGE_FRAME_SIZE: usize = 1500;
+const QUERY_ROUND_COUNT: usize = 4;
+const QUERY_INTERVAL: Duration = Duration::from_millis(700);
+/// Bounds the time for which route lookups block a hub's thread.
+const MAX_ROUTE_LOOKUP_COUNT: usize = 256;
+
+/// The IP packet sizes at which a tunnel's behavior changes: fragments of a third and of half a
+/// packet, the control connection's segments, and a whole packet through a relay over IPv6.
+pub(super) const PROBED_MTUS: [usize; 4] = [576, 752, 1280, 1392];
+
+#[derive(Default)]
+pub(super) struct Measurements {
+    pub stop_reason: Option<StopReason>,
+    pub agent_error: Option<String>,
+    pub network_error: Option<SmolStr>,
+    pub controllers: Vec<Controller>,
+    /// The addresses that the node publishes for its socket.
+    pub local_addresses: Vec<SocketAddr>,
+    /// The peers that have endpoints, none of them in a family of `local_addresses`.
+    pub other_family_peers: Vec<SmolStr>,
+    /// The port of the socket that sent the UDP queries.
+    pub probe_port: u16,
+    /// The largest of [`PROBED_MTUS`] that reached a relay, or 0. `None` without UDP.
+    pub mtu: Option<usize>,
+    pub overlay_addresses: Vec<Ipv4Addr>,
+    /// With `--tun`, the peers' addresses that the kernel does not route into the interface.
+    pub unrouted_peers: Vec<Ipv4Addr>,
+}
+
+pub(super) struct Controller {
+    /// A `host:port`.
+    pub name: String,
+    pub paths: Result<Vec<Path>, String>,
+}
+
+pub(super) struct Path {
+    pub remote: SocketAddr,
+    /// `None` if the kernel has no route.
+    pub source: Option<IpAddr>,
+    pub tls: Result<TlsMeasurement, DialError>,
+    /// `None` if no UDP query was answered.
+    pub public_address: Option<SocketAddr>,
+}
+
+pub(super) struct TlsMeasurement {
+    /// The local clock minus the controller's.
+    pub clock_offset_s: f64,
+    pub handshake_time: Duration,
+    pub carries_full_segments: bool,
+}
+
+impl Measurements {
+    pub fn iter_paths(&self) -> impl Iterator<Item = &Path> + Clone {
+        self.controllers.iter().flat_map(Controller::iter_paths)
+    }
+}
+
+impl Controller {
+    pub fn iter_paths(&self) -> impl Iterator<Item = &Path> + Clone {
+        self.paths.iter().flatten()
+    }
+}
+
+pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measurements {
+    let Subject { status, dialer, peers } = subject;
+    let names = dialer.cluster.controllers.iter();
+    let lacks_family = |remote: &SocketAddr| {
+        status.endpoints.iter().all(|local| local.is_ipv4() != remote.is_ipv4())
+    };
+    let other_family_peers = peers.iter().filter(|(.., endpoints)| {
+        !endpoints.is_empty() && !status.endpoints.is_empty() && endpoints.iter().all(lacks_family)
+    });
+    let is_unrouted = |address: &Ipv4Addr| {
+        let source = find_application_source(*address);
+        !status.addresses.iter().any(|&local| source == Some(local.into()))
+    };
+    let peer_addresses = peers.iter().filter(|_| has_tun).map(|&(_, address, _)| address);
+    let mut measurements = Measurements {
+        stop_reason: status.stop_reason,
+        agent_error: status.error.clone(),
+        network_error: status.network_error.clone(),
+        controllers: join_all(names.map(|name| probe_controller(dialer, name))).await,
+        local_addresses: status.endpoints.clone(),
+        other_family_peers: other_family_peers.map(|(name, ..)| name.clone()).collect(),
+        overlay_addresses: status.addresses.clone(),
+        unrouted_peers: peer_addresses.take(MAX_ROUTE_LOOKUP_COUNT).filter(is_unrouted).collect(),
+        ..Measurements::default()
+    };
+    if let Ok(socket) = dialer.platform.bind_udp((status.listen.ip(), 0).into(), 0) {
+        probe_udp(socket.as_ref(), &mut measurements).await;
+    }
+    measurements
+}
+
+/// Returns the source address that the kernel gives an application's packets. It sends nothing.
+fn find_application_source(destination: Ipv4Addr) -> Option<IpAddr> {
+    let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    socket.connect((destination, 1)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
+}
+
+async fn probe_controller(dialer: &RelayDialer, name: &str) -> Controller {
+    let probe_path = async |remote| Path {
+        remote,
+        source: find_source_address(remote).ok(),
+        tls: probe_tls(dialer, remote).await,
+        public_address: None,
+    };
+    let paths = match timeout(LOOKUP_TIMEOUT, dialer.platform.resolve_host(name)).await {
+        Ok(Ok(addresses)) => Ok(join_all(addresses.into_iter().map(probe_path)).await),
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Err("the lookup timed out".into()),
+    };
+    Controller { name: name.into(), paths }
+}
+
+async fn probe_tls(dialer: &RelayDialer, remote: SocketAddr) -> Result<TlsMeasurement, DialError> {
+    let started_at = Instant::now();
+    let (stream, controller_time) = dialer.dial_relay(remote).await?;
+    let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let clock_offset_s = local_time.as_secs_f64() - controller_time.as_secs_f64();
+    let handshake_time = started_at.elapsed();
+
+    let ((frames, mut queue), (sender, mut answers)) = (create_frame_queue(), mpsc::channel(1));
+    frames.send_frame(&build_padded_query(0, LARGE_FRAME_SIZE));
+    let carries_full_segments = tokio::select! {
+        Err(error) = stream.exchange_frames(&mut queue, &sender, drop) => return Err(error.into()),
+        answer = timeout(LARGE_FRAME_TIMEOUT, answers.recv()) => answer.is_ok(),
+    };
+    Ok(TlsMeasurement { clock_offset_s, handshake_time, carries_full_segments })
+}
+
+async fn probe_udp(socket: &dyn DatagramSocket, measurements: &mut Measurements) {
+    measurements.probe_port = socket.local_address().port();
+    let queries: Vec<_> = measurements.iter_paths().map(|path| (path.remote, 0)).collect();
+    let answers = exchange_queries(socket, &queries).await;
+    let paths = measurements.controllers.iter_mut().flat_map(|it| it.paths.iter_mut().flatten());
+    paths.zip(answers).for_each(|(path, answer)| path.public_address = answer);
+
+    let relays = measurements.iter_paths().filter(|path| path.public_address.is_some());
+    let Some(relay) = relays.map(|path| path.remote).min() else { return };
+    let header_size = if relay.is_ipv4() { 28 } else { 48 };
+    let answers =
+        exchange_queries(socket, &PROBED_MTUS.map(|mtu| (relay, mtu - header_size))).await;
+    let passed_mtus = answers.iter().zip(PROBED_MTUS).filter_map(|(it, mtu)| it.and(Some(mtu)));
+    measurements.mtu = Some(passed_mtus.max().unwrap_or(0));
+}
+
+/// Sends a query of each size to its relay, and returns the public address in each answer.
+async fn exchange_queries(
+    socket: &dyn DatagramSocket,
+    queries: &[(SocketAddr, usize)],
+) -> Vec<Option<SocketAddr>> {
+    let first_nonce = u64::from(rand::random::<u32>()) << 32;
+    let (mut answers, mut buffer) = (vec![None; queries.len()], ReceiveBuffer::default());
+    for _ in 0..QUERY_ROUND_COUNT {
+        for ((&(destination, size), answer), nonce) in
+            queries.iter().zip(&answers).zip(first_nonce..)
+        {
+            if answer.is_none() {
+                let contents = &build_padded_query(nonce, size);
+                socket.send_transmit(Transmit {
+                    destination,
+                    contents,
+                    segment_size: contents.len(),
+                });
+            }
+        }
+        let receive_answers = async {
+            while answers.contains(&None) {
+                poll_fn(|context| socket.poll_receive(context, &mut buffer)).await;
+                for (_, datagram) in buffer.iter_datagrams() {
+                    if let Some((nonce, address)) = decode_public_address(datagram)
+                        && let Some(answer) =
+                            answers.get_mut(nonce.wrapping_sub(first_nonce) as usize)
+                    {
+                        *answer = Some(address);
+                    }
+                }
+            }
+        };
+        if timeout(QUERY_INTERVAL, receive_answers).await.is_ok() {
+            break;
+        }
+    }
+    answers
+}
+
+fn build_padded_query(nonce: u64, size: usize) -> Vec<u8> {
+    let mut query = encode_query(nonce).to_vec();
+    query.resize(size.max(query.len()), 0);
+    query
+}

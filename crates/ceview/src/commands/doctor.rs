@@ -1,0 +1,55 @@
+//! `ceview doctor`: tests whether the node on this machine can carry traffic.
+
+use std::path::PathBuf;
+
+use ceview_agent::doctor::{Check, Verdict};
+use ceview_agent::local::{Request, send_request};
+
+use crate::exit::Failure;
+use crate::operator::format::format_table;
+use crate::options::GlobalOptions;
+use crate::output::print_result;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The data directory of a running agent
+    #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]
+    data_directory: PathBuf,
+    /// One node of an agent that runs many [default: the first]
+    #[arg(long)]
+    name: Option<String>,
+}
+
+pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let request = Request::Doctor { name: arguments.name };
+    let checks: Vec<Check> =
+        send_request(&arguments.data_directory, &request).map_err(|error| {
+            Failure::failed(format!("{error:#}"))
+                .with_help("start the agent, and run this command as its user or as root")
+        })?;
+    print_result(options.json, &checks, |checks| format_checks(checks))?;
+    let Some(check) = checks.iter().find(|check| check.verdict == Verdict::Failed) else {
+        return Ok(());
+    };
+    let failure = Failure::failed(format!("this node cannot carry traffic: {}", check.finding));
+    Err(failure.with_help(check.remedy.clone().unwrap_or_default()).into())
+}
+
+fn format_verdict(verdict: Verdict) -> &'static str {
+    match verdict {
+        Verdict::Ok => "ok",
+        Verdict::Warning => "warning",
+        Verdict::Failed => "FAILED",
+        Verdict::Skipped => "skipped",
+    }
+}
+
+fn format_checks(checks: &[Check]) -> String {
+    let rows = checks.iter().flat_map(|Check { name, verdict, finding, remedy }| {
+        let remedy =
+            remedy.iter().map(|it| [String::new(), String::new(), format!("remedy: {it}")]);
+        std::iter::once([name.to_string(), format_verdict(*verdict).into(), finding.clone()])
+            .chain(remedy)
+    });
+    format_table(["CHECK", "RESULT", "FINDING"], rows)
+}
