@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    AddressReport, ChangeId, Endpoints, Generation, Identity, IdentityKey, NodeId, RuleDelta,
-    RuleSet, WireguardKey,
+    AddressReport, ChangeId, Endpoints, Generation, Identity, IdentityKey, InstanceId, NodeId,
+    Release, RuleDelta, RuleSet, WireguardKey,
 };
 use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
@@ -100,15 +100,14 @@ pub enum Report {
     RequestPeering(PeerTarget),
     Idle(Vec<NodeId>),
     SetEndpoints(Box<Endpoints>),
-    /// Ends `incarnation`. `held_keys` are the identity keys that the node proved, and `offer`
-    /// answers the key request of a node that missed a rotation.
-    Resync {
-        incarnation: u32,
-        held_keys: Vec<IdentityKey>,
-        offer: Option<Box<(Generation, PublicKeys)>>,
-    },
+    Resync(Box<Resync>),
     OldAddressUses(Vec<OldAddressUse>),
     Addresses(Arc<AddressReport>),
+    /// From a session whose `Hello` differs from what the state has.
+    Identify {
+        instance: InstanceId,
+        release: Box<Release>,
+    },
 }
 
 impl Report {
@@ -116,6 +115,22 @@ impl Report {
     pub const MAX_LIST_LENGTH: usize = 256;
     /// Bounds the encoding of a node ID and a report from a session, whatever the node sent.
     pub const MAX_ENCODED_BYTES: usize = 4096;
+}
+
+/// A node's answer to `ResyncRequired`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resync {
+    /// The incarnation to end.
+    pub incarnation: u32,
+    /// The identity keys that the node proved.
+    pub held_keys: Vec<IdentityKey>,
+    /// Answers the key request of a node that missed a rotation.
+    pub offer: Option<(Generation, PublicKeys)>,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub instance: InstanceId,
+    /// A key that the state has for the node, and the held keys that are proven to succeed it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub succession: Option<(IdentityKey, PublicKeys)>,
 }
 
 /// A node's two public keys, which are generated and retired together.

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use ceview_model::{Generation, NodeId};
+use ceview_model::{Generation, NodeId, Operation};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
 use crate::generations::{Draft, GenerationLog};
 use crate::membership::Members;
 use crate::peering::Peerings;
-use crate::{ClusterTime, FormatVersion, InvariantError, Node, Observer, Settings};
+use crate::{ClusterTime, FormatVersion, InvariantError, Node, Notice, Observer, Settings};
 
 /// A transition gets a shared reference to this, and returns a [`Draft`] for [`Common::publish`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +31,15 @@ impl Common {
 
     /// Applies the record edits of `draft`, and appends it as the next generation.
     pub fn publish(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
-        draft.iter_record_edits().for_each(|operation| self.members.edit_record(operation));
+        for operation in draft.iter_record_edits() {
+            if let Operation::SetIdentity(node_id, identity) = operation
+                && let terms = self.settings.get_lease_terms(identity)
+                && terms != self.settings.get_lease_terms(&self.members[*node_id].record.identity)
+            {
+                observer.notify(*node_id, Notice::LeaseTerms(terms));
+            }
+            self.members.edit_record(operation);
+        }
         self.generations.append(draft, &self.members, self.clock.now(), observer)
     }
 

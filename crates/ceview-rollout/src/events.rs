@@ -24,6 +24,8 @@ pub enum EventKind {
     NodeEnrolled,
     NodeCutOff,
     NodeResynced,
+    /// A second instance of the node was refused, or replaced one that may still be running (R28).
+    NodeDuplicate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

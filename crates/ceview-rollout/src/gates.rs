@@ -35,6 +35,12 @@ pub enum Gate {
     QueuedRotation,
     /// A removed flow stays open when both of its ends are revoked (R8).
     RevokedEnds,
+    /// An instance that another one has replaced counts until its lease ends (R28).
+    EarlierInstance,
+    /// A connected instance is not replaced (R28).
+    FirstInstance,
+    /// No change completes while a node may run a history that a restore lost (R21).
+    LostHistory,
 }
 
 impl Gate {

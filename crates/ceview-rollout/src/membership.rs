@@ -1,5 +1,6 @@
 //! The nodes of the mesh: their records, their membership, their leases and their presence.
 
+mod instances;
 mod leases;
 mod node;
 mod presence;
@@ -14,6 +15,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
 use self::presence::ReplicaPresence;
@@ -44,6 +46,7 @@ pub(crate) struct Members {
     /// No lease of a reachable node expires before this time.
     #[serde(skip)]
     min_lease_expiry: ClusterTime,
+    recovery: Recovery,
 }
 
 impl Members {
@@ -250,6 +253,7 @@ impl Members {
                 "node_id={id} is inactive or on an unknown replica, and counts as connected"
             );
         }
+        self.check_recovery(now)?;
         ensure!(self.by_name.len() == self.iter().count(), "by_name has a deleted node");
         let active_count = self.iter().filter(|node| node.is_active()).count() as u64;
         ensure!(self.active.len() == active_count, "active has a deleted node");

@@ -12,6 +12,7 @@ mod cut_off;
 mod deadlines;
 mod enrollment;
 mod format;
+mod instances;
 mod invariants;
 mod peerings;
 mod policies;
@@ -138,6 +139,7 @@ impl Mesh {
             self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));
             self.delete_obsolete_state();
         }
+        self.common.members.advance_recovery(now);
         self.advance_enforcements();
         self.forget_dropped_peerings();
         self.reconcile_peerings(observer);

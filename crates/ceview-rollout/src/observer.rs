@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::control::{ClusterInfo, LeaseGrant, PeerTarget, PeeringRefusal};
+use ceview_model::control::{ClusterInfo, LeaseGrant, LeaseTerms, PeerTarget, PeeringRefusal};
 use ceview_model::{Delta, Endpoints, Head, IdentityKey, NodeId, UsageQuery};
 use ipnet::Ipv4Net;
 
@@ -43,6 +43,9 @@ pub enum Notice {
     Unreachable,
     /// From the API, not the mesh.
     QueryUsage(Arc<UsageQuery>),
+    LeaseTerms(LeaseTerms),
+    /// The state now records reports that it dropped until now.
+    StateUpgraded,
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

@@ -40,6 +40,8 @@ pub enum Hold {
     RetireApproval,
     /// Resolved by `Action::ApproveCutOff`.
     CutOffApproval,
+    /// This many nodes may still run a history that a restore lost (R21).
+    LostHistory { node_count: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]

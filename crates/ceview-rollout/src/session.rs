@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
-use ceview_model::{Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Update};
+use ceview_model::{Capabilities, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Update};
 use smol_str::SmolStr;
 
 use crate::{Node, Notice, PublicKeys, ReplicaId, Report};
@@ -45,6 +45,7 @@ pub enum SessionEnd {
 pub struct Session {
     node_id: NodeId,
     replica: ReplicaId,
+    capabilities: Capabilities,
     proven_keys: Vec<IdentityKey>,
     /// The head that the node is at once it has applied everything sent so far.
     sent: Head,
@@ -63,6 +64,7 @@ impl Session {
     pub(crate) fn new(
         node: &Node,
         replica: ReplicaId,
+        capabilities: Capabilities,
         proven_keys: Vec<IdentityKey>,
         sent: Head,
         required_ack: Generation,
@@ -71,6 +73,7 @@ impl Session {
         Self {
             node_id,
             replica,
+            capabilities,
             proven_keys,
             sent,
             required_ack,
@@ -79,6 +82,11 @@ impl Session {
             is_present: node.replica == Some(replica),
             has_error: false,
         }
+    }
+
+    /// Returns those of the node.
+    pub fn capabilities(&self) -> Capabilities {
+        self.capabilities
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -121,6 +129,9 @@ impl Session {
                 }),
             },
             Notice::QueryUsage(query) => output.messages.push(ControllerMessage::QueryUsage(query)),
+            Notice::LeaseTerms(terms) => output.messages.push(ControllerMessage::LeaseTerms(terms)),
+            Notice::StateUpgraded if self.capabilities == Capabilities::NONE => {}
+            Notice::StateUpgraded => return Err(SessionEnd::Readmit),
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),
             Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ceview_model::Identity;
+use ceview_model::control::LeaseTerms;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -103,6 +104,12 @@ impl Settings {
         let overrides =
             identity.tags.iter().filter_map(|tag| self.offline_deadline_by_tag.get(tag));
         overrides.copied().max().unwrap_or(self.offline_deadline)
+    }
+
+    pub(crate) fn get_lease_terms(&self, identity: &Identity) -> LeaseTerms {
+        let allows_offline_start =
+            identity.tags.iter().any(|tag| self.offline_start_tags.contains(tag));
+        LeaseTerms { duration: self.get_lease_duration(identity), allows_offline_start }
     }
 }
 

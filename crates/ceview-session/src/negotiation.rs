@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use ceview_model::IdentityKey;
 use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
-use ceview_rollout::{Admission, AdmissionRequest, Refusal};
+use ceview_rollout::{Admission, AdmissionRequest, Refusal, Resync};
 
 use crate::{BatchItem, CloseReason, Connection};
 
@@ -32,8 +32,8 @@ pub struct Negotiation {
     heartbeat_timeout: Duration,
     round_count: usize,
     has_caught_up: bool,
-    /// The node and the incarnation that were asked to resync.
-    resync: Option<(NodeId, u32)>,
+    /// The node that was asked to resync, and the report that its answer completes.
+    resync: Option<(NodeId, Box<Resync>)>,
 }
 
 impl Negotiation {
@@ -87,8 +87,8 @@ impl Negotiation {
             Admission::Enroll(enrollment) => {
                 NegotiationStep::Commit(BatchItem::Enrollment(Box::new(enrollment)))
             }
-            Admission::Resync { node_id, incarnation, message } => {
-                self.resync = Some((node_id, incarnation));
+            Admission::Resync { node_id, resync, message } => {
+                self.resync = Some((node_id, resync));
                 NegotiationStep::Request(message)
             }
         }
@@ -103,15 +103,14 @@ impl Negotiation {
         message: NodeMessage,
         verify: impl Fn(&IdentityProof) -> bool,
     ) -> Result<NegotiationStep, CloseReason> {
-        let (NodeMessage::Resync(offer), Some((node_id, incarnation))) =
-            (message, self.resync.take())
+        let (NodeMessage::Resync(offer), Some((node_id, resync))) = (message, self.resync.take())
         else {
             return Err(CloseReason::UnexpectedMessage { expected: "Resync" });
         };
         if offer.as_ref().is_some_and(|offer| !verify(&offer.identity)) {
             return Err(CloseReason::InvalidProof);
         }
-        let report = self.request.handle_resync(incarnation, offer.as_deref());
+        let report = self.request.handle_resync(resync, offer.as_deref());
         Ok(NegotiationStep::Commit(BatchItem::Report(node_id, report)))
     }
 }

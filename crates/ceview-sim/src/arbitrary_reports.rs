@@ -8,7 +8,7 @@ use ceview_model::control::PeerTarget;
 use ceview_model::{Generation, IdentityKey, NodeId, WireguardKey};
 use ceview_rollout::{
     Action, ChangeKind, Command, Enrollment, Entry, Mesh, PublicKeys, ReplicaId, Report,
-    Reservation, Settings, Stamp, TokenHash, TokenScope,
+    Reservation, Resync, Settings, Stamp, TokenHash, TokenScope,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -63,11 +63,13 @@ impl Generator {
             10 => {
                 let held_keys =
                     (1..=40).filter(|_| self.draw(4) > 0).map(|it| IdentityKey([it; 32])).collect();
-                Report::Resync {
+                Report::Resync(Box::new(Resync {
                     incarnation,
                     held_keys,
-                    offer: (self.draw(3) > 0).then(|| (request, keys).into()),
-                }
+                    offer: (self.draw(3) > 0).then_some((request, keys)),
+                    instance: ceview_model::InstanceId(self.draw(2)),
+                    ..Resync::default()
+                }))
             }
             _ => Report::Ack { epoch: head.epoch, generation },
         }

@@ -31,6 +31,9 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::AddressAccepted | Gate::AddressesSwitched | Gate::AddressWavesAcked => {
                 ("addresses", "share no addresses")
             }
+            Gate::EarlierInstance => ("rules-clone", "P2"),
+            Gate::FirstInstance => ("rules-clone", "R28"),
+            Gate::LostHistory => ("rules-restore", "R21"),
             Gate::Stage => ("addresses-staged", "R26"),
             Gate::Listeners => ("addresses-listener", "R25"),
             Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),

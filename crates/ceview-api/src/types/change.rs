@@ -114,6 +114,8 @@ pub enum HoldKind {
     Drain,
     RetireApproval,
     CutOffApproval,
+    /// Nodes may still run the history that a restore lost.
+    LostHistory,
 }
 
 /// The nodes that a change waits for.

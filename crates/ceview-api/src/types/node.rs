@@ -40,6 +40,9 @@ pub struct Node {
     pub lag: u64,
     /// Why the node cannot apply generations, if it has said so.
     pub error: Option<String>,
+    /// The release that the agent last connected with. Null until the node has had a view,
+    /// and until every controller runs release 0.2.0 or a later one.
+    pub agent_version: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +55,8 @@ pub struct NodeDetail {
     pub offline_since_unix_ms: Option<u64>,
     /// Null if the node holds no lease.
     pub lease_expires_unix_ms: Option<u64>,
+    /// When the lease ends of a copy of the node that was replaced and may still be running.
+    pub earlier_lease_expires_unix_ms: Option<u64>,
     /// When the node is cut off unless it renews its lease.
     pub cut_off_unix_ms: Option<u64>,
     /// The change whose deadline sets `cut_off_unix_ms`. Null if the end of the lease does.

@@ -39,6 +39,7 @@ fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
         generation: node.acked.0,
+        agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,
         error: node.status.error.as_deref().map(String::from),
     }
@@ -114,6 +115,9 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
             node.is_member() && node.replica.is_none(),
             node.offline_since,
         ),
+        earlier_lease_expires_unix_ms: node
+            .get_earlier_lease_end(mesh.now())
+            .map(|end| mesh.to_unix_ms(end)),
         lease_expires_unix_ms: get_time_if(node.is_leased(mesh.now()), node.lease.expires_at),
         cut_off_unix_ms: cut_off.map(|(time, _)| mesh.to_unix_ms(time)),
         cut_off_by: match cut_off {

@@ -31,7 +31,7 @@ pub fn describe_progress(
             .open_flows
             .iter()
             .take(limit)
-            .map(|it| describe_flow(mesh, it))
+            .map(|it| describe_flow(mesh, id, it))
             .collect(),
         open_flow_count: progress.open_flows.len() as u64,
         cut_off_nodes: cut_off_nodes().take(limit).map(ToString::to_string).collect(),
@@ -91,6 +91,11 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
                 Some(format!("ceview change advance {id} --node NAME")),
             )
         }
+        rollout::Hold::LostHistory { node_count } => build(
+            HoldKind::LostHistory,
+            &format!("nodes that may still run the history that a restore lost: {node_count}"),
+            None,
+        ),
         rollout::Hold::RetireApproval => build(
             HoldKind::RetireApproval,
             "an operator has to approve retiring the old addresses",
@@ -132,7 +137,7 @@ fn describe_stragglers(
     let to_straggler = |response: &PendingResponse| {
         let node = get_known_node(mesh, response.node_id);
         Straggler {
-            name: node.get_unique_name(),
+            name: describe_instance(mesh, id, node).0,
             state: get_node_state(mesh, node),
             awaited: response.kind.to_string(),
             since_unix_ms: mesh.to_unix_ms(response.since),
@@ -144,12 +149,25 @@ fn describe_stragglers(
     stragglers
 }
 
-fn describe_flow(mesh: &Mesh, flow: &rollout::OpenFlow) -> OpenFlow {
-    let [source, destination] = [flow.source, flow.destination].map(|id| get_known_node(mesh, id));
+/// Returns the name and the lease end of the instance of `node` that change `id` waits for.
+fn describe_instance(
+    mesh: &Mesh,
+    id: ChangeId,
+    node: &rollout::Node,
+) -> (String, rollout::ClusterTime) {
+    match mesh.find_earlier_instance_hold(id, node) {
+        Some(lease_end) => (node.get_earlier_instance_name(), lease_end),
+        None => (node.get_unique_name(), node.lease.expires_at),
+    }
+}
+
+fn describe_flow(mesh: &Mesh, id: ChangeId, flow: &rollout::OpenFlow) -> OpenFlow {
+    let [source, destination] = [flow.source, flow.destination]
+        .map(|end| describe_instance(mesh, id, get_known_node(mesh, end)));
     OpenFlow {
-        source: source.get_unique_name(),
-        destination: destination.get_unique_name(),
+        source: source.0,
+        destination: destination.0,
         services: flow.services.iter().map(ToString::to_string).collect(),
-        until_unix_ms: mesh.to_unix_ms(source.lease.expires_at.min(destination.lease.expires_at)),
+        until_unix_ms: mesh.to_unix_ms(source.1.min(destination.1)),
     }
 }

@@ -1,4 +1,4 @@
-//! Leases (R17, R19), and which replica has heard from each node.
+//! Leases (R17, R19).
 
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ impl Members {
     ) {
         let duration = self.extend_lease(node_id, now, settings);
         let node = &self.nodes[node_id];
-        let mut tags = node.record.identity.tags.iter();
+        let terms = settings.get_lease_terms(&node.record.identity);
         let grant = LeaseGrant {
             request_id,
             epoch: node.lease.epoch,
@@ -54,7 +54,7 @@ impl Members {
                 head.generation
             },
             duration,
-            allows_offline_start: tags.any(|tag| settings.offline_start_tags.contains(tag)),
+            allows_offline_start: terms.allows_offline_start,
         };
         observer.notify(node_id, Notice::Lease { head, grant: Box::new(grant) });
     }
@@ -81,18 +81,21 @@ impl Members {
         }
     }
 
-    /// Returns whether `node_id` may be forwarding at `now`. A deleted node is not.
+    /// Returns whether an instance of `node_id` may be forwarding at `now`. A deleted node is not.
     pub fn is_leased(&self, node_id: NodeId, now: ClusterTime) -> bool {
-        self.get(node_id).is_some_and(|node| node.is_leased(now))
+        self.may_enforce_older(node_id, Generation(u64::MAX), now)
     }
 
-    /// Returns whether `node_id` may be forwarding under a generation before `generation`.
+    /// Returns whether an instance of `node_id` may be forwarding under a generation before `generation`.
     pub fn may_enforce_older(
         &self,
         node_id: NodeId,
         generation: Generation,
         now: ClusterTime,
     ) -> bool {
-        self.get(node_id).is_some_and(|node| node.acked < generation && node.is_leased(now))
+        self.get(node_id).is_some_and(|node| {
+            (node.acked < generation && node.is_leased(now))
+                || node.instances.get_earlier_lease_end(generation, now).is_some()
+        })
     }
 }

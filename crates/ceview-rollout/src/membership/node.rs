@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
-use ceview_model::{ChangeId, Endpoints, Generation, Identity, NodeId, NodeRecord, Subject};
+use ceview_model::{
+    ChangeId, Endpoints, Generation, Identity, NodeId, NodeRecord, Release, Subject,
+};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::instances::Instances;
 use crate::{ClusterTime, ReplicaId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize)]
@@ -74,15 +77,23 @@ pub struct Node {
     /// Until this time, the failure of the node's controller explains its silence (R18).
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) failover_ends_at: ClusterTime,
+    /// What the agent reported when it last connected.
+    pub release: Release,
+    pub(crate) instances: Instances,
 }
 
 impl Node {
+    /// Follows the unique name of a node to name its earlier instances (R28).
+    pub const EARLIER_INSTANCE_SUFFIX: &str = "~earlier";
+
     pub(crate) fn new_reserved(record: NodeRecord) -> Self {
         Self {
             record,
             endpoints: Arc::default(),
             acked: Generation(0),
             incarnation: 0,
+            release: Release::default(),
+            instances: Instances::default(),
             lease: Lease::default(),
             cut_off_at: ClusterTime::default(),
             replica: None,
@@ -120,6 +131,15 @@ impl Node {
         }
     }
 
+    pub fn get_earlier_instance_name(&self) -> String {
+        self.get_unique_name() + Self::EARLIER_INSTANCE_SUFFIX
+    }
+
+    /// Returns until when an instance that was replaced while it held a lease may forward.
+    pub fn get_earlier_lease_end(&self, now: ClusterTime) -> Option<ClusterTime> {
+        self.instances.get_earlier_lease_end(Generation(u64::MAX), now)
+    }
+
     /// Returns whether the node is enrolled and neither cut off nor revoked.
     pub fn is_active(&self) -> bool {
         self.membership == Membership::Active
@@ -130,7 +150,7 @@ impl Node {
         matches!(self.membership, Membership::Active | Membership::CutOff(_))
     }
 
-    /// Returns whether the node may be forwarding at `now`.
+    /// Returns whether the current instance may be forwarding at `now`.
     pub fn is_leased(&self, now: ClusterTime) -> bool {
         !self.lease.is_released && now < self.lease.expires_at
     }

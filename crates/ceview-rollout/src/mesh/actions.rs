@@ -83,16 +83,16 @@ impl Mesh {
                 self.start_recovery_epoch(observer);
                 (None, format!("start recovery epoch {}", self.head().epoch))
             }
-            Action::SetSettings(settings) => (None, self.set_settings(settings)?),
+            Action::SetSettings(settings) => (None, self.set_settings(settings, observer)?),
             Action::ReplaceSettings { expected, settings } => {
                 if **expected != *self.common.settings {
                     return Err(Refusal::conflict("the settings were changed concurrently"));
                 }
-                (None, self.set_settings(settings)?)
+                (None, self.set_settings(settings, observer)?)
             }
             Action::UpgradeToVersion2 => return Ok(None),
             Action::UpgradeToVersion3 => {
-                if !self.upgrade_to_version_3() {
+                if !self.upgrade_to_version_3(observer) {
                     return Ok(None);
                 }
                 (None, "upgrade the mesh state to version 3".into())
@@ -143,10 +143,20 @@ impl Mesh {
     }
 
     /// Returns the message for the audit log.
-    fn set_settings(&mut self, settings: &Settings) -> Result<String, Refusal> {
+    fn set_settings(
+        &mut self,
+        settings: &Settings,
+        observer: &mut dyn Observer,
+    ) -> Result<String, Refusal> {
         validate_settings(settings)?;
         let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
         self.prepeering.request(self.now());
+        for node in self.common.members.iter() {
+            let terms = settings.get_lease_terms(&node.record.identity);
+            if terms != previous.get_lease_terms(&node.record.identity) {
+                observer.notify(node.id(), Notice::LeaseTerms(terms));
+            }
+        }
         Ok(settings.describe_edit(&previous))
     }
 

@@ -1,10 +1,11 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Head, IdentityKey, NodeId, Release};
+use ceview_model::{Head, IdentityKey, InstanceId, NodeId, Release};
 
 use crate::{
-    Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Session, SessionOutput, TokenHash,
+    Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Resync, Session, SessionOutput,
+    TokenHash,
 };
 
 /// A connection whose node has said hello and has no session yet.
@@ -23,7 +24,7 @@ pub enum Admission {
     Enroll(Enrollment),
     /// Send `message`, commit what [`AdmissionRequest::handle_resync`] makes of the answer, then
     /// ask again.
-    Resync { node_id: NodeId, incarnation: u32, message: ControllerMessage },
+    Resync { node_id: NodeId, resync: Box<Resync>, message: ControllerMessage },
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
     Reject(Rejection),
 }
@@ -36,12 +37,17 @@ impl AdmissionRequest {
     }
 
     pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
+        if !self.hello.release.is_valid() {
+            return Admission::Reject(Rejection::Protocol("invalid release version".into()));
+        }
         // A restore has replaced these controllers, so not even their revocations count (R21).
         if let Some(head) = self.hello.head.filter(|head| head.epoch > mesh.head().epoch) {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
         let keys = mesh.rotations.keys();
-        let Some(node_id) = self.proven_keys.iter().find_map(|key| keys.find_owner(key)) else {
+        let owner = self.proven_keys.iter().find_map(|key| keys.find_owner(key));
+        let succession = if owner.is_none() { self.verify_succession(mesh) } else { None };
+        let Some(node_id) = owner.or_else(|| keys.find_owner(&succession?.0)) else {
             return self.admit_unknown_key(mesh);
         };
         let node = &mesh.common.members[node_id];
@@ -53,16 +59,29 @@ impl AdmissionRequest {
         if let Some(head) = head.filter(|&head| !is_compatible(mesh, head)) {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
+        let instance = self.hello.instance;
+        // The first refusal goes through a resync, whose entry logs the event.
+        if mesh.is_duplicate(node, instance) && !node.instances.is_duplicate_event_due(mesh.now()) {
+            return Admission::Reject(Rejection::Duplicate);
+        }
+        let is_current = node.instances.accepts(instance);
         let replay_from =
             head.filter(|head| head.generation >= node.acked.max(node.snapshot_generation));
         let awaits_snapshot = node.acked < node.snapshot_generation;
         let has_all_keys =
             keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key));
-        if node.is_active() && has_all_keys && (replay_from.is_some() || awaits_snapshot) {
+        if node.is_active()
+            && is_current
+            && has_all_keys
+            && (replay_from.is_some() || awaits_snapshot)
+        {
             return self.accept(mesh, node, replay_from, replica);
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
             (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
+            // Release 0.1.0 has no `NewInstance`, and discards its lease for this reason too.
+            _ if !is_current && instance == InstanceId::UNKNOWN => (ResyncReason::OldDisk, None),
+            _ if !is_current => (ResyncReason::NewInstance, None),
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),
         };
@@ -71,14 +90,26 @@ impl AdmissionRequest {
             key_request,
             epoch: Some(mesh.head().epoch),
         };
-        Admission::Resync { node_id, incarnation: node.incarnation, message }
+        let resync =
+            Resync { incarnation: node.incarnation, instance, succession, ..Resync::default() };
+        Admission::Resync { node_id, resync: Box::new(resync), message }
     }
 
-    /// Turns the node's `Resync` message into a report. The caller has verified the offer's proof.
-    pub fn handle_resync(&mut self, incarnation: u32, offer: Option<&KeyOffer>) -> Report {
+    /// Completes `resync` with the node's answer. The caller has verified the offer's proof.
+    pub fn handle_resync(&mut self, mut resync: Box<Resync>, offer: Option<&KeyOffer>) -> Report {
         self.proven_keys.extend(offer.map(|offer| offer.identity.key));
-        let offer = offer.map(|offer| Box::new((offer.request, PublicKeys::from(offer))));
-        Report::Resync { incarnation, held_keys: self.proven_keys.clone(), offer }
+        resync.offer = offer.map(|offer| (offer.request, PublicKeys::from(offer)));
+        resync.held_keys = self.proven_keys.clone();
+        Report::Resync(resync)
+    }
+
+    /// Returns a key of the restored state from which the TLS client key descends, and the pair of
+    /// the TLS client key.
+    fn verify_succession(&self, mesh: &Mesh) -> Option<(IdentityKey, PublicKeys)> {
+        let (succession, identity) = (self.hello.succession.as_ref()?, self.proven_keys[0]);
+        let is_known = |key: &IdentityKey| mesh.find_restored_owner(key).is_some();
+        let predecessor = succession.chain.find_predecessor(identity, is_known)?;
+        Some((predecessor, PublicKeys { wireguard: succession.wireguard_key, identity }))
     }
 
     fn admit_unknown_key(&self, mesh: &Mesh) -> Admission {
@@ -102,13 +133,19 @@ impl AdmissionRequest {
         replica: ReplicaId,
     ) -> Admission {
         let mut output = SessionOutput::default();
+        let (instance, release) = (self.hello.instance, &self.hello.release);
+        if (instance, release) != (node.instances.current(), &node.release)
+            && !mesh.common.version.lacks_instances()
+        {
+            output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
+        }
         output.reports.push(Report::Online);
         output.messages.push(ControllerMessage::Welcome {
             node_id: node.id(),
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
             release: Release::CURRENT,
-            lease_terms: None,
+            lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
         });
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;
@@ -129,8 +166,14 @@ impl AdmissionRequest {
         if self.hello.cluster_version < mesh.cluster.version {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
-        let session =
-            Session::new(node, replica, self.proven_keys.clone(), mesh.head(), required_ack);
+        let session = Session::new(
+            node,
+            replica,
+            self.hello.release.capabilities,
+            self.proven_keys.clone(),
+            mesh.head(),
+            required_ack,
+        );
         Admission::Accept(session, output)
     }
 }

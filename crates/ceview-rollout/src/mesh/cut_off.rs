@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use ceview_model::{Generation, IdentityKey, Keys, NodeId, Operation};
+use ceview_model::{Keys, NodeId, Operation};
 
 use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::rotation::Readmission;
-use crate::{CutOffReason, EventKind, Gate, Mesh, NodeState, Observer, PublicKeys, Refusal};
+use crate::{CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Observer, Refusal, Resync};
 
 impl Mesh {
     pub(super) fn expire_leases(&mut self, observer: &mut dyn Observer) {
@@ -22,6 +22,9 @@ impl Mesh {
         name: &str,
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
+        if let Some(name) = name.strip_suffix(Node::EARLIER_INSTANCE_SUFFIX) {
+            return self.confirm_earlier_instances_down(name);
+        }
         if self.find_node(name).is_err()
             && let Some(removed) = self.find_removed_node(name)
         {
@@ -85,17 +88,27 @@ impl Mesh {
         &mut self,
         draft: &mut Draft,
         node_id: NodeId,
-        held_keys: &[IdentityKey],
-        offer: Option<&(Generation, PublicKeys)>,
+        resync: &Resync,
         owed_rotations: &mut Vec<NodeId>,
         observer: &mut dyn Observer,
     ) {
         let node = &self.common.members[node_id];
-        let is_held = |key| held_keys.contains(&key);
-        if !node.is_member() || !self.rotations.keys().iter_identity_keys(node_id).any(is_held) {
+        if !node.is_member() {
             return;
         }
-        if node.is_active() {
+        if self.is_duplicate(node, resync.instance) {
+            return self.log_duplicate(node_id);
+        }
+        let (is_active, held_keys, offer) =
+            (node.is_active(), &resync.held_keys, resync.offer.as_ref());
+        if let Some(succession) = resync.succession {
+            self.adopt_successor_keys(draft, node_id, succession);
+        }
+        let is_held = |key| held_keys.contains(&key);
+        if !self.rotations.keys().iter_identity_keys(node_id).any(is_held) {
+            return;
+        }
+        if is_active {
             self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
         } else {
             match self.rotations.draft_readmission(draft, node_id, held_keys, offer, &self.common) {
@@ -107,6 +120,7 @@ impl Mesh {
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
         }
         draft.add_to_hash(&node_id);
+        self.set_instance(node_id, resync.instance);
         self.common.start_incarnation(node_id, observer);
         let predicate =
             format!("resynced as incarnation {}", self.common.members[node_id].incarnation);
@@ -120,6 +134,10 @@ impl Mesh {
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
+        if !common.version.ignores_lost_history() {
+            common.members.start_recovery(generation, now);
+            self.rotations.discard_offers();
+        }
         common.publish(Draft::default(), observer);
     }
 }

@@ -2,8 +2,10 @@
 
 use ceview_model::ChangeId;
 
+use crate::node_map::iter_ids;
 use crate::{
-    ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress, StepProgress,
+    ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress, ResponseKind,
+    StepProgress,
 };
 
 impl Mesh {
@@ -40,6 +42,17 @@ impl Mesh {
             }
             ChangeKind::Revocation => progress.steps = enforce_step(),
         }
+        let unsynced = self.common.members.recovery().awaited();
+        if !unsynced.is_empty() && change.state != ChangeState::Queued {
+            progress.hold.get_or_insert(Hold::LostHistory { node_count: unsynced.len() });
+            let nodes = iter_ids(unsynced).filter_map(|node_id| self.get_node(node_id));
+            progress.pending_responses.extend(nodes.map(|node| PendingResponse {
+                node_id: node.id(),
+                kind: ResponseKind::Ack,
+                since: self.now(),
+                late_since: None,
+            }));
+        }
         if change.is_cut_off_held && !change.is_cut_off_approved {
             progress.hold = Some(Hold::CutOffApproval);
         }
@@ -52,6 +65,9 @@ impl Mesh {
     /// end of its lease for the kinds of change that count leases.
     pub fn get_response_deadline(&self, id: ChangeId, response: &PendingResponse) -> ClusterTime {
         let (node, change) = (&self.common.members[response.node_id], self.changes.get(id));
+        if let Some(lease_end) = self.find_earlier_instance_hold(id, node) {
+            return lease_end;
+        }
         let counts_leases = matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation);
         if counts_leases && node.replica.is_none() {
             return node.lease.expires_at;
@@ -62,7 +78,7 @@ impl Mesh {
 
     /// Lists what the open change `id` needs from nodes. A node can appear more than once.
     pub(super) fn list_pending_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
-        match self.changes.get(id).kind {
+        let mut responses = match self.changes.get(id).kind {
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
                 id,
                 &self.common,
@@ -71,6 +87,15 @@ impl Mesh {
             ChangeKind::Renumber => self.get_open_renumber().list_pending_responses(&self.common),
             ChangeKind::KeyRotation => self.rotations.list_pending_responses(id, &self.common),
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
+        };
+        // Cutting off the current instance would not stop an earlier one.
+        for response in &mut responses {
+            let node = &self.common.members[response.node_id];
+            response.late_since.take_if(|_| {
+                node.get_earlier_lease_end(self.now()).is_some()
+                    && self.find_earlier_instance_hold(id, node).is_some()
+            });
         }
+        responses
     }
 }

@@ -145,7 +145,7 @@ impl Mesh {
         if is_enforced {
             self.mark_enforced(id);
         }
-        if is_finished {
+        if is_finished && self.common.members.recovery().is_finished() {
             self.renumber = None;
             self.mark_ended(id);
         }

@@ -23,7 +23,7 @@ impl Mesh {
                     self.common.members.set_presence(node_id, None, now, observer);
                 }
                 // Resyncs have their own pass, since they change who receives a generation.
-                Report::Offline | Report::Resync { .. } => {}
+                Report::Offline | Report::Resync(_) => {}
                 _ if !node.is_active() => {}
                 // These overwrite, so a replica that the node has left must not deliver them late.
                 Report::Status(_) | Report::SetEndpoints(_)
@@ -32,6 +32,9 @@ impl Mesh {
                     self.address_reports.record_connection(node_id);
                     let version = self.common.version;
                     self.common.members.connect(node_id, replica, now, version, observer)
+                }
+                Report::Identify { instance, release } => {
+                    self.common.members.identify(node_id, *instance, release, now, observer)
                 }
                 &Report::Ack { epoch, generation } => {
                     let head = self.head();
@@ -97,21 +100,14 @@ impl Mesh {
         }
         self.common.publish_unless_empty(peerings.draft, observer);
         for (node_id, report) in reports {
-            if let Report::Resync { incarnation, held_keys, offer } = report
+            if let Report::Resync(resync) = report
                 && self
                     .common
                     .members
                     .get(*node_id)
-                    .is_some_and(|node| node.incarnation == *incarnation)
+                    .is_some_and(|node| node.incarnation == resync.incarnation)
             {
-                self.resync_node(
-                    &mut resyncs,
-                    *node_id,
-                    held_keys,
-                    offer.as_deref(),
-                    &mut owed_rotations,
-                    observer,
-                );
+                self.resync_node(&mut resyncs, *node_id, resync, &mut owed_rotations, observer);
             }
         }
         self.common.publish_unless_empty(resyncs, observer);

@@ -91,7 +91,9 @@ impl Mesh {
             {
                 self.mark_enforced(id);
             }
-            if self.revocations.remove_if_finished(id, &self.common) {
+            if self.common.members.recovery().is_finished()
+                && self.revocations.remove_if_finished(id, &self.common)
+            {
                 self.mark_ended(id);
             }
         }

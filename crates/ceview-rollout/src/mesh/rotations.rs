@@ -126,7 +126,8 @@ impl Mesh {
             if self.rotations.is_enforced(id, &self.enforcements, &self.common) {
                 self.mark_enforced(id);
             }
-            if self.rotations.remove_if_finished(id) {
+            if self.common.members.recovery().is_finished() && self.rotations.remove_if_finished(id)
+            {
                 self.mark_ended(id);
             }
         }

@@ -8,7 +8,6 @@ use ceview_model::{ChangeId, Identity, NodeId};
 use super::upgrade::to_edit;
 use crate::events::format_quantity;
 use crate::policy_store::QueuedRuleChange;
-use crate::rule_change::RuleChange;
 use crate::{
     ChangeKind, Gate, Mesh, Observer, OpenFlow, PolicyBasis, PolicyRequest, PolicyVersion, Refusal,
     Request,
@@ -123,7 +122,11 @@ impl Mesh {
     }
 
     fn may_start_rule_change(&self) -> bool {
-        let are_flows_closed = || self.rule_changes.iter().all(RuleChange::are_flows_closed);
+        let are_flows_closed = || {
+            self.rule_changes.iter().all(|change| {
+                change.are_flows_closed() && self.common.members.recovery().is_finished()
+            })
+        };
         !self.policies.queue().is_empty()
             && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
     }
@@ -139,7 +142,8 @@ impl Mesh {
     /// Forgets closed flows, and advances the state of each running change.
     fn settle_rule_changes(&mut self) {
         self.rule_changes.forget_closed_flows(&self.common);
-        let (now, mut is_oldest, mut is_enforced) = (self.now(), true, true);
+        let (now, mut is_enforced) = (self.now(), true);
+        let mut may_complete = self.common.members.recovery().is_finished();
         let changes =
             self.rule_changes.iter().map(|it| (it.id, it.started_at, it.are_flows_closed()));
         for (id, started_at, are_flows_closed) in changes.collect::<Vec<_>>() {
@@ -157,9 +161,9 @@ impl Mesh {
             // R8 needs no ack from a node that has just gone silent, and so still counts as live.
             // A silent replica is different: its nodes are up, and about to move to another.
             let is_overdue = now >= started_at + self.settings().step_timeout;
-            is_oldest &= are_flows_closed
+            may_complete &= are_flows_closed
                 && (is_enforced || is_overdue && self.common.members.are_replicas_reporting(now));
-            if is_oldest {
+            if may_complete {
                 self.rule_changes.remove_oldest();
                 self.mark_ended(id);
             }

@@ -35,7 +35,8 @@ use crate::rotation::{
 use crate::rule_change::RuleChanges;
 use crate::tokens::{TokenCleanup, Tokens};
 use crate::{
-    ClusterTime, DecodeError, FormatVersion, Lease, Mesh, Node, PublicKeys, ReplicaId, Settings,
+    ClusterTime, DecodeError, FormatVersion, Lease, Mesh, Node, Notice, Observer, PublicKeys,
+    ReplicaId, Settings,
 };
 
 /// Each predicate names one way in which version 2 behaves differently.
@@ -77,6 +78,16 @@ impl FormatVersion {
         self == Self::V2
     }
 
+    /// Changes complete while nodes may still run a history that a restore lost.
+    pub(crate) fn ignores_lost_history(self) -> bool {
+        self == Self::V2
+    }
+
+    /// The state has neither the release nor the instance of a node.
+    pub(crate) fn lacks_instances(self) -> bool {
+        self == Self::V2
+    }
+
     /// A connected node whose lease has expired counts as reachable until it is cut off.
     pub(crate) fn keeps_expired_lease_reachable(self) -> bool {
         self == Self::V2
@@ -97,7 +108,7 @@ impl Mesh {
     }
 
     /// Returns whether the state had an earlier version.
-    pub(super) fn upgrade_to_version_3(&mut self) -> bool {
+    pub(super) fn upgrade_to_version_3(&mut self, observer: &mut dyn Observer) -> bool {
         if self.common.version >= FormatVersion::V3 {
             return false;
         }
@@ -111,6 +122,9 @@ impl Mesh {
         }
         for change in self.changes.iter_open() {
             self.deadlines.restart(change.id, self.common.settings.offline_deadline);
+        }
+        for node in self.common.members.iter() {
+            observer.notify(node.id(), Notice::StateUpgraded);
         }
         true
     }

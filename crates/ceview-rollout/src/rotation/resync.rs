@@ -139,6 +139,40 @@ impl Rotations {
         self.draft_record_keys(draft, node_id, common);
     }
 
+    /// Replaces all keys of `node_id` with `keys`, unless another node has those. A rotation that
+    /// the node is in starts again for it, because the age of `keys` is unknown.
+    pub fn adopt_keys(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        keys: PublicKeys,
+        common: &Common,
+    ) {
+        if !self.keys.are_unused(&keys) {
+            return;
+        }
+        let NodeKeys { phase, created_at, .. } = self.get_node_keys(node_id);
+        let request = common.generations.get_next_generation();
+        let phase = match (phase, phase.get_rotation()) {
+            (&KeyPhase::Missed(missed), _) => {
+                KeyPhase::Missed(MissedRotation { new_keys: None, old_keys: None, ..missed })
+            }
+            (_, Some(rotation)) => KeyPhase::Generating { rotation, request },
+            (_, None) => KeyPhase::Stable,
+        };
+        self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(keys, *created_at) });
+        self.draft_record_keys(draft, node_id, common);
+    }
+
+    /// Asks again for the keys that no view names yet. A node erases those in a new epoch (R21).
+    pub fn discard_offers(&mut self) {
+        for node_id in Vec::from_iter(self.open.values().flat_map(|it| iter_ids(&it.offered))) {
+            if let &KeyPhase::Offered { rotation, request, .. } = self.keys.get_phase(node_id) {
+                self.set_phase(node_id, KeyPhase::Generating { rotation, request });
+            }
+        }
+    }
+
     pub(super) fn mark_missed(
         &mut self,
         node_id: NodeId,

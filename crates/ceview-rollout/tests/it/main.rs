@@ -5,6 +5,7 @@ mod deadlines;
 mod enforcement;
 mod enrollment;
 mod fleet;
+mod instances;
 mod peering;
 mod policy_store;
 mod renumber;

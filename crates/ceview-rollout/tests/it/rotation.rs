@@ -55,11 +55,19 @@ fn a_deadline_cuts_off_the_straggler_which_resyncs_only_with_fresh_keys() {
     let request = fleet.mesh.build_view(fleet.get_id("scanner-1")).key_request.unwrap();
     fleet.report(
         "scanner-1",
-        Report::Resync { incarnation: 1, held_keys: held_keys.clone(), offer: None },
+        Report::Resync(Box::new(Resync {
+            incarnation: 1,
+            held_keys: held_keys.clone(),
+            offer: None,
+            ..Resync::default()
+        })),
     );
     assert!(fleet.get_record("scanner-1").is_cut_off);
-    let offer = Some(Box::new((request, make_keys(u128::MAX))));
-    fleet.report("scanner-1", Report::Resync { incarnation: 1, held_keys, offer });
+    let offer = Some((request, make_keys(u128::MAX)));
+    fleet.report(
+        "scanner-1",
+        Report::Resync(Box::new(Resync { incarnation: 1, held_keys, offer, ..Resync::default() })),
+    );
     fleet.load_snapshot("scanner-1");
     assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Live);
     assert_eq!(fleet.get_record("scanner-1").keys, Keys::Single(make_keys(u128::MAX).wireguard));
@@ -149,8 +157,11 @@ fn a_second_rotation_replaces_the_keys_of_the_first_and_its_deadline_applies() {
 fn resync_with_offer(fleet: &mut Fleet, name: &str, keys: Keys) {
     let held_keys = keys.iter().map(|key| ceview_model::IdentityKey(key.0)).collect();
     let request = fleet.mesh.build_view(fleet.get_id(name)).key_request.unwrap();
-    let offer = Some(Box::new((request, make_keys(u128::MAX))));
-    fleet.report(name, Report::Resync { incarnation: 1, held_keys, offer });
+    let offer = Some((request, make_keys(u128::MAX)));
+    fleet.report(
+        name,
+        Report::Resync(Box::new(Resync { incarnation: 1, held_keys, offer, ..Resync::default() })),
+    );
     fleet.load_snapshot(name);
     fleet.run_for(Duration::from_secs(1));
 }

@@ -33,11 +33,12 @@ fn list_reports() -> Vec<Report> {
         Report::RequestPeering(PeerTarget::Name("server-1".into())),
         Report::Idle(vec![NodeId(5)]),
         Report::SetEndpoints(endpoints.into()),
-        Report::Resync {
+        Report::Resync(Box::new(Resync {
             incarnation: 6,
             held_keys: vec![keys.identity],
-            offer: Some((generation, keys).into()),
-        },
+            offer: Some((generation, keys)),
+            ..Resync::default()
+        })),
         Report::OldAddressUses(vec![OldAddressUse { peer: NodeId(8), protocol: 6, port: 443 }]),
     ]
 }
@@ -92,7 +93,7 @@ fn list_actions() -> Vec<Action> {
         create_token(TokenScope::Operator { name: "ada".into(), is_read_only: true }),
         Action::ImportInventory(vec![Reservation { identity, address: Some(address) }]),
         Action::RevokeToken("0123456789ab".into()),
-        Action::SetSettings(Settings::default()),
+        Action::SetSettings(Settings { is_overlapping: false, ..Settings::default() }),
         Action::ReplaceSettings { expected: Box::default(), settings: Box::default() },
         Action::Refuse(Refusal::conflict("message").with_help("help")),
         Action::Audit("request to download a backup".into()),

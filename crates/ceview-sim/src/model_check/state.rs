@@ -205,7 +205,7 @@ impl State {
                 Admission::Enroll(enrollment) => {
                     drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
                 }
-                Admission::Resync { node_id, incarnation, message } => {
+                Admission::Resync { node_id, resync, message } => {
                     agent.receive(message)?;
                     agent.persist(now_ms)?;
                     let Some(NodeMessage::Resync(offer)) =
@@ -215,7 +215,7 @@ impl State {
                     };
                     self.commit_reports(vec![(
                         node_id,
-                        request.handle_resync(incarnation, offer.as_deref()),
+                        request.handle_resync(resync, offer.as_deref()),
                     )])?;
                 }
             }

@@ -16,6 +16,7 @@ use crate::operator::submit::{
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
 
+const EARLIER_SUFFIX: &str = ceview_rollout::Node::EARLIER_INSTANCE_SUFFIX;
 const SHOWN_PEER_COUNT: usize = 10;
 /// Longer than the heartbeat timeout of a node that is not metered.
 const OFFLINE_WAIT: Duration = Duration::from_secs(15);
@@ -133,7 +134,8 @@ fn confirm_down(
     let operation = Operation::ConfirmDown(name.into());
     let mut has_announced_wait = false;
     loop {
-        let confirmation = format!("{name} is cut off, and no change waits for it");
+        let state = if name.ends_with(EARLIER_SUFFIX) { "has no lease" } else { "is cut off" };
+        let confirmation = format!("{name} {state}, and no change waits for it");
         let result = submit_action(options, &operation, preview, confirmation);
         let is_live = matches!(
             result.as_ref().map_err(anyhow::Error::downcast_ref),
@@ -161,11 +163,12 @@ fn render_list(nodes: &[Node]) -> String {
             format_list(&node.addresses),
             node.generation.to_string(),
             node.lag.to_string(),
+            format_list(&node.agent_version),
             format_list(node.tags.iter().chain(&node.user)),
         ]
     };
     format_table(
-        ["NAME", "STATE", "ADDRESSES", "GENERATION", "LAG", "TAGS"],
+        ["NAME", "STATE", "ADDRESSES", "GENERATION", "LAG", "VERSION", "TAGS"],
         nodes.iter().map(to_row),
     )
 }
@@ -191,6 +194,13 @@ fn render_detail(detail: &NodeDetail) -> String {
             "awaited by",
             (!detail.awaited_by.is_empty())
                 .then(|| format!("change {}", format_list(&detail.awaited_by))),
+        ),
+        ("agent version", node.agent_version.clone()),
+        (
+            "duplicate",
+            detail.earlier_lease_expires_unix_ms.map(|it| {
+                format!("{}{EARLIER_SUFFIX}, whose lease ends {}", node.name, format_time(it))
+            }),
         ),
         ("lease ends", detail.lease_expires_unix_ms.map(format_time)),
         (

@@ -1,0 +1,170 @@
+//! The processes that may forward under a view that no acknowledgement describes: the earlier
+//! instances of a node (R28), and the nodes that may run a history that a restore lost (R21).
+
+use std::time::Duration;
+
+use ceview_model::{Generation, InstanceId, NodeId, Release};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::{Members, Node};
+use crate::invariant::ensure;
+use crate::node_map::iter_ids;
+use crate::{ClusterTime, Gate, InvariantError, Notice, Observer};
+
+/// Further ones are merged into the newest.
+const MAX_EARLIER_INSTANCE_COUNT: usize = 4;
+/// A duplicate that keeps connecting causes one event in this time.
+const DUPLICATE_EVENT_INTERVAL: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Instances {
+    /// The instance that the node's lease and acknowledgements belong to.
+    current: InstanceId,
+    /// The instances that another one replaced while they were leased, oldest first.
+    earlier: Vec<EarlierInstance>,
+    next_duplicate_event_at: ClusterTime,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct EarlierInstance {
+    acked: Generation,
+    lease_expires_at: ClusterTime,
+}
+
+impl Instances {
+    pub fn current(&self) -> InstanceId {
+        self.current
+    }
+
+    /// Returns whether `instance` can connect without replacing another.
+    pub fn accepts(&self, instance: InstanceId) -> bool {
+        self.current == instance || self.current == InstanceId::UNKNOWN
+    }
+
+    pub fn is_duplicate_event_due(&self, now: ClusterTime) -> bool {
+        now >= self.next_duplicate_event_at
+    }
+
+    /// Returns until when an earlier instance may forward under a generation before `generation`.
+    pub fn get_earlier_lease_end(
+        &self,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> Option<ClusterTime> {
+        let lagging = self.earlier.iter().filter(|earlier| earlier.acked < generation);
+        lagging.map(|earlier| earlier.lease_expires_at).max().filter(|&end| now < end)
+    }
+}
+
+/// What is left of the last restore.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// The first generation of the current epoch.
+    first_generation: Generation,
+    /// The nodes that may forward under an earlier generation, and so under a lost one.
+    awaited: RoaringBitmap,
+}
+
+impl Recovery {
+    pub fn first_generation(&self) -> Generation {
+        self.first_generation
+    }
+
+    pub fn awaited(&self) -> &RoaringBitmap {
+        &self.awaited
+    }
+
+    /// Returns whether changes may complete. The rules, peerings, keys and addresses of the lost
+    /// history are unknown, so no other gate can account for them.
+    pub fn is_finished(&self) -> bool {
+        Gate::LostHistory.is_open(self.awaited.is_empty())
+    }
+}
+
+impl Members {
+    pub fn recovery(&self) -> &Recovery {
+        &self.recovery
+    }
+
+    /// Records what an admitted node said about itself.
+    pub fn identify(
+        &mut self,
+        node_id: NodeId,
+        instance: InstanceId,
+        release: &Release,
+        now: ClusterTime,
+        observer: &mut dyn Observer,
+    ) {
+        let node = &mut self.nodes[node_id];
+        if node.instances.accepts(instance) {
+            (node.instances.current, node.release) = (instance, release.clone());
+        } else {
+            // Two instances were admitted while none was known. The second one's acknowledgements
+            // may be on their way, and must not count for the first.
+            freeze_current_instance(node, now);
+            observer.notify(node_id, Notice::Readmit);
+        }
+    }
+
+    /// Makes `instance` the current one. The caller starts a new incarnation, so that `instance`
+    /// forwards only once it is ahead of every acknowledgement of its predecessor.
+    pub fn replace_instance(&mut self, node_id: NodeId, instance: InstanceId, now: ClusterTime) {
+        let node = &mut self.nodes[node_id];
+        freeze_current_instance(node, now);
+        node.instances.current = instance;
+    }
+
+    pub fn record_duplicate_event(&mut self, node_id: NodeId, now: ClusterTime) {
+        self.nodes[node_id].instances.next_duplicate_event_at = now + DUPLICATE_EVENT_INTERVAL;
+    }
+
+    /// Records that every earlier instance of `node_id` is known to have stopped.
+    pub fn end_earlier_instances(&mut self, node_id: NodeId) {
+        self.nodes[node_id].instances.earlier.clear();
+    }
+
+    /// Awaits every node that may forward without having acknowledged `first_generation`.
+    pub fn start_recovery(&mut self, first_generation: Generation, now: ClusterTime) {
+        self.recovery.first_generation = first_generation;
+        for node_id in self.list_ids(Node::is_member) {
+            self.recovery.awaited.insert(node_id.0);
+            // The lost history may have made an earlier instance the current one again.
+            let Node { instances, lease, .. } = &mut self.nodes[node_id];
+            instances.earlier.retain(|earlier| now < earlier.lease_expires_at);
+            instances.earlier.iter_mut().for_each(|it| it.lease_expires_at = lease.expires_at);
+        }
+        self.advance_recovery(now);
+    }
+
+    /// Stops awaiting the nodes that have resynced, or whose leases have ended.
+    pub fn advance_recovery(&mut self, now: ClusterTime) {
+        let Recovery { first_generation, awaited } = &self.recovery;
+        let awaited =
+            iter_ids(awaited).filter(|&id| self.may_enforce_older(id, *first_generation, now));
+        self.recovery.awaited = awaited.map(|node_id| node_id.0).collect();
+    }
+
+    pub(super) fn check_recovery(&self, now: ClusterTime) -> Result<(), InvariantError> {
+        for node_id in self.list_ids(Node::is_member) {
+            ensure!(
+                self.recovery.awaited.contains(node_id.0)
+                    || !self.may_enforce_older(node_id, self.recovery.first_generation, now),
+                "node_id={node_id} may run a lost history, and is not awaited"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Makes gates count the current instance as it is now, until its lease ends.
+fn freeze_current_instance(node: &mut Node, now: ClusterTime) {
+    if Gate::EarlierInstance.is_open(!node.is_leased(now)) {
+        return;
+    }
+    let earlier = &mut node.instances.earlier;
+    earlier.retain(|earlier| now < earlier.lease_expires_at);
+    let is_full = earlier.len() == MAX_EARLIER_INSTANCE_COUNT;
+    let acked = earlier.pop_if(|_| is_full).map_or(node.acked, |newest| newest.acked);
+    earlier.push(EarlierInstance { acked, lease_expires_at: node.lease.expires_at });
+}

@@ -1,0 +1,89 @@
+//! Lets another instance take a node over (R28), and a node rejoin after a restore (R21).
+
+use ceview_model::{ChangeId, Generation, IdentityKey, InstanceId, NodeId};
+
+use crate::generations::Draft;
+use crate::{ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
+
+impl Mesh {
+    /// Returns the release that `node` last connected with, if the state can tell.
+    pub fn get_agent_version<'a>(&self, node: &'a Node) -> Option<&'a str> {
+        let is_known = node.acked > Generation(0) && !self.common.version.lacks_instances();
+        is_known.then_some(&node.release.version)
+    }
+
+    /// Returns whether `instance` has to be refused, because another one of `node` is connected.
+    pub(super) fn is_duplicate(&self, node: &Node, instance: InstanceId) -> bool {
+        !Gate::FirstInstance
+            .is_open(node.instances.accepts(instance) || !node.is_reachable(self.now()))
+    }
+
+    pub(super) fn log_duplicate(&mut self, node_id: NodeId) {
+        if self.common.members[node_id].instances.is_duplicate_event_due(self.now()) {
+            self.common.members.record_duplicate_event(node_id, self.now());
+            let predicate = "has a duplicate, which was refused: a second agent runs a copy of its data directory";
+            self.log_node_event(EventKind::NodeDuplicate, node_id, predicate);
+        }
+    }
+
+    /// Makes `instance` the current one of `node_id`, which is resyncing.
+    pub(super) fn set_instance(&mut self, node_id: NodeId, instance: InstanceId) {
+        let (node, now) = (&self.common.members[node_id], self.now());
+        if node.instances.accepts(instance) {
+            return;
+        }
+        if node.is_leased(now) {
+            let predicate = format!(
+                "may have a duplicate: it moved to another data directory or machine without a \
+                 clean shutdown; changes wait for the earlier one until its lease ends, or until \
+                 `ceview node confirm-down {}`",
+                node.get_earlier_instance_name()
+            );
+            self.log_node_event(EventKind::NodeDuplicate, node_id, &predicate);
+        }
+        self.common.members.replace_instance(node_id, instance, now);
+    }
+
+    /// Returns the node that may replace `key` by a successor: one that has acknowledged nothing
+    /// since a restore.
+    pub(super) fn find_restored_owner(&self, key: &IdentityKey) -> Option<NodeId> {
+        let members = &self.common.members;
+        let owner = self.rotations.keys().find_owner(key);
+        owner.filter(|&owner| members[owner].acked < members.recovery().first_generation())
+    }
+
+    /// Gives `node_id` the `keys` that succeeded `predecessor` in a history that a restore lost.
+    pub(super) fn adopt_successor_keys(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        (predecessor, keys): (IdentityKey, PublicKeys),
+    ) {
+        if self.find_restored_owner(&predecessor) == Some(node_id) {
+            self.rotations.adopt_keys(draft, node_id, keys, &self.common);
+        }
+    }
+
+    /// `name` is the unique name of the node.
+    pub(super) fn confirm_earlier_instances_down(&mut self, name: &str) -> Result<(), Refusal> {
+        let node_id = self.find_node(name).map(Node::id);
+        let node_id = node_id.or_else(|refusal| self.find_removed_node(name).ok_or(refusal))?;
+        if self.common.members[node_id].get_earlier_lease_end(self.now()).is_none() {
+            return Err(Refusal::not_found(format!("{name} has no earlier instance with a lease")));
+        }
+        self.common.members.end_earlier_instances(node_id);
+        Ok(())
+    }
+
+    /// If change `id` waits for `node` only because of an earlier instance, returns until when.
+    pub fn find_earlier_instance_hold(&self, id: ChangeId, node: &Node) -> Option<ClusterTime> {
+        let change = self.get_change(id).ok()?;
+        let recovery = self.common.members.recovery().first_generation();
+        let generation = match change.kind {
+            ChangeKind::Policy | ChangeKind::Revocation => change.generation?.max(recovery),
+            ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
+        };
+        let is_current_awaited = node.acked < generation && node.is_leased(self.now());
+        node.instances.get_earlier_lease_end(generation, self.now()).filter(|_| !is_current_awaited)
+    }
+}

@@ -1,0 +1,252 @@
+//! Copies of a node's disk (R28), and restores (R21).
+
+use std::time::Duration;
+
+use ceview_model::control::{Hello, KeySuccession, LeaseTerms, Rejection};
+use ceview_model::*;
+use ceview_rollout::*;
+
+use crate::fleet::{Fleet, REPLICA};
+
+const LEASE: Duration = Duration::from_secs(30);
+const SETTLE_TIME: Duration = Duration::from_secs(5);
+const KEEP_HTTPS: [(&str, &str, &str); 1] = [("tag:scanner", "tag:server", "tcp:443")];
+
+/// Returns the server's keys after `rotation_count` rotations.
+fn get_server_keys(rotation_count: u8) -> PublicKeys {
+    let seed = [rotation_count + 100; 32];
+    PublicKeys { wireguard: WireguardKey(seed), identity: IdentityKey::from_seed(&seed) }
+}
+
+/// Returns a scanner that is peered with instance 1 of a server.
+fn build_site() -> Fleet {
+    let mut fleet = Fleet::new(&[]);
+    fleet.edit_settings(|settings| {
+        (settings.offline_deadline, settings.drain) = (LEASE, Duration::ZERO);
+        settings.grace = Duration::from_secs(1);
+    });
+    fleet.enroll("scanner").unwrap();
+    let tags = vec!["tag:server".into()];
+    let token_hash =
+        fleet.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+    let enrollment = Enrollment { token_hash, name: "server".into(), keys: get_server_keys(0) };
+    fleet.apply(Command::Enroll(vec![enrollment]));
+    connect_server(&mut fleet, 1, 0).unwrap();
+    fleet.apply_grants(&[("tag:scanner", "tag:server", "*")]);
+    fleet.request_peering("scanner", "server");
+    fleet
+}
+
+/// Admits `instance` of the server, whose disk has its view and `rotation_count` rotations.
+fn connect_server(fleet: &mut Fleet, instance: u64, rotation_count: u8) -> Result<(), Rejection> {
+    let keys = get_server_keys(rotation_count);
+    let chain = (0..rotation_count).fold(KeyChain::default(), |chain, index| {
+        chain.sign_successor(&[index + 100; 32], get_server_keys(index + 1).identity)
+    });
+    let hello = Hello {
+        head: fleet.views.get(&fleet.get_id("server")).map(|view| view.head),
+        release: Release::CURRENT,
+        instance: InstanceId(instance),
+        succession: Some(KeySuccession { wireguard_key: keys.wireguard, chain }),
+        ..Hello::default()
+    };
+    let mut request = AdmissionRequest::new(hello, keys.identity);
+    if let Admission::Resync { resync, .. } = request.admit(&fleet.mesh, REPLICA) {
+        fleet.freeze("server");
+        fleet.report("server", request.handle_resync(resync, None));
+    }
+    let admission = request.admit(&fleet.mesh, REPLICA);
+    match admission {
+        Admission::Accept(_, output) => {
+            output.reports.into_iter().for_each(|report| fleet.report("server", report));
+            fleet.load_snapshot("server");
+            Ok(())
+        }
+        Admission::Reject(rejection) => Err(rejection),
+        _ => panic!("{admission:?}"),
+    }
+}
+
+fn count_duplicate_events(fleet: &Fleet) -> usize {
+    fleet.mesh.iter_events_after(0).filter(|it| it.kind == EventKind::NodeDuplicate).count()
+}
+
+fn is_complete_after(fleet: &mut Fleet, id: ChangeId, duration: Duration) -> bool {
+    fleet.run_for(duration);
+    fleet.get_state(id) == ChangeState::Complete
+}
+
+fn confirm_down(fleet: &mut Fleet, name: &str) {
+    fleet.operate(Action::ConfirmDown(name.into())).unwrap();
+}
+
+/// Lets a lease pass, during which the nodes that are online renew theirs.
+fn outlast_leases(fleet: &mut Fleet) {
+    for _ in 0..2 {
+        for name in ["scanner", "server"] {
+            if fleet.get_node_state(name) == NodeState::Live {
+                fleet.bring_online(name);
+            }
+        }
+        fleet.run_for(LEASE / 2);
+    }
+}
+
+/// Starts an epoch that only the scanner follows.
+fn restore(fleet: &mut Fleet) {
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.load_snapshot("scanner");
+}
+
+#[test]
+fn second_connected_instance_is_refused_with_one_event() {
+    let mut fleet = build_site();
+    for instance in [2, 2, 3] {
+        assert_eq!(connect_server(&mut fleet, instance, 0), Err(Rejection::Duplicate));
+    }
+    let server = fleet.mesh.find_node("server").unwrap();
+    assert_eq!((server.incarnation, server.replica), (1, Some(REPLICA)));
+    assert_eq!(fleet.mesh.get_agent_version(server), Some(env!("CARGO_PKG_VERSION")));
+    assert_eq!(count_duplicate_events(&fleet), 1);
+}
+
+#[test]
+fn restart_and_move_after_a_clean_shutdown_leave_no_earlier_instance() {
+    let mut fleet = build_site();
+    connect_server(&mut fleet, 1, 0).unwrap();
+    let epoch = fleet.mesh.find_node("server").unwrap().lease.epoch;
+    fleet.report("server", Report::ReleaseLease { epoch });
+    connect_server(&mut fleet, 2, 0).unwrap();
+    let id = fleet.submit(Action::Revoke("scanner".into()));
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert_eq!(count_duplicate_events(&fleet), 0);
+}
+
+#[test]
+fn removal_waits_for_an_earlier_instance_until_it_is_known_to_have_stopped() {
+    let removals: [fn(&mut Fleet) -> ChangeId; 2] = [
+        |fleet| {
+            let request = fleet.make_policy_request(&KEEP_HTTPS);
+            let deadline = Some(Duration::from_secs(1));
+            fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }))
+        },
+        |fleet| fleet.submit(Action::Revoke("scanner".into())),
+    ];
+    let remedies: [fn(&mut Fleet); 2] =
+        [|fleet| confirm_down(fleet, "server~earlier"), outlast_leases];
+    for (remove_access, remedy) in
+        removals.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = build_site();
+        fleet.take_offline("scanner");
+        // More than are recorded one by one.
+        for instance in 2..10 {
+            fleet.take_offline("server");
+            connect_server(&mut fleet, instance, 0).unwrap();
+        }
+        let id = remove_access(&mut fleet);
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+        let server = fleet.mesh.find_node("server").unwrap();
+        assert!(fleet.mesh.find_earlier_instance_hold(id, server).is_some());
+        assert!(fleet.list_awaited(id).contains(&"server"));
+
+        remedy(&mut fleet);
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+        assert_eq!(fleet.get_node_state("server"), NodeState::Live);
+    }
+}
+
+#[test]
+fn no_change_completes_until_every_node_has_left_the_lost_history() {
+    let changes: [fn(&mut Fleet) -> ChangeId; 4] = [
+        |fleet| fleet.apply_grants(&KEEP_HTTPS),
+        |fleet| {
+            fleet.enroll("printer").unwrap();
+            fleet.submit(Action::Revoke("printer".into()))
+        },
+        |fleet| {
+            fleet.enroll("printer").unwrap();
+            let selection = NodeSelection::Node("printer".into());
+            fleet.submit(Action::RotateKeys { selection, deadline: None })
+        },
+        |fleet| {
+            fleet.enroll("printer").unwrap();
+            fleet.submit(Action::Renumber(RenumberRequest {
+                range: fleet.mesh.get_range().unwrap(),
+                explicit_addresses: [("printer".into(), [10, 10, 9, 9].into())].into(),
+                is_retire_manual: false,
+                is_staged: false,
+                deadline: None,
+            }))
+        },
+    ];
+    let remedies: [fn(&mut Fleet); 4] = [
+        |fleet| connect_server(fleet, 1, 0).unwrap(),
+        |fleet| confirm_down(fleet, "server"),
+        outlast_leases,
+        |fleet| {
+            connect_server(fleet, 2, 0).unwrap();
+            fleet.run_for(SETTLE_TIME);
+            assert_eq!(fleet.mesh.iter_open_changes().count(), 1, "instance 1 has not resynced");
+            confirm_down(fleet, "server~earlier");
+        },
+    ];
+    for (submit_change, remedy) in changes.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = build_site();
+        restore(&mut fleet);
+        let id = submit_change(&mut fleet);
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+        assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::LostHistory { node_count: 1 }));
+        assert_eq!(fleet.list_awaited(id), ["server"]);
+
+        remedy(&mut fleet);
+        assert!(
+            is_complete_after(&mut fleet, id, SETTLE_TIME),
+            "{:?}",
+            fleet.mesh.get_progress(id)
+        );
+    }
+}
+
+#[test]
+fn successor_of_a_key_is_accepted_only_until_the_node_has_followed_a_restore() {
+    let mut fleet = build_site();
+    assert_eq!(connect_server(&mut fleet, 1, 3), Err(Rejection::UnknownKey));
+    restore(&mut fleet);
+    connect_server(&mut fleet, 1, 3).unwrap();
+    let peer = &fleet.get_view("scanner").peers[&fleet.get_id("server")];
+    assert_eq!(peer.record.keys, Keys::Single(get_server_keys(3).wireguard));
+    for rotation_count in [0, 2, 4] {
+        assert_eq!(connect_server(&mut fleet, 1, rotation_count), Err(Rejection::UnknownKey));
+    }
+}
+
+#[test]
+fn successor_of_a_revoked_key_is_revoked() {
+    let mut fleet = build_site();
+    restore(&mut fleet);
+    fleet.submit(Action::Revoke("server".into()));
+    assert_eq!(connect_server(&mut fleet, 1, 1), Err(Rejection::Revoked));
+}
+
+#[test]
+fn nodes_are_told_when_a_setting_or_a_tag_changes_their_lease_terms() {
+    let mut fleet = build_site();
+    let mut settings = fleet.mesh.settings().clone();
+    settings.offline_start_tags = ["tag:server".into()].into();
+    let retag = Identity { name: "scanner".into(), tags: vec!["tag:server".into()], user: None };
+    let retag = PolicyRequest { retags: vec![retag], ..PolicyRequest::default() };
+    let test_cases =
+        [(Action::SetSettings(settings), "server"), (Action::ApplyPolicy(retag), "scanner")];
+    for (key, (action, name)) in (1000..).zip(test_cases) {
+        let request = fleet.mesh.prepare_request(Request::new(key, "test", action)).unwrap();
+        let entry = Entry { stamp: Stamp::default(), command: Command::Operate(request.into()) };
+        let mut notices = Vec::new();
+        fleet.mesh.apply(&entry, &mut notices);
+        notices.retain(|(_, notice)| matches!(notice, Notice::LeaseTerms(_)));
+        let terms = LeaseTerms { duration: LEASE, allows_offline_start: true };
+        assert_eq!(notices, [(fleet.get_id(name), Notice::LeaseTerms(terms))]);
+    }
+}
