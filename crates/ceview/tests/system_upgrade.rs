@@ -1,0 +1,268 @@
+//! The runbook's upgrade, from the real binary of the previous release.
+//!
+//! `CEVIEW_PREVIOUS_RELEASE` names that binary. Without it, the git history provides the source.
+
+mod app_support;
+mod support;
+
+use std::fs::File;
+use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use app_support::{assert_streams_survive, connect_tcp};
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{
+    Cluster, allocate_address, exchange_echo, send_signal, start_echo_server, wait_until,
+};
+
+const CURRENT_RELEASE: &str = env!("CARGO_BIN_EXE_ceview");
+const NAMES: [&str; 3] = ["dock", "gateway", "scanner"];
+const MISSING_HISTORY_STATUS: i32 = 3;
+
+/// Returns `None` in a source tree without git history, which has only the committed samples.
+fn find_previous_release() -> Option<PathBuf> {
+    if let Some(path) = std::env::var_os("CEVIEW_PREVIOUS_RELEASE") {
+        return Some(path.into());
+    }
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/build-previous-release");
+    let output = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
+    if output.status.code() == Some(MISSING_HISTORY_STATUS) {
+        eprintln!("skipped: the git history lacks the previous release");
+        return None;
+    }
+    assert!(output.status.success(), "cannot build the previous release");
+    Some(String::from_utf8(output.stdout).unwrap().trim().into())
+}
+
+/// A controller or an agent, which is killed when this is dropped.
+struct Service {
+    arguments: Vec<String>,
+    log_path: PathBuf,
+    process: Option<Child>,
+}
+
+impl Service {
+    fn stop(&mut self, signal: Signal) {
+        if let Some(mut process) = self.process.take() {
+            send_signal(process.id(), signal);
+            process.wait().unwrap();
+        }
+    }
+
+    fn restart(&mut self, binary: impl AsRef<Path>) {
+        self.stop(Signal::TERM);
+        let log = File::options().append(true).create(true).open(&self.log_path).unwrap();
+        let mut command = Command::new(binary.as_ref());
+        self.process = Some(command.args(&self.arguments).stderr(log).spawn().unwrap());
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.stop(Signal::KILL);
+    }
+}
+
+/// Three controllers, and three agents of which each forwards a port to the next one's echo server.
+struct Deployment {
+    agents: Vec<Service>,
+    controllers: Vec<Service>,
+    forwards: [SocketAddr; 3],
+    cluster: Cluster,
+    previous_release: PathBuf,
+}
+
+impl Deployment {
+    /// Starts every process from `previous_release`.
+    fn start(previous_release: PathBuf) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new(&previous_release);
+        command.args("lab up --json --nodes 0 --controllers 3 --dir".split(' '));
+        let output = command.arg(directory.path().join("lab")).output().unwrap();
+        let lab: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let cluster = Cluster::attach(directory, lab["config"].as_str().unwrap().as_ref());
+        let build_service = |name: &str, arguments| {
+            let log_path = cluster.get_path(&format!("{name}.log"));
+            let mut service = Service { arguments, log_path, process: None };
+            service.restart(&previous_release);
+            service
+        };
+        let controllers = Vec::from_iter((0..3).map(|index| {
+            let controller = &lab["controllers"][index];
+            send_signal(controller["pid"].as_u64().unwrap() as u32, Signal::KILL);
+            let command: Vec<String> =
+                serde_json::from_value(controller["command"].clone()).unwrap();
+            build_service(&format!("controller-{index}"), command[1..].to_vec())
+        }));
+        let run = |line| run_line(&previous_release, &cluster, line);
+        run("controller status --wait");
+        run("settings set drain=100ms");
+        let token = run("token create --reusable --tag tag:node");
+        let (echo_server, forwards) = (start_echo_server(), [(); 3].map(|()| allocate_address()));
+        let agents = Vec::from_iter((0..3).map(|index| {
+            let (name, next_name, forward) =
+                (NAMES[index], NAMES[(index + 1) % 3], forwards[index]);
+            let line = format!(
+                "agent --name {name} --token {token} --listen 127.0.0.1:0 \
+                 --expose tcp:7={echo_server} --forward tcp:{forward}={next_name}:7 --data-dir"
+            );
+            let directory = cluster.get_path(name).display().to_string();
+            build_service(
+                name,
+                line.split_whitespace().map(Into::into).chain([directory]).collect(),
+            )
+        }));
+        let deployment = Self { agents, controllers, forwards, cluster, previous_release };
+        deployment.write_policy(0);
+        deployment.run_previous("policy apply policy.hujson --wait complete");
+        deployment
+    }
+
+    #[track_caller]
+    fn run_previous(&self, line: &str) -> String {
+        run_line(&self.previous_release, &self.cluster, line)
+    }
+
+    #[track_caller]
+    fn run_current(&self, line: &str) -> String {
+        run_line(CURRENT_RELEASE.as_ref(), &self.cluster, line)
+    }
+
+    /// Allows the echo port, and one port that differs with `round`.
+    fn write_policy(&self, round: usize) {
+        let services = format!(r#"["tcp:7", "tcp:{}"]"#, 1000 + round);
+        let text = format!(r#"{{"grants": [{{"src": ["*"], "dst": ["*"], "ip": {services}}}]}}"#);
+        std::fs::write(self.cluster.get_path("policy.hujson"), text).unwrap();
+    }
+
+    fn open_streams(&self) -> [TcpStream; 3] {
+        self.forwards.map(|forward| {
+            let connect = || TcpStream::connect(forward).and_then(|it| exchange_echo(&it));
+            wait_until(connect, Result::is_ok).unwrap();
+            connect_tcp(forward)
+        })
+    }
+
+    /// Completes a change of each kind through the CLI `binary`, with traffic on every tunnel.
+    fn run_all_changes(&self, binary: impl AsRef<Path>, round: usize) {
+        self.write_policy(round);
+        let renumber = format!("renumber 10.{}.0.0/16", 20 + round);
+        assert_streams_survive(&self.open_streams().each_ref(), || {
+            run_line(binary.as_ref(), &self.cluster, "policy get");
+            for line in ["policy apply policy.hujson", "key rotate --all", &renumber] {
+                let line = format!("{line} --wait complete --wait-timeout 40s");
+                run_line(binary.as_ref(), &self.cluster, &line);
+            }
+        });
+    }
+
+    fn is_state_upgraded(&self) -> bool {
+        self.run_previous("audit").contains("upgrade the mesh state to version 3")
+    }
+
+    fn wait_for_agent_versions(&self, expected: [&str; 3]) {
+        let list_versions = || {
+            let nodes = self.cluster.run_json(&["node", "list"]);
+            [0, 1, 2].map(|index| nodes[index]["agent_version"].clone())
+        };
+        wait_until(list_versions, |versions| *versions == expected);
+    }
+
+    fn assert_no_node_resynced(&self) {
+        let events = self.run_current("events --limit 1000");
+        assert!(events.contains("enrolled"), "{events}");
+        for word in ["resynced", "cut off", "duplicate"] {
+            assert!(!events.contains(word), "{events}");
+        }
+    }
+}
+
+#[track_caller]
+fn run_line(binary: &Path, cluster: &Cluster, line: &str) -> String {
+    let mut command = Command::new(binary);
+    command.args(line.split(' ')).current_dir(cluster.get_path(""));
+    let output = command.env("CEVIEW_CONFIG", cluster.get_config_path()).output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "binary={binary:?} line={line:?}: {errors}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release.clone());
+    assert_streams_survive(&deployment.open_streams().each_ref(), || {
+        for index in 0..2 {
+            deployment.controllers[index].restart(CURRENT_RELEASE);
+            deployment.run_current("controller status --wait");
+            // Controller 1 runs this release, and controller 3 the previous one.
+            deployment.run_current(&format!("controller transfer-leader {}", [1, 3][index]));
+            deployment.run_all_changes(&previous_release, 2 * index + 1);
+            deployment.run_all_changes(CURRENT_RELEASE, 2 * index + 2);
+        }
+        assert!(!deployment.is_state_upgraded());
+
+        // The previous release reads what this one has stored so far.
+        let stages =
+            [(0, &*previous_release), (2, CURRENT_RELEASE.as_ref()), (0, CURRENT_RELEASE.as_ref())];
+        for (index, binary) in stages {
+            deployment.controllers[index].restart(binary);
+            deployment.run_current("controller status --wait");
+        }
+        wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+        deployment.run_all_changes(&previous_release, 5);
+    });
+    let mut versions = ["0.1.0"; 3];
+    for index in 0..3 {
+        deployment.wait_for_agent_versions(versions);
+        deployment.agents[index].restart(CURRENT_RELEASE);
+        versions[index] = env!("CARGO_PKG_VERSION");
+        deployment.run_all_changes(CURRENT_RELEASE, 6 + index);
+    }
+    deployment.wait_for_agent_versions(versions);
+    deployment.assert_no_node_resynced();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release.clone());
+    // An agent that is upgraded ahead of its controllers.
+    deployment.open_streams();
+    deployment.agents[0].restart(CURRENT_RELEASE);
+    deployment.run_all_changes(&previous_release, 1);
+
+    deployment.agents[2].stop(Signal::KILL);
+    deployment.write_policy(2);
+    for line in ["key rotate --all", "renumber 100.64.0.0/10", "policy apply policy.hujson"] {
+        deployment.run_previous(&format!("{line} --wait saved"));
+    }
+    let count_keys = || {
+        let node: Value =
+            serde_json::from_str(&deployment.run_previous("node show gateway --json")).unwrap();
+        node["public_keys"].as_array().unwrap().len()
+    };
+    wait_until(count_keys, |&key_count| key_count == 2);
+    deployment.agents[1].stop(Signal::KILL);
+    deployment.controllers.iter_mut().for_each(|controller| controller.stop(Signal::KILL));
+
+    deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
+    deployment.run_current("controller status --wait");
+    wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+    let count_open_changes = |cluster: &Cluster| {
+        let changes = cluster.run_json(&["change", "list"]);
+        changes.as_array().unwrap().iter().filter(|change| change["state"] != "complete").count()
+    };
+    assert!(count_open_changes(&deployment.cluster) >= 2);
+    deployment.agents[1].restart(CURRENT_RELEASE);
+    deployment.agents[2].restart(&previous_release);
+    wait_until(|| count_open_changes(&deployment.cluster), |&count| count == 0);
+    let current_version = env!("CARGO_PKG_VERSION");
+    deployment.wait_for_agent_versions([current_version, current_version, "0.1.0"]);
+    deployment.run_all_changes(CURRENT_RELEASE, 3);
+    deployment.assert_no_node_resynced();
+}
