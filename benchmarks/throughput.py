@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Compares Ceview with nebula and wireguard-go: one TCP stream, latency and idle memory.
+"""Compares Ceview with nebula and wireguard-go: TCP throughput, latency and idle memory.
 
-Each tunnel joins two network namespaces over a veth pair with a 1,500-byte MTU. The tunnels take
-turns in every round. Needs root, and the Debian packages iproute2, iperf3, nebula, wireguard-go
-and wireguard-tools.
+A server and its clients each have a network namespace, joined by veth pairs with a 1,500-byte MTU.
+Each client runs one stream. The tunnels take turns in every round. Needs root, and the Debian
+packages iproute2, iperf3, nebula, wireguard-go and wireguard-tools.
 
     cargo build --release && sudo benchmarks/throughput.py
+    sudo benchmarks/throughput.py --clients 8 --server-cores 8
 """
 
 import argparse
@@ -20,12 +21,13 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-SERVER_UNDERLAY, CLIENT_UNDERLAY = "192.0.2.1", "192.0.2.2"
-IPERF_PORT, ECHO_PORT, TUNNEL_PORT = 5201, 5202, 51820
+SERVER_UNDERLAY = "192.0.2.1"
+ECHO_PORT, IPERF_BASE_PORT, TUNNEL_PORT = 5199, 5200, 51820
 ECHO_COUNT = 2000
 STARTUP_TIMEOUT_SECONDS = 30
 # Lets start-up allocations be returned before memory is read.
@@ -33,9 +35,12 @@ IDLE_SECONDS = 3
 
 
 class Namespace:
-    """A network namespace. `cleanup` stops its processes and deletes it."""
+    """A network namespace, with `index` 1 for the server. `cleanup` stops its processes and deletes it."""
 
-    def __init__(self, role: str, underlay: str, directory: Path, cleanup: ExitStack) -> None:
+    def __init__(self, index: int, directory: Path, cleanup: ExitStack) -> None:
+        role, underlay = "server" if index == 1 else f"client-{index}", f"192.0.2.{index}"
+        self.index, self.iperf_port = index, IPERF_BASE_PORT + index
+        self.tunnel_cores = sorted(os.sched_getaffinity(0))
         self.name = f"ceview-bench-{os.getpid()}-{role}"
         self.role, self.underlay, self.directory, self.cleanup = role, underlay, directory, cleanup
         subprocess.run(["ip", "netns", "add", self.name], check=True)
@@ -73,10 +78,15 @@ class Namespace:
         self.cleanup.callback(process.terminate)
         return process.pid
 
+    def start_tunnel_process(self, *arguments: object) -> int:
+        return self.start_process(
+            "taskset", "-c", ",".join(map(str, self.tunnel_cores)), *arguments
+        )
+
 
 @dataclass
 class Tunnel:
-    """`address` is where the client namespace reaches the server's services."""
+    """`address` is where a client namespace reaches the server's services."""
 
     address: str
     client_pid: int
@@ -90,7 +100,7 @@ class Sample:
     idle_anonymous_mb: float
 
 
-def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: bool) -> Tunnel:
+def start_ceview(server: Namespace, clients: list[Namespace], binary: Path, is_tun: bool) -> Tunnel:
     config = ["--config", "operator.toml"]
     listeners = {"--node-listen": 7001, "--peer-listen": 7002, "--api-listen": 7003}
     addresses = [f"{flag}={SERVER_UNDERLAY}:{port}" for flag, port in listeners.items()]
@@ -109,25 +119,24 @@ def start_ceview(server: Namespace, client: Namespace, binary: Path, is_tun: boo
         '{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}'
     )
     server.run_command(binary, "policy", "apply", "policy.json", *config)
-    ports = (IPERF_PORT, ECHO_PORT)
-    options = {
-        server: [f"--expose=tcp:{port}=127.0.0.1:{port}" for port in ports],
-        client: [f"--forward=tcp:{port}=server:{port}" for port in ports],
-    }
-    for side in (server, client):
+    ports = [ECHO_PORT, *(client.iperf_port for client in clients)]
+    exposes = [f"--expose=tcp:{port}=127.0.0.1:{port}" for port in ports]
+    forwards = [f"--forward=tcp:{port}=server:{port}" for port in ports]
+    for side in (server, *clients):
+        proxies = exposes if side is server else forwards
         identity = [f"--data-dir={side.role}", f"--name={side.role}", f"--token={token}"]
-        services = ["--tun", "--tun-route=10.10.0.0/16"] if is_tun else options[side]
-        pid = side.start_process(
+        services = ["--tun", "--tun-route=10.10.0.0/16"] if is_tun else proxies
+        pid = side.start_tunnel_process(
             binary, "agent", *identity, f"--listen={side.underlay}:{TUNNEL_PORT}", *services
         )
     node = json.loads(server.retry_command(binary, "node", "show", "server", "--json", *config))
     return Tunnel(node["addresses"][0] if is_tun else "127.0.0.1", pid)
 
 
-def start_nebula(server: Namespace, client: Namespace) -> Tunnel:
+def start_nebula(server: Namespace, clients: list[Namespace]) -> Tunnel:
     server.run_command("nebula-cert", "ca", "-name", "bench")
     allow_all = [{"port": "any", "proto": "any", "host": "any"}]
-    for index, side in enumerate((server, client), start=1):
+    for index, side in enumerate((server, *clients), start=1):
         side.run_command("nebula-cert", "sign", "-name", side.role, "-ip", f"10.20.0.{index}/24")
         config = {
             "pki": {"ca": "ca.crt", "cert": f"{side.role}.crt", "key": f"{side.role}.key"},
@@ -136,35 +145,24 @@ def start_nebula(server: Namespace, client: Namespace) -> Tunnel:
             "firewall": {"inbound": allow_all, "outbound": allow_all},
         }
         (side.directory / f"{side.role}.yml").write_text(json.dumps(config))
-        pid = side.start_process("nebula", "-config", f"{side.role}.yml")
+        pid = side.start_tunnel_process("nebula", "-config", f"{side.role}.yml")
     return Tunnel("10.20.0.1", pid)
 
 
-def start_wireguard_go(server: Namespace, client: Namespace) -> Tunnel:
-    keys = {side: side.run_command("wg", "genkey") for side in (server, client)}
-    for index, (side, peer) in enumerate([(server, client), (client, server)], start=1):
+def start_wireguard_go(server: Namespace, clients: list[Namespace]) -> Tunnel:
+    keys = {side: side.run_command("wg", "genkey") for side in (server, *clients)}
+    for index, side in enumerate((server, *clients), start=1):
         # Control sockets share one directory across namespaces, so the names must differ.
         interface = f"wg{os.getpid()}-{index}"
         (side.directory / f"{side.role}.key").write_text(keys[side])
-        pid = side.start_process("wireguard-go", "--foreground", interface)
-        side.retry_command(
-            *(
-                "wg",
-                "set",
-                interface,
-                "private-key",
-                f"{side.role}.key",
-                "listen-port",
-                TUNNEL_PORT,
-            ),
-            *(
-                "peer",
-                side.run_command("wg", "pubkey", stdin=keys[peer]),
-                "allowed-ips",
-                "10.30.0.0/24",
-            ),
-            *("endpoint", f"{peer.underlay}:{TUNNEL_PORT}"),
-        )
+        pid = side.start_tunnel_process("wireguard-go", "--foreground", interface)
+        key_option = ("private-key", f"{side.role}.key")
+        side.retry_command("wg", "set", interface, *key_option, "listen-port", TUNNEL_PORT)
+        for peer in clients if side is server else [server]:
+            public_key = side.run_command("wg", "pubkey", stdin=keys[peer])
+            address = ("allowed-ips", f"10.30.0.{peer.index}/32")
+            endpoint = ("endpoint", f"{peer.underlay}:{TUNNEL_PORT}")
+            side.run_command("wg", "set", interface, "peer", public_key, *address, *endpoint)
         side.run_command("ip", "address", "add", f"10.30.0.{index}/24", "dev", interface)
         side.run_command("ip", "link", "set", interface, "up")
     return Tunnel("10.30.0.1", pid)
@@ -224,23 +222,48 @@ def read_memory_mb(pid: int) -> tuple[float, float]:
     return resident * page_mb, (resident - shared) * page_mb
 
 
+def connect_namespaces(server: Namespace, client: Namespace) -> None:
+    link = f"veth{client.index}"
+    server.run_command(
+        "ip", "link", "add", link, "type", "veth", "peer", link, "netns", client.name
+    )
+    for side, peer in ((server, client), (client, server)):
+        side.run_command("ip", "address", "add", side.underlay, "peer", peer.underlay, "dev", link)
+        side.run_command("ip", "link", "set", link, "mtu", 1500, "up")
+
+
+def measure_gigabits_per_second(
+    clients: list[Namespace], address: str, arguments: argparse.Namespace
+) -> float:
+    """Returns the total rate of one simultaneous stream for each client."""
+
+    def run_stream(client: Namespace) -> float:
+        options = [f"--port={client.iperf_port}", f"--time={arguments.seconds}", "--json"]
+        options += ["--reverse"] if arguments.download else []
+        report = json.loads(client.run_command("iperf3", "--client", address, *options))
+        return float(report["end"]["sum_received"]["bits_per_second"]) / 1e9
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        return sum(executor.map(run_stream, clients))
+
+
 def measure_tunnel(
-    start_tunnel: Callable[[Namespace, Namespace], Tunnel], arguments: argparse.Namespace
+    start_tunnel: Callable[[Namespace, list[Namespace]], Tunnel], arguments: argparse.Namespace
 ) -> Sample:
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        server = Namespace("server", SERVER_UNDERLAY, directory, cleanup)
-        client = Namespace("client", CLIENT_UNDERLAY, directory, cleanup)
-        server.run_command(
-            "ip", "link", "add", "veth0", "type", "veth", "peer", "veth0", "netns", client.name
-        )
-        for side in (server, client):
-            side.run_command("ip", "address", "add", f"{side.underlay}/24", "dev", "veth0")
-            side.run_command("ip", "link", "set", "veth0", "mtu", 1500, "up")
+        cores = sorted(os.sched_getaffinity(0))
+        cleanup.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, cores[arguments.server_cores or 0 :])
+        indexes = range(1, arguments.clients + 2)
+        server, *clients = (Namespace(index, directory, cleanup) for index in indexes)
+        server.tunnel_cores = cores[: arguments.server_cores]
+        for client in clients:
+            connect_namespaces(server, client)
+            server.start_process("iperf3", "--server", "--port", client.iperf_port)
         script = (sys.executable, Path(__file__).resolve())
         server.start_process(*script, "--serve-echo")
-        server.start_process("iperf3", "--server", "--port", IPERF_PORT)
-        tunnel = start_tunnel(server, client)
+        tunnel, client = start_tunnel(server, clients), clients[-1]
         latency_us = float(client.retry_command(*script, "--measure-latency", tunnel.address))
         if arguments.connections:
             command = client.build_command(
@@ -257,23 +280,12 @@ def measure_tunnel(
             )
         time.sleep(IDLE_SECONDS)
         memory_mb = read_memory_mb(tunnel.client_pid)
-        iperf = (
-            "iperf3",
-            "--client",
-            tunnel.address,
-            "--port",
-            IPERF_PORT,
-            "--time",
-            arguments.seconds,
-        )
-        report = json.loads(client.run_command(*iperf, "--json"))
-        return Sample(
-            report["end"]["sum_received"]["bits_per_second"] / 1e9, latency_us, *memory_mb
-        )
+        rate = measure_gigabits_per_second(clients, tunnel.address, arguments)
+        return Sample(rate, latency_us, *memory_mb)
 
 
 def print_table(samples: dict[str, list[Sample]]) -> None:
-    print("| tunnel | one TCP stream, Gbit/s | median round trip, us | idle RSS (anonymous), MB |")
+    print("| tunnel | TCP, Gbit/s | median round trip, us | idle RSS (anonymous), MB |")
     print("|---|---|---|---|")
     for name, rounds in samples.items():
         rates = ", ".join(f"{sample.gigabits_per_second:.2f}" for sample in rounds)
@@ -296,15 +308,24 @@ def main() -> None:
     parser.add_argument(
         "--connections", type=int, default=0, help="idle connections to hold open meanwhile"
     )
+    parser.add_argument("--clients", type=int, default=1, choices=range(1, 250), metavar="N")
+    parser.add_argument("--download", action="store_true", help="the server sends the streams")
+    parser.add_argument(
+        "--server-cores",
+        type=int,
+        choices=range(1, len(os.sched_getaffinity(0))),
+        metavar="N",
+        help="cores that the server's tunnel process has to itself",
+    )
     parser.add_argument("--hold", help=argparse.SUPPRESS)
     parser.add_argument("--serve-echo", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--measure-latency", help=argparse.SUPPRESS)
-    starters: dict[str, Callable[[Namespace, Namespace], Tunnel]] = {
-        "ceview": lambda server, client: start_ceview(
-            server, client, arguments.binary.resolve(), is_tun=False
+    starters: dict[str, Callable[[Namespace, list[Namespace]], Tunnel]] = {
+        "ceview": lambda server, clients: start_ceview(
+            server, clients, arguments.binary.resolve(), is_tun=False
         ),
-        "ceview-tun": lambda server, client: start_ceview(
-            server, client, arguments.binary.resolve(), is_tun=True
+        "ceview-tun": lambda server, clients: start_ceview(
+            server, clients, arguments.binary.resolve(), is_tun=True
         ),
         "nebula": start_nebula,
         "wireguard-go": start_wireguard_go,
