@@ -12,6 +12,7 @@ use ceview_model::{
     Endpoints, Generation, Head, InstanceId, NodeId, NodeView, Release, UpdateError,
 };
 use ceview_tunnel::relay::NetworkFault;
+use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
 pub use self::inbound::{ClientError, ClientEvent};
@@ -85,6 +86,7 @@ pub struct ControlClient {
     config: ClientConfig,
     state: Option<Checkpoint>,
     cluster: Arc<ClusterInfo>,
+    ranges: Arc<[Ipv4Net]>,
     key_ring: KeyRing,
     lease: LeaseState,
     persistence: Persistence,
@@ -124,6 +126,7 @@ impl ControlClient {
         Ok(Self {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
+            ranges: stored.header.ranges,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,
@@ -155,6 +158,11 @@ impl ControlClient {
 
     pub fn controller_release(&self) -> &Release {
         &self.controller_release
+    }
+
+    /// Returns ranges of the mesh that contain the node's addresses, and perhaps a retired one.
+    pub fn get_ranges(&self) -> &[Ipv4Net] {
+        &self.ranges
     }
 
     pub fn persisted_head(&self) -> Option<Head> {
@@ -266,6 +274,7 @@ impl ControlClient {
         Some(self.persistence.start_write(self.state.as_ref(), || Header {
             keys: self.key_ring.get_all().to_vec(),
             cluster: self.cluster.clone(),
+            ranges: self.ranges.clone(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,
         }))

@@ -3,6 +3,7 @@
 //! [`ControlClient`] is the node's side of the control protocol: its view, key ring and lease.
 //! [`Node`] joins it to a data plane, and keeps it connected to a controller.
 
+mod address_reporter;
 mod client;
 mod key_ring;
 mod lease;

@@ -1,5 +1,6 @@
 //! Keeps a data plane in step with a control client.
 
+mod addresses;
 mod control;
 
 use std::collections::HashMap;
@@ -14,6 +15,7 @@ use ceview_tunnel::{
 };
 use smol_str::SmolStr;
 
+use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
 use crate::{
     ClientEvent, ClockReading, ControlClient, KeyPair, LinkConfig, Millis, Refusal, StopReason,
@@ -44,6 +46,7 @@ pub struct Now {
 pub struct Node {
     client: ControlClient,
     link: ControlLink,
+    address_reporter: AddressReporter,
     /// Created with the first view.
     data_plane: Option<DataPlane>,
     entropy: Entropy,
@@ -79,6 +82,7 @@ impl Node {
             has_restarted: client.view().is_some(),
             client,
             link: ControlLink::new(link, now.instant),
+            address_reporter: AddressReporter::default(),
             data_plane: None,
             entropy,
             wall_clock: (now.instant, unix_time),
@@ -219,6 +223,7 @@ impl Node {
     pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
         self.link.handle_timeout(&mut self.client, now.instant);
         self.run_data_plane(now, output, DataPlane::handle_timeout);
+        self.update_address_report(now.instant);
         if self.saves_timestamp_at.is_some_and(|deadline| deadline <= now.instant) {
             self.save_timestamp();
         }
@@ -230,10 +235,16 @@ impl Node {
         });
         let data_plane_deadline = self.data_plane.as_ref().and_then(DataPlane::poll_timeout);
         let link_deadline = self.link.poll_timeout(&self.client);
-        [client_deadline, data_plane_deadline, link_deadline, self.saves_timestamp_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            client_deadline,
+            data_plane_deadline,
+            link_deadline,
+            self.address_reporter.poll_timeout(),
+            self.saves_timestamp_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Stops forwarding for good. See [`ControlClient::shut_down`].
@@ -323,6 +334,9 @@ impl Node {
                     plane.handle_view_change(context, change)
                 });
                 self.update_name_index(change);
+                if let Some(view) = self.client.view() {
+                    self.address_reporter.handle_view_change(view, change, now.instant);
+                }
             }
             ClientEvent::EndpointsChanged(ref peer_ids) => {
                 self.run_data_plane(now, output, |plane, context| {
@@ -355,6 +369,7 @@ impl Node {
         if let Some(idle_timeout) = self.idle_timeout.take() {
             data_plane.set_idle_timeout(idle_timeout);
         }
+        self.address_reporter.handle_connection(view, now.instant);
         let owners = data_plane.list_confirmed_owners(view);
         let idle_peers = data_plane.list_idle_peers(view, now.instant);
         owners.into_iter().for_each(|owner| self.client.confirm_keys(owner));

@@ -9,6 +9,7 @@ use ceview_model::control::ClusterInfo;
 use ceview_model::{
     Endpoints, Head, NodeId, NodeView, Operation, Update, UpdateError, WireguardKey,
 };
+use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -27,6 +28,8 @@ pub struct Header {
     pub lease: Option<StoredLease>,
     /// The UDP port of the last run, or 0.
     pub listen_port: u16,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub ranges: Arc<[Ipv4Net]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

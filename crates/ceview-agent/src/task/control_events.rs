@@ -153,7 +153,9 @@ impl NodeTask {
             ClientEvent::PeeringRefused { target, reason } => {
                 self.refuse_lookups(&target, reason.into())
             }
-            ClientEvent::Redirected { .. } | ClientEvent::EndpointsChanged(_) => {}
+            ClientEvent::Redirected { .. }
+            | ClientEvent::EndpointsChanged(_)
+            | ClientEvent::RangesChanged => {}
         }
     }
 

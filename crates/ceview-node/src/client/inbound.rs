@@ -7,6 +7,7 @@ use ceview_model::control::{
     ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
 };
 use ceview_model::{Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange};
+use ipnet::Ipv4Net;
 use smol_str::ToSmolStr;
 
 use super::{ControlClient, Phase, Sent};
@@ -21,6 +22,7 @@ pub enum ClientEvent {
     Applied { update: Update, change: ViewChange },
     SnapshotApplied(ViewChange),
     EndpointsChanged(Vec<NodeId>),
+    RangesChanged,
     LeaseGranted(LeaseGrant),
     PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
     Redirected { address: String },
@@ -133,11 +135,14 @@ impl ControlClient {
                 ClientEvent::PeeringRefused { target, reason }
             }
             (_, Message::Redirect { address }) => ClientEvent::Redirected { address },
+            (_, Message::Ranges(ranges)) => {
+                return Ok(self.apply_ranges(&ranges).then_some(ClientEvent::RangesChanged));
+            }
             (_, Message::Cluster(cluster)) => {
                 self.set_cluster(cluster);
                 return Ok(None);
             }
-            (_, Message::Heartbeat | Message::Ranges(_) | Message::QueryUsage(_)) => {
+            (_, Message::Heartbeat | Message::QueryUsage(_)) => {
                 return Ok(None);
             }
             _ => return Err(ClientError::UnexpectedMessage),
@@ -221,6 +226,21 @@ impl ControlClient {
         if let Some(applied) = self.view().map(|view| view.head.generation) {
             self.edit_lease(|lease| lease.activate_grant(applied));
         }
+    }
+
+    /// Keeps the range of an address that only the backlog will retire. Returns whether the stored
+    /// ranges changed.
+    fn apply_ranges(&mut self, ranges: &[Ipv4Net]) -> bool {
+        let addresses = self.view().into_iter().flat_map(|view| view.local.addresses.iter());
+        let uncovered =
+            Vec::from_iter(addresses.filter(|it| !ranges.iter().any(|range| range.contains(it))));
+        let kept = self.ranges.iter().filter(|range| uncovered.iter().any(|it| range.contains(it)));
+        let ranges: Arc<[_]> = kept.chain(ranges).copied().collect();
+        let is_changed = std::mem::replace(&mut self.ranges, ranges) != self.ranges;
+        if is_changed {
+            self.persistence.mark_header_dirty();
+        }
+        is_changed
     }
 
     fn apply_endpoints(

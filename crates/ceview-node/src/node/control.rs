@@ -123,7 +123,8 @@ impl Node {
             self.client.request_heartbeat();
         }
         self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
-        let message = self.client.poll_message(now.boot_ms, prove);
+        let message =
+            self.poll_address_report(now).or_else(|| self.client.poll_message(now.boot_ms, prove));
         let message =
             message.or_else(|| Some(NodeMessage::Usage(self.usage_reports.pop()?.into())));
         message.inspect(|_| self.link.record_sent(now.instant))
@@ -170,6 +171,14 @@ impl Node {
     /// Answers [`LinkAction::MeasureRoundTrips`] with the controllers that accepted a connection.
     pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Now) {
         self.link.handle_round_trips(round_trips, now.instant);
+    }
+
+    fn poll_address_report(&mut self, now: Now) -> Option<NodeMessage> {
+        if !self.client.is_established() {
+            return None;
+        }
+        self.update_address_report(now.instant);
+        self.address_reporter.take_unsent_report().map(NodeMessage::ReportAddresses)
     }
 
     fn resolve_controllers(&mut self) {

@@ -54,8 +54,13 @@ fn build_sample() -> Write {
         controllers: vec!["127.0.0.1:7100".into()],
         trust_anchors: vec![vec![6]],
     };
-    let header =
-        Header { keys: vec![keys], cluster: Arc::new(cluster), lease: None, listen_port: 51820 };
+    let header = Header {
+        keys: vec![keys],
+        cluster: Arc::new(cluster),
+        lease: None,
+        ranges: [].into(),
+        listen_port: 51820,
+    };
     let to = Head { generation: Generation(1), ..Head::default() };
     let deltas = vec![(to.generation, [Operation::SetCutOff(NodeId(2), true)].into())];
     let endpoints = Endpoints { version: 3, direct: vec![([127, 0, 0, 1], 9).into()], relay: None };

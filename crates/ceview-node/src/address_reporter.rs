@@ -1,0 +1,107 @@
+//! Decides when a node reports its flows on old addresses and its kernel interface (R24, R25).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::{AddressReport, Addresses, InterfaceReport, NodeView, ViewChange};
+use ceview_tunnel::DataPlane;
+
+/// Keeps the reports of userspace nodes, which no gate reads, out of the steps of a renumber. A
+/// node adds up to the same time again, so that a fleet does not report at once.
+const FIRST_SCAN_DELAY: Duration = Duration::from_secs(2);
+const SCAN_INTERVAL: Duration = Duration::from_secs(3);
+/// The interval doubles up to this while each scan finds other flows.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(48);
+
+#[derive(Default)]
+pub(crate) struct AddressReporter {
+    interface: Option<InterfaceReport>,
+    report: Option<Arc<AddressReport>>,
+    /// An address in the view has changed since `report`.
+    is_outdated: bool,
+    is_sent: bool,
+    scan_at: Option<Instant>,
+    scan_interval: Duration,
+}
+
+impl AddressReporter {
+    /// Returns the report, unless the current connection has carried it.
+    pub fn take_unsent_report(&mut self) -> Option<Arc<AddressReport>> {
+        self.report.as_ref().filter(|_| !std::mem::replace(&mut self.is_sent, true)).cloned()
+    }
+
+    /// A node that has restarted during a renumber has no report yet.
+    pub fn handle_connection(&mut self, view: &NodeView, now: Instant) {
+        self.is_sent = false;
+        if self.report.is_none() && is_renumbering(view) {
+            self.schedule_report(view, now);
+        }
+    }
+
+    pub fn set_interface(&mut self, interface: InterfaceReport, now: Instant) {
+        if self.interface.as_ref() != Some(&interface) {
+            (self.interface, self.scan_at) = (Some(interface), Some(now));
+        }
+    }
+
+    /// A kernel interface is reported at once, so that the report precedes the acknowledgement.
+    pub fn handle_view_change(&mut self, view: &NodeView, change: &ViewChange, now: Instant) {
+        let has_new_epoch = self.report.as_ref().is_some_and(|it| it.epoch != view.head.epoch);
+        if has_new_epoch || change.has_renumber_step(view) {
+            self.schedule_report(view, now);
+        }
+    }
+
+    fn schedule_report(&mut self, view: &NodeView, now: Instant) {
+        let jitter = FIRST_SCAN_DELAY * (view.local.id.0 % 100) / 100;
+        let due_at = if self.interface.is_some() { now } else { now + FIRST_SCAN_DELAY + jitter };
+        self.scan_at = Some(self.scan_at.map_or(due_at, |scan_at| scan_at.min(due_at)));
+        self.is_outdated = true;
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.scan_at
+    }
+
+    /// Scans the flows if that is due.
+    pub fn handle_timeout(&mut self, view: &NodeView, data_plane: &DataPlane, now: Instant) {
+        if self.scan_at.take_if(|scan_at| *scan_at <= now).is_none() {
+            return;
+        }
+        let is_renumbering = is_renumbering(view);
+        if self.interface.is_none() && !is_renumbering {
+            self.report = None;
+            return;
+        }
+        let mut flows = data_plane.list_old_flows(view, now);
+        // Without a kernel interface a flow holds no address, so its client's report is enough.
+        flows.retain(|flow| self.interface.is_some() || !flow.is_inbound);
+        let needs_scan = is_renumbering || !flows.is_empty();
+        let mut report = AddressReport {
+            epoch: view.head.epoch,
+            generation: view.head.generation,
+            flows,
+            omitted_flow_count: 0,
+            interface: self.interface.clone(),
+        };
+        report.truncate_lists();
+        let is_content_equal = self.report.as_ref().is_some_and(|previous| {
+            (&previous.flows, previous.omitted_flow_count > 0, &previous.interface)
+                == (&report.flows, report.omitted_flow_count > 0, &report.interface)
+        });
+        let is_outdated = std::mem::take(&mut self.is_outdated);
+        self.scan_interval = match is_outdated || is_content_equal {
+            true => SCAN_INTERVAL,
+            false => (2 * self.scan_interval).clamp(SCAN_INTERVAL, MAX_SCAN_INTERVAL),
+        };
+        self.scan_at = needs_scan.then(|| now + self.scan_interval);
+        if is_outdated || !is_content_equal {
+            (self.report, self.is_sent) = (Some(Arc::new(report)), false);
+        }
+    }
+}
+
+fn is_renumbering(view: &NodeView) -> bool {
+    let mut records = [&view.local].into_iter().chain(view.peers.values().map(|peer| &peer.record));
+    records.any(|record| !matches!(record.addresses, Addresses::Single(_)))
+}
