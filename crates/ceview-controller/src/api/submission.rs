@@ -167,7 +167,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         };
         let mut prepare: Arc<Prepare> = Arc::new(prepare);
         if self.query.dry_run {
-            return self.run_dry(prepare).await.map(Json);
+            return self.build_preview(prepare).await.map(Json);
         }
         if let Some(refusal) = self.check_ended_connections(&prepare).await? {
             // An earlier attempt may have been saved, so the refusal takes the usual path.
@@ -179,12 +179,19 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
     }
 
-    async fn run_dry(&self, prepare: Arc<Prepare>) -> Result<Outcome, ApiError> {
+    /// Prepares the request on an up-to-date copy of the state, in turn with other reads.
+    async fn prepare_copy(
+        &self,
+        prepare: Arc<Prepare>,
+    ) -> Result<(Result<(Request, Vec<String>), Refusal>, Reader), ApiError> {
         self.api.replica.ensure_linearizable().await?;
         let reader = Reader::open(&self.api).await;
         self.caller.revalidate(&reader.mesh)?;
-        let (result, reader) =
-            tokio::task::spawn_blocking(move || (prepare(&reader.mesh), reader)).await?;
+        Ok(tokio::task::spawn_blocking(move || (prepare(&reader.mesh), reader)).await?)
+    }
+
+    async fn build_preview(&self, prepare: Arc<Prepare>) -> Result<Outcome, ApiError> {
+        let (result, reader) = self.prepare_copy(prepare).await?;
         let (request, warnings) = result?;
         let impact = match &request.action {
             Action::ApplyPolicy(change) => {
@@ -207,16 +214,13 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         prepare: &Arc<Prepare>,
     ) -> Result<Option<Refusal>, ApiError> {
         let Some(max_count) = self.query.max_ended else { return Ok(None) };
-        self.api.replica.ensure_linearizable().await?;
-        let (mesh, prepare) = (self.api.read_state().clone(), prepare.clone());
-        let _permit = self.api.prepare_permits.acquire().await;
-        let (result, mesh) = tokio::task::spawn_blocking(move || (prepare(&mesh), mesh)).await?;
+        let (result, reader) = self.prepare_copy(prepare.clone()).await?;
         let change = match result {
             Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => change,
             Ok(_) => return Err(ApiError::invalid("max_ended applies only to rule changes")),
             Err(refusal) => return Ok(Some(refusal)),
         };
-        let impact = measure_impact(&self.api, mesh, change).await?;
+        let impact = measure_impact(&self.api, reader.mesh.clone(), change).await?;
         Ok(check_impact(&impact, max_count).err())
     }
 

@@ -7,6 +7,7 @@ mod controller_faults;
 mod events;
 mod expectations;
 mod faults;
+mod impact;
 mod machines;
 mod observations;
 mod operations;
@@ -17,6 +18,7 @@ mod timeline;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
@@ -54,6 +56,8 @@ pub struct Coordinator {
     operator: OnceLock<(Config, Client)>,
     /// What each machine has been asked in the set-up, to repeat if it restarts.
     setup_requests: Mutex<BTreeMap<usize, Vec<MachineRequest>>>,
+    /// By node. Set when traffic starts.
+    initial_addresses: OnceLock<Vec<Ipv4Addr>>,
     events: events::Events,
     /// Locked from the edit to the reply, so that the cluster saves edits in their order.
     mesh: tokio::sync::Mutex<operations::IntendedMesh>,
@@ -87,6 +91,7 @@ impl Coordinator {
         let coordinator = Arc::new(Self {
             history: HistoryWriter::create(&history_path, &get_clock_name(0))?,
             started_at: Instant::now(),
+            initial_addresses: OnceLock::new(),
             operator: OnceLock::new(),
             setup_requests: Mutex::default(),
             events: events::Events::default(),

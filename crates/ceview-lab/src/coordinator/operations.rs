@@ -22,7 +22,7 @@ pub struct IntendedMesh {
     /// The newest saved rule change.
     pub policy_id: u64,
     /// For each grant of the plan, whether the policy contains it.
-    grant_flags: Vec<bool>,
+    pub grant_flags: Vec<bool>,
     node_tags: Vec<Vec<String>>,
     declared_tags: BTreeSet<String>,
     /// Each renumber that was not aborted, with its range.
@@ -166,8 +166,15 @@ impl Coordinator {
         {
             return self.submit_concurrent_edit(edit, repetition).await;
         }
-        let due_at = Timestamp::now();
+        let mut due_at = Timestamp::now();
         let mesh = &mut *self.mesh.lock().await;
+        if let Action::Policy(edit) = action
+            && self.plan.scenario.check_impact
+        {
+            self.check_impact(mesh, edit, repetition).await?;
+            // The operator submits the change once the dry run has answered.
+            due_at = Timestamp::now();
+        }
         let mut changes = Vec::new();
         for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
             let request = first_request.take().unwrap_or_else(|| self.allocate_id());

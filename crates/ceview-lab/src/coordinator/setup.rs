@@ -141,8 +141,9 @@ impl Coordinator {
         let (mut starts_by_machine, mut awaited_flows) = (BTreeMap::new(), Vec::new());
         starts_by_machine
             .extend(self.machines.node_machines.iter().map(|&machine| (machine, Vec::new())));
-        for (flow, is_awaited) in self.plan.flows.iter().zip(self.evaluate_first_policy(addresses))
-        {
+        self.initial_addresses.get_or_init(|| addresses.into());
+        let verdicts = self.evaluate_policy(&self.plan.rules.initial_flags, addresses);
+        for (flow, is_awaited) in self.plan.flows.iter().zip(verdicts) {
             let start = FlowStart {
                 flow: flow.id,
                 destination_address: addresses[flow.destination as usize],
@@ -184,8 +185,12 @@ impl Coordinator {
         Ok(awaited_flows)
     }
 
-    /// Returns for each flow whether the first policy allows it.
-    fn evaluate_first_policy(&self, addresses: &[Ipv4Addr]) -> Vec<bool> {
+    /// Returns for each flow whether the grants with a flag in `grant_flags` allow it.
+    pub(super) fn evaluate_policy(
+        &self,
+        grant_flags: &[bool],
+        addresses: &[Ipv4Addr],
+    ) -> Vec<bool> {
         let declare = |(index, node): (usize, &crate::plan::Node)| NodeDeclaration {
             node: index as u32,
             name: node.name.clone(),
@@ -195,7 +200,7 @@ impl Coordinator {
             max_delay: Duration::ZERO,
         };
         let nodes = Vec::from_iter(self.plan.fleet.nodes.iter().enumerate().map(declare));
-        let policy = self.plan.rules.build_policy(&self.plan.rules.initial_flags);
+        let policy = self.plan.rules.build_policy(grant_flags);
         let mut policies_by_service = std::collections::HashMap::new();
         let is_allowed = |flow: &Flow| {
             let (protocol, port) = (flow.get_checker_protocol(), flow.port);

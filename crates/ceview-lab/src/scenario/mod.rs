@@ -47,6 +47,8 @@ pub struct Scenario {
     /// How long a node or flow may take to work again after a fault.
     #[serde(with = "humantime_serde")]
     pub recovery_timeout: Duration,
+    /// Precedes each rule change with a dry run, which must name the flows that the change ends.
+    pub check_impact: bool,
     pub sites: Sites,
     pub settings: Settings,
     pub groups: Vec<Group>,
@@ -75,6 +77,7 @@ impl Default for Scenario {
             cooldown: Duration::from_millis(500),
             timeout: Duration::from_secs(120),
             recovery_timeout: Duration::from_secs(10),
+            check_impact: false,
             sites: Sites::default(),
             settings: Settings::new(),
             groups: Vec::new(),
