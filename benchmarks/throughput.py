@@ -35,7 +35,7 @@ IDLE_SECONDS = 3
 
 
 class Namespace:
-    """A network namespace, with `index` 1 for the server. `cleanup` stops its processes and deletes it."""
+    """A network namespace. `index` is 1 for the server. `cleanup` ends it and its processes."""
 
     def __init__(self, index: int, directory: Path, cleanup: ExitStack) -> None:
         role, underlay = "server" if index == 1 else f"client-{index}", f"192.0.2.{index}"
