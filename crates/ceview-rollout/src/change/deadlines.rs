@@ -18,8 +18,9 @@ use crate::{Change, ChangeKind, ClusterTime, InvariantError, PendingResponse};
 struct Deadline {
     /// What the operator last asked for. An abort gets this much time again.
     duration: Duration,
-    /// When each node's one grace period for this change started.
-    grace_starts: Arc<BTreeMap<NodeId, ClusterTime>>,
+    /// The first and the latest time at which each node was late. Its one grace period for this
+    /// change starts at the first.
+    lateness: Arc<BTreeMap<NodeId, (ClusterTime, ClusterTime)>>,
     /// The nodes that were cut off or revoked before they acknowledged the change.
     departed: RoaringBitmap,
 }
@@ -39,7 +40,7 @@ impl Deadlines {
     /// Records that the deadline of change `id` was just set to `duration` from now.
     pub fn restart(&mut self, id: ChangeId, duration: Duration) {
         let deadline = self.by_change.entry(id).or_default();
-        (deadline.duration, deadline.grace_starts) = (duration, Arc::default());
+        (deadline.duration, deadline.lateness) = (duration, Arc::default());
     }
 
     pub fn remove(&mut self, id: ChangeId) {
@@ -66,15 +67,22 @@ impl Deadlines {
         common: &Common,
     ) {
         let deadline = self.by_change.get_mut(&change.id).filter(|_| has_several_steps(change));
-        let Some(Deadline { grace_starts, .. }) = deadline else { return };
+        let Some(Deadline { lateness, .. }) = deadline else { return };
         for response in responses {
             if let Some(since) = response.late_since
                 && common.now() >= since + common.settings.step_timeout
-                && grace_starts.get(&response.node_id).is_none_or(|&start| since < start)
             {
-                Arc::make_mut(grace_starts).insert(response.node_id, since);
+                let times =
+                    Arc::make_mut(lateness).entry(response.node_id).or_insert((since, since));
+                *times = (times.0.min(since), common.now());
             }
         }
+    }
+
+    /// Returns whether `node_id` was still late for change `id` at the end of its grace period.
+    pub fn has_used_grace(&self, id: ChangeId, node_id: NodeId, grace: Duration) -> bool {
+        let times = self.by_change.get(&id).and_then(|deadline| deadline.lateness.get(&node_id));
+        times.is_some_and(|&(first, latest)| latest >= first + grace)
     }
 
     /// Returns when `change` cuts off the node that owes `response`, unless it answers.
@@ -93,10 +101,10 @@ impl Deadlines {
             && has_several_steps(change)
             && since <= change.deadline + grace
         {
-            let first_since =
-                deadline.grace_starts.get(&node.id()).map_or(since, |&it| it.min(since));
+            let first_since = deadline.lateness.get(&node.id()).map_or(since, |it| it.0.min(since));
             let min_response_time = common.settings.step_timeout.min(grace);
-            grace_end = (first_since.min(change.deadline) + grace).max(since + min_response_time);
+            grace_end =
+                (first_since.min(change.deadline) + grace).max(response.since + min_response_time);
         }
         let failover_end = common.members.get_failover_end(node, common.now(), common.version);
         Some(change.deadline.max(grace_end).max(failover_end + grace))

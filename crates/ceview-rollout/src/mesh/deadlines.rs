@@ -9,7 +9,8 @@ use crate::change::Deadlines;
 use crate::events::format_quantity;
 use crate::node_map::iter_ids;
 use crate::{
-    Action, ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse, format_duration,
+    Action, ChangeKind, ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse,
+    format_duration,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
@@ -23,7 +24,7 @@ impl Mesh {
         for change in
             self.iter_open_changes().filter(|it| !it.is_cut_off_held || it.is_cut_off_approved)
         {
-            for response in self.list_pending_responses(change.id) {
+            for response in self.list_responses_for_deadline(change.id) {
                 if response.node_id == node_id
                     && let Some(time) = self.get_cut_off_time(change.id, &response)
                     && time < earliest.0
@@ -84,7 +85,7 @@ impl Mesh {
         let near =
             self.iter_open_changes().filter(|change| Deadlines::is_near(change, &self.common));
         for id in near.map(|change| change.id).collect::<Vec<_>>() {
-            let responses = self.list_pending_responses(id);
+            let responses = self.list_responses_for_deadline(id);
             self.deadlines.start_grace_periods(self.changes.get(id), &responses, &self.common);
             let is_due = |it: &&PendingResponse| {
                 self.get_cut_off_time(id, it).is_some_and(|time| self.now() >= time)
@@ -92,6 +93,20 @@ impl Mesh {
             let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
             self.cut_off_late_nodes(id, &late_nodes, observer);
         }
+    }
+
+    fn list_responses_for_deadline(&self, id: ChangeId) -> Vec<PendingResponse> {
+        let (change, mut responses) = (self.changes.get(id), self.list_pending_responses(id));
+        if change.kind == ChangeKind::KeyRotation && Deadlines::is_near(change, &self.common) {
+            let has_used_grace =
+                |node_id| self.deadlines.has_used_grace(id, node_id, self.settings().grace);
+            responses.extend(self.rotations.list_stalled_confirmations(
+                id,
+                &self.common,
+                has_used_grace,
+            ));
+        }
+        responses
     }
 
     fn cut_off_late_nodes(

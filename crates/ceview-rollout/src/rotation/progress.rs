@@ -1,6 +1,6 @@
 //! Says how far a rotation is, and which responses it waits for.
 
-use ceview_model::ChangeId;
+use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 
 use super::resync::iter_unaware_peers;
@@ -94,6 +94,43 @@ impl Rotations {
                 | KeyPhase::Missed(_)
                 | KeyPhase::Offered { .. }
                 | KeyPhase::Accepting { .. } => {}
+            }
+        }
+        responses
+    }
+
+    /// Lists the connected nodes that count as late for a confirmation. One needs both ends of a
+    /// tunnel, and either may be the silent one. The end with fewer peers is charged, but only if it
+    /// `has_used_grace` by its own lateness and the other end is responsive.
+    pub fn list_stalled_confirmations(
+        &self,
+        id: ChangeId,
+        common: &Common,
+        has_used_grace: impl Fn(NodeId) -> bool,
+    ) -> Vec<PendingResponse> {
+        let (rotation, mut responses) = (&self.open[&id], Vec::new());
+        let count_peers = |node_id| common.peerings.get(node_id).len();
+        for owner in iter_ids(&rotation.switched).chain(iter_ids(&rotation.queued)) {
+            let Some(switch) = self.keys.get_phase(owner).get_switch() else { continue };
+            let is_responsive =
+                |node: &Node| node.replica.is_some() && node.acked >= switch.generation;
+            let awaits_only_owner = switch.unconfirmed.iter().eq([owner.0]);
+            let peers = common.peerings.get(owner).keys().copied();
+            for peer in
+                peers.filter(|peer| awaits_only_owner || switch.unconfirmed.contains(peer.0))
+            {
+                for (node_id, other) in [(owner, peer), (peer, owner)] {
+                    if has_used_grace(node_id)
+                        && count_peers(node_id) <= count_peers(other)
+                        && is_responsive(&common.members[other])
+                    {
+                        responses.push(PendingResponse::new(
+                            node_id,
+                            ResponseKind::Confirmation,
+                            switch.switched_at,
+                        ));
+                    }
+                }
             }
         }
         responses

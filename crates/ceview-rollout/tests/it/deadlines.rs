@@ -100,3 +100,19 @@ fn a_deadline_can_be_extended_and_shortened_and_the_prediction_follows() {
     fleet.run_for(2 * SECOND);
     assert_eq!(list_cut_off(&fleet, id), ["scanner-1"]);
 }
+
+#[test]
+fn a_node_that_returns_late_and_never_confirms_is_cut_off_and_its_hub_is_not() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let selection = NodeSelection::Node("server-1".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(20 * SECOND) });
+    fleet.run_for(18 * SECOND);
+    fleet.report("scanner-1", Report::Online);
+    fleet.report("scanner-1", Report::Ack { epoch: 0, generation: fleet.mesh.head().generation });
+    fleet.run_for(4 * SECOND);
+    assert_eq!(
+        (fleet.get_state(id), list_cut_off(&fleet, id)),
+        (ChangeState::Complete, vec!["scanner-1"])
+    );
+}
