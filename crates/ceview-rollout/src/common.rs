@@ -40,7 +40,7 @@ impl Common {
             }
             self.members.edit_record(operation);
         }
-        self.generations.append(draft, &self.members, self.clock.now(), observer)
+        self.generations.append(draft, &self.members, self.clock.now(), self.version, observer)
     }
 
     pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {

@@ -1,5 +1,6 @@
 //! Builds generations, and keeps each one until its whole audience has acknowledged it (R3, R4).
 
+mod delta_table;
 mod draft;
 mod shared_edits;
 
@@ -10,22 +11,42 @@ use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, RuleDelta, Upda
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
-use crate::{ClusterTime, InvariantError, Node, Notice, Observer, PendingResponse, ResponseKind};
+use crate::{
+    ClusterTime, FormatVersion, InvariantError, Node, Notice, Observer, PendingResponse,
+    ResponseKind,
+};
 
 /// The unacknowledged generations that affect a node, each with the index of the node's delta.
 pub(crate) type Backlog = VecDeque<(Generation, u32)>;
+
+/// The index of a delta that is in the generation's table.
+const TABLE_INDEX: u32 = u32::MAX;
+/// A table is rebuilt once it has this many recipients for each that still needs it.
+const COMPACTION_RATIO: u64 = 8;
 
 /// A generation that part of its audience has not acknowledged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct PendingGeneration {
     emitted_at: ClusterTime,
     nodes: RoaringBitmap,
-    /// Each distinct delta with the number of nodes that still need it. It is freed at zero.
+    /// Each shared delta with the number of nodes that still need it. It is freed at zero.
     deltas: Vec<Option<(Delta, u32)>>,
+    #[serde(with = "ceview_model::encoding::added")]
+    table: Arc<DeltaTable>,
+}
+
+impl PendingGeneration {
+    fn get_delta(&self, node_id: NodeId, index: u32) -> Option<Delta> {
+        match index {
+            TABLE_INDEX => self.table.build_delta(node_id),
+            _ => Some(self.deltas.get(index as usize)?.as_ref()?.0.clone()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,12 +62,18 @@ impl History {
         let pending = self.pending.get_mut(&generation).expect("a backlog entry is pending");
         let pending = Arc::make_mut(pending);
         pending.nodes.remove(node_id.0);
-        pending.deltas[delta_index as usize].take_if(|(_, node_count)| {
-            *node_count -= 1;
-            *node_count == 0
-        });
+        if delta_index != TABLE_INDEX {
+            pending.deltas[delta_index as usize].take_if(|(_, node_count)| {
+                *node_count -= 1;
+                *node_count == 0
+            });
+        }
         if pending.nodes.is_empty() {
             self.pending.remove(&generation);
+        } else if pending.nodes.len() * COMPACTION_RATIO
+            <= pending.table.iter_recipients().len() as u64
+        {
+            pending.table = Arc::new(pending.table.restrict_to(&pending.nodes));
         }
     }
 }
@@ -116,6 +143,8 @@ impl GenerationLog {
     pub fn list_rule_edits(&self) -> Vec<&RuleDelta> {
         let deltas = self.history.pending.values().flat_map(|it| &it.deltas).flatten();
         let edits = deltas.flat_map(|(delta, _)| shared_edits::split_rule_edits(delta).1);
+        let operations = self.history.pending.values().flat_map(|it| it.table.operations());
+        let edits = edits.chain(operations.filter_map(shared_edits::to_edit));
         let mut addresses = foldhash::HashSet::default();
         edits.filter(|edit| addresses.insert(Arc::as_ptr(edit))).map(Arc::as_ref).collect()
     }
@@ -143,8 +172,8 @@ impl GenerationLog {
         let backlog = self.backlogs[node_id].iter();
         let deltas = backlog.filter(|(generation, _)| *generation > from.generation).map(
             |&(generation, index)| {
-                let delta = self.history.pending[&generation].deltas[index as usize].as_ref();
-                (generation, delta.expect("a backlog entry keeps its delta").0.clone())
+                let delta = self.history.pending[&generation].get_delta(node_id, index);
+                (generation, delta.expect("a backlog entry keeps its delta"))
             },
         );
         Update { from, to: self.head(), deltas: deltas.collect() }
@@ -157,36 +186,50 @@ impl GenerationLog {
         draft: Draft,
         members: &Members,
         now: ClusterTime,
+        version: FormatVersion,
         observer: &mut dyn Observer,
     ) -> Generation {
         let head = self.extend_hash_chain(&draft.content);
-        // Every notice leaves before the backlogs are written, which no node waits for.
-        let mut groups = Vec::new();
-        for (delta, mut node_ids) in draft.into_groups() {
-            node_ids.retain(|node_id| {
-                let is_active = members.active().contains(node_id.0);
-                if is_active && observer.is_watching(*node_id) {
-                    observer.notify(*node_id, Notice::Delta { head, delta: delta.clone() });
-                }
-                is_active
-            });
-            if !node_ids.is_empty() {
-                groups.push((delta, node_ids));
-            }
+        let (mut groups, mut table) = draft.into_deltas();
+        if version.stores_whole_deltas() {
+            groups.extend(
+                table.iter_recipients().filter_map(|id| Some((table.build_delta(id)?, vec![id]))),
+            );
+            table = DeltaTable::default();
         }
-        let mut audience = Vec::new();
-        let mut deltas = Vec::with_capacity(groups.len());
+        // Every notice leaves before the backlogs are written, which no node waits for.
+        let is_active = |node_id: &NodeId| members.active().contains(node_id.0);
+        let (mut deltas, mut audience) = (Vec::new(), Vec::new());
         for (delta, node_ids) in groups {
-            for &node_id in &node_ids {
-                self.backlogs[node_id].push_back((head.generation, deltas.len() as u32));
-                audience.push(node_id.0);
+            let start = audience.len();
+            for node_id in node_ids.into_iter().filter(is_active) {
+                if observer.is_watching(node_id) {
+                    observer.notify(node_id, Notice::Delta { head, delta: delta.clone() });
+                }
+                audience.push((node_id, deltas.len() as u32));
             }
-            deltas.push(Some((delta, node_ids.len() as u32)));
+            let node_count = (audience.len() - start) as u32;
+            deltas.extend((node_count > 0).then_some(Some((delta, node_count))));
+        }
+        for node_id in table.iter_recipients().filter(is_active) {
+            if observer.is_watching(node_id)
+                && let Some(delta) = table.build_delta(node_id)
+            {
+                observer.notify(node_id, Notice::Delta { head, delta });
+            }
+            audience.push((node_id, TABLE_INDEX));
+        }
+        for &(node_id, index) in &audience {
+            self.backlogs[node_id].push_back((head.generation, index));
         }
         if !audience.is_empty() {
-            audience.sort_unstable();
-            let nodes = RoaringBitmap::from_sorted_iter(audience).expect("recipients are distinct");
-            let pending = PendingGeneration { emitted_at: now, nodes, deltas };
+            // This sort merges the presorted groups in linear time.
+            audience.sort_by_key(|&(node_id, _)| node_id);
+            let nodes =
+                RoaringBitmap::from_sorted_iter(audience.iter().map(|(node_id, _)| node_id.0));
+            let nodes = nodes.expect("recipients are distinct");
+            let pending =
+                PendingGeneration { emitted_at: now, nodes, deltas, table: Arc::new(table) };
             self.history.pending.insert(head.generation, Arc::new(pending));
         }
         head.generation
@@ -231,7 +274,12 @@ impl GenerationLog {
                 previous = generation;
                 let (nodes, node_counts) = expected.entry(generation).or_default();
                 nodes.insert(id.0);
-                *node_counts.entry(index).or_default() += 1;
+                if index != TABLE_INDEX {
+                    *node_counts.entry(index).or_default() += 1;
+                }
+                let delta =
+                    self.history.pending.get(&generation).and_then(|it| it.get_delta(id, index));
+                ensure!(delta.is_some(), "generation={generation} has no delta for node_id={id}");
             }
         }
         let pending = &self.history.pending;

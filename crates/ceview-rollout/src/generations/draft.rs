@@ -1,13 +1,14 @@
 //! The content of a generation while it is being built.
 
+use std::sync::Arc;
+
 use ceview_model::encoding::Encoding;
 use ceview_model::{Delta, NodeId, Operation};
+use foldhash::HashMap;
 use serde::Serialize;
-use smallvec::{SmallVec, smallvec};
 
+use super::delta_table::DeltaTable;
 use crate::peering::Peerings;
-
-type Recipients = SmallVec<[NodeId; 2]>;
 
 /// The content of the next generation.
 #[derive(Default)]
@@ -73,34 +74,31 @@ impl Draft {
         self.operations.len() as u32 - 1
     }
 
-    /// Groups the recipients by delta, in an order that is the same on every replica. A delta is
-    /// built only when the iterator reaches it, so the first nodes need not wait for the last.
-    pub(super) fn into_groups(mut self) -> impl Iterator<Item = (Delta, Recipients)> {
+    /// Returns the deltas that several nodes share, and those of the other recipients. Their order
+    /// is the same on every replica.
+    pub(super) fn into_deltas(mut self) -> (Vec<(Delta, Vec<NodeId>)>, DeltaTable) {
         let mut is_individual = Vec::new();
         for &(NodeId(id), _) in self.deliveries.iter().take_while(|_| !self.shared.is_empty()) {
             is_individual.resize(is_individual.len().max(id as usize + 1), false);
             is_individual[id as usize] = true;
         }
-        let mut groups = Vec::new();
-        for (delta, mut node_ids) in std::mem::take(&mut self.shared) {
-            let first_index = self.operations.len() as u32;
-            self.operations.extend(delta.iter().filter(|_| !is_individual.is_empty()).cloned());
-            let indexes = first_index..self.operations.len() as u32;
-            for id in node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true))
-            {
-                self.deliveries.extend(indexes.clone().map(|index| (id, index)));
+        let (mut groups, mut edit_indexes) = (std::mem::take(&mut self.shared), HashMap::default());
+        for (delta, node_ids) in &mut groups {
+            let merged =
+                node_ids.extract_if(.., |id| is_individual.get(id.0 as usize) == Some(&true));
+            let merged = Vec::from_iter(merged);
+            for operation in delta.iter().filter(|_| !merged.is_empty()) {
+                let mut store = || self.store_operation(operation.clone());
+                // Many groups can share one large edit, which a snapshot must hold only once.
+                let index = match operation {
+                    Operation::EditRules(edit) => {
+                        *edit_indexes.entry(Arc::as_ptr(edit)).or_insert_with(store)
+                    }
+                    _ => store(),
+                };
+                self.deliveries.extend(merged.iter().map(|&node_id| (node_id, index)));
             }
-            groups.push((delta, node_ids.into()));
         }
-        // The sort is stable, so each recipient's operations stay in order.
-        radsort::sort_by_key(&mut self.deliveries, |&(node_id, _)| node_id.0);
-        let mut start = 0;
-        groups.into_iter().chain(std::iter::from_fn(move || {
-            let chunk =
-                self.deliveries[start..].chunk_by(|first, second| first.0 == second.0).next()?;
-            start += chunk.len();
-            let delta = chunk.iter().map(|&(_, index)| self.operations[index as usize].clone());
-            Some((delta.collect(), smallvec![chunk[0].0]))
-        }))
+        (groups, DeltaTable::new(self.operations, &self.deliveries))
     }
 }

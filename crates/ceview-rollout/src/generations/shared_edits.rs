@@ -18,13 +18,14 @@ struct StoredHistory {
     edit_indexes: Vec<Vec<u32>>,
 }
 
+pub(super) fn to_edit(operation: &Operation) -> Option<&Arc<RuleDelta>> {
+    if let Operation::EditRules(edit) = operation { Some(edit) } else { None }
+}
+
 /// Splits `delta` into the rule edits at its end and the operations before them.
 pub(super) fn split_rule_edits(
     delta: &Delta,
 ) -> (&[Operation], impl Iterator<Item = &Arc<RuleDelta>>) {
-    fn to_edit(operation: &Operation) -> Option<&Arc<RuleDelta>> {
-        if let Operation::EditRules(edit) = operation { Some(edit) } else { None }
-    }
     let (others, edits) =
         delta.split_at(delta.len() - delta.iter().rev().map_while(to_edit).count());
     (others, edits.iter().filter_map(to_edit))

@@ -41,6 +41,11 @@ use crate::{
 
 /// Each predicate names one way in which version 2 behaves differently.
 impl FormatVersion {
+    /// A pending generation holds a copy of each record edit for each recipient.
+    pub(crate) fn stores_whole_deltas(self) -> bool {
+        self == Self::V2
+    }
+
     /// The search for open flows runs ahead of the next rule change, also of one that overlaps.
     pub(crate) fn searches_before_each_start(self) -> bool {
         self == Self::V2

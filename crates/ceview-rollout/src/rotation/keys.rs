@@ -1,8 +1,12 @@
 //! The public keys of each enrolled node, and where the node is in replacing them.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, WireguardKey};
+use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
@@ -136,11 +140,25 @@ impl NodeKeys {
     }
 }
 
+/// The first write after a clone copies a whole table, which takes under a millisecond.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct KeyIndex {
     /// Keeps the keys of revoked nodes, so that those can be told.
-    by_identity_key: imbl::OrdMap<IdentityKey, NodeId>,
-    wireguard_keys: imbl::OrdSet<WireguardKey>,
+    #[serde(serialize_with = "serialize_sorted")]
+    by_identity_key: Arc<HashMap<IdentityKey, NodeId>>,
+    #[serde(serialize_with = "serialize_sorted")]
+    wireguard_keys: Arc<HashSet<WireguardKey>>,
+}
+
+/// Equal states must give equal bytes. A map is encoded like the sequence of its entries.
+fn serialize_sorted<'a, T, S: Serializer>(
+    table: &'a Arc<T>,
+    serializer: S,
+) -> Result<S::Ok, S::Error>
+where
+    &'a T: IntoIterator<Item: Ord + Serialize>,
+{
+    BTreeSet::from_iter(&**table).serialize(serializer)
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -187,12 +205,12 @@ impl KeyTable {
         let previous = self.nodes.remove(node_id);
         let [previous, current] = [&previous, &keys].map(|it| it.iter().flat_map(NodeKeys::iter));
         for removed in previous.clone().filter(|&old| !current.clone().any(|new| new == old)) {
-            self.index.by_identity_key.remove(&removed.identity);
-            self.index.wireguard_keys.remove(&removed.wireguard);
+            Arc::make_mut(&mut self.index.by_identity_key).remove(&removed.identity);
+            Arc::make_mut(&mut self.index.wireguard_keys).remove(&removed.wireguard);
         }
         for added in current.filter(|&new| !previous.clone().any(|old| old == new)) {
-            self.index.by_identity_key.insert(added.identity, node_id);
-            self.index.wireguard_keys.insert(added.wireguard);
+            Arc::make_mut(&mut self.index.by_identity_key).insert(added.identity, node_id);
+            Arc::make_mut(&mut self.index.wireguard_keys).insert(added.wireguard);
         }
         if let Some(keys) = keys {
             self.nodes.insert(node_id, keys);

@@ -48,13 +48,39 @@ pub(super) fn draft_rule_edits(
     node_ids: Vec<NodeId>,
     subjects: &[Subject<'_>],
 ) {
+    let ends = delta.removed.iter().flat_map(|rule| [&rule.source, &rule.destination]);
     let mut classifier =
-        Classifier::from_selectors(delta.removed.iter().chain(&delta.added).flat_map(list_holders));
-    let members = classifier.group_by_class(node_ids, subjects);
-    let groups = (0..).zip(members).map(|(class, node_ids)| {
+        Classifier::from_selectors(ends.chain(delta.added.iter().flat_map(list_holders)));
+    let mut classes = Vec::from_iter((0..).zip(classifier.group_by_class(node_ids, subjects)));
+    sort_covering_first(&mut classes, &classifier, &delta.removed);
+    let groups = classes.into_iter().map(|(class, node_ids)| {
         (classifier.iter_selectors(class).map(EditKey::Kept).collect(), node_ids)
     });
     send_edits(draft, groups.collect(), delta, [&[], &[]]);
+}
+
+/// One end closes a flow (R7). The smaller side of each `removed` rule, usually its servers,
+/// therefore goes first, and the smallest such side before the others.
+fn sort_covering_first(
+    classes: &mut [(u32, Vec<NodeId>)],
+    classifier: &Classifier<'_>,
+    removed: &[Rule],
+) {
+    let mut node_counts: HashMap<_, usize> = HashMap::default();
+    for (class, node_ids) in &*classes {
+        for selector in classifier.iter_selectors(*class) {
+            *node_counts.entry(selector).or_default() += node_ids.len();
+        }
+    }
+    let count_nodes = |selector: &&Selector| node_counts.get(selector).copied().unwrap_or(0);
+    let cover: HashSet<_> = removed
+        .iter()
+        .map(|rule| std::cmp::min_by_key(&rule.destination, &rule.source, count_nodes))
+        .collect();
+    classes.sort_by_cached_key(|&(class, _)| {
+        let covering = classifier.iter_selectors(class).filter(|selector| cover.contains(selector));
+        covering.map(|selector| count_nodes(&selector)).min().unwrap_or(usize::MAX)
+    });
 }
 
 /// Sends new rules to `nodes`, whose own attributes change along with the rules.

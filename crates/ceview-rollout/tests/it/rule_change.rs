@@ -270,3 +270,15 @@ fn revoking_both_ends_keeps_a_removal_open_until_one_is_known_to_be_down() {
     fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
     assert_eq!(fleet.get_state(removal), ChangeState::Complete);
 }
+
+#[test]
+fn a_removal_goes_first_to_the_nodes_that_cover_its_pairs() {
+    let mut fleet = Fleet::new(&["scanner-1", "scanner-2", "server-1"]);
+    fleet.apply_grants(&[("*", "tag:server", "tcp:22")]);
+    let request =
+        Request::new(u128::MAX, "test", Action::ApplyPolicy(fleet.make_policy_request(&[])));
+    let (command, mut notices) = (Command::Operate(Box::new(request)), Vec::new());
+    fleet.mesh.apply(&Entry { stamp: Stamp::default(), command }, &mut notices);
+    let recipients = Vec::from_iter(notices.iter().map(|&(node_id, _)| node_id));
+    assert_eq!(recipients, ["server-1", "scanner-1", "scanner-2"].map(|name| fleet.get_id(name)));
+}
