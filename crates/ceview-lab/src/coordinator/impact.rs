@@ -17,10 +17,12 @@ impl Coordinator {
         edit: &PolicyEdit,
         repetition: usize,
     ) -> Result<()> {
+        // The first policy is applied before there is traffic.
+        let Some(addresses) = self.initial_addresses.get() else { return Ok(()) };
         ensure!(edit.retag.is_empty(), "check_impact does not support retags");
         let mut draft = mesh.clone();
         let (operation, _) = draft.edit_policy(&self.plan, edit, repetition)?;
-        let addresses = self.initial_addresses.get().context("traffic has not started")?;
+
         let [before, after] =
             [mesh, &draft].map(|it| self.evaluate_policy(&it.grant_flags, addresses));
         let mut expected = BTreeMap::<_, BTreeSet<_>>::new();
