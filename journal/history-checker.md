@@ -125,3 +125,30 @@ tables, and merging mostly moves vectors. The reports are identical. With a load
 |---|---|---|
 | one thread | 18.8 s, 13.5 s | 5.1 s, 3.8 s |
 | a thread for each file | 4.0 s, 3.6 s | 3.9 s, 4.0 s |
+
+## Stricter verdicts, and format version 2
+
+A review listed what the checker could not see. Each now has a falsified history in `tests/verdicts`.
+
+| it accepted | now |
+|---|---|
+| a removed flow on any pair while its change was open, once overlap became the default | Either end's acknowledgement binds the pair, also after an old disk, and the change must list the pair. A datagram is judged at its receiver by the time of delivery, not of sending |
+| any open change while any node was away, and any renumber at `enforced` | Each change needs an unbroken chain of excuses: a step of its own, an approval, a controller fault, or the absence of a node that the reference rules relate to it |
+| a cut-off that never came | Absences excuse nothing after the deadline and `grace`, or after the lease |
+| a key dropped by a snapshot | Judged like a retirement, against a lower bound of the generation that peers needed |
+| the longest plausible run of losses in every gap | Only losses that the emulation recorded in that gap |
+
+**A fixed time limit for each change was rejected without building it.** A hub with 9,000 peers can
+need longer than any `recovery_timeout` while it makes steady progress, and that is speed, not a broken
+promise. So each node's step restarts the clock, but only until the deadline.
+
+**Counting losses alone would have been weaker than before.** A lost datagram is encrypted, so it shows its
+tunnel and not its flow. A 1 s flow beside a 20 ms flow at 3% loss would be credited with about three
+losses a second, which excuses any gap. The old statistical bound therefore stays, as a cap.
+
+**A restore is renumbered away.** It reuses generations and change IDs, on which every check relies. One pass
+at load time adds an offset to what follows it and inserts a rule change back to the backup's policy.
+
+**Two false alarms.** A node that missed a renumber and its reversal never changed its address; addresses
+are now compared with the reference plan, which also verifies shuffled ones. A disk from before a completed
+rotation needs a replacement token; the lab now requires the refusal and then issues one.

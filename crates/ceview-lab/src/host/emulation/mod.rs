@@ -5,6 +5,8 @@ mod delay_queue;
 mod link;
 mod nat;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod udp;
 
 use std::io;

@@ -1,0 +1,121 @@
+//! Shows on real sockets that each emulated condition takes effect.
+
+use std::net::UdpSocket;
+use std::time::Instant;
+
+use ceview_agent::platform::{ReceiveBuffer, Transmit};
+use ceview_checker::HistoryWriter;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::*;
+use crate::host::messages::Impairment;
+use crate::network::Network;
+use crate::plan::{Lan, Uplink};
+use crate::scenario::{Direction, Link, Links, NatKind};
+
+struct Testbed {
+    underlay: Arc<Underlay>,
+    _resources: (std::net::TcpListener, tempfile::TempDir),
+}
+
+impl Testbed {
+    fn new() -> Self {
+        let (network, reservation) = Network::reserve_loopback(1).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let history = HistoryWriter::create(&directory.path().join("history"), "test").unwrap();
+        let underlay = Underlay { network, history, blocked_controllers: Default::default() };
+        Self { underlay: Arc::new(underlay), _resources: (reservation, directory) }
+    }
+
+    fn create_platform(&self, node: u32, uplink: Uplink) -> EmulatedPlatform {
+        let link = Arc::new(EmulatedLink::new(node, uplink, self.underlay.clone()));
+        EmulatedPlatform { link, disk: Mutex::default() }
+    }
+
+    fn bind_node(&self, node: u32, uplink: Uplink) -> Box<dyn DatagramSocket> {
+        let address = self.underlay.network.get_node_address(node);
+        self.create_platform(node, uplink).bind_udp(address, 0).unwrap()
+    }
+}
+
+fn send_datagram(socket: &dyn DatagramSocket, destination: SocketAddr, contents: &[u8]) {
+    socket.send_transmit(Transmit { destination, contents, segment_size: contents.len() });
+}
+
+/// Returns the source and the length of the first datagram that arrives.
+async fn receive_datagram(socket: &dyn DatagramSocket) -> (SocketAddr, usize) {
+    let mut buffer = ReceiveBuffer::default();
+    let receive = std::future::poll_fn(|context| {
+        std::task::ready!(socket.poll_receive(context, &mut buffer));
+        let first = buffer.iter_datagrams().next().map(|(source, bytes)| (source, bytes.len()));
+        first.map_or(std::task::Poll::Pending, std::task::Poll::Ready)
+    });
+    tokio::time::timeout(Duration::from_secs(30), receive).await.unwrap()
+}
+
+#[tokio::test]
+async fn nat_admits_only_replies_and_a_symmetric_one_changes_its_port() {
+    for kind in [NatKind::Cone, NatKind::Symmetric] {
+        let testbed = Testbed::new();
+        let node = testbed.bind_node(0, Uplink { nat: Some(kind), ..Uplink::default() });
+        let [first, second, unknown] = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [public, second_public] = [&first, &second].map(|remote| {
+            send_datagram(&*node, remote.local_addr().unwrap(), b"1");
+            remote.recv_from(&mut [0]).unwrap().1
+        });
+        assert_ne!(public, node.local_address());
+        assert_eq!(public == second_public, kind == NatKind::Cone);
+        unknown.send_to(b"22", public).unwrap();
+        first.send_to(b"333", public).unwrap();
+        assert_eq!(receive_datagram(&*node).await, (first.local_addr().unwrap(), 3));
+    }
+}
+
+#[tokio::test]
+async fn private_address_is_reachable_only_on_the_lan_which_bypasses_the_uplink() {
+    let testbed = Testbed::new();
+    let lan = Some(Arc::new(Lan { link: Link::default(), members: vec![0..1, 1..2] }));
+    let link = Link { block_udp: true, ..Link::default() };
+    let uplink = Uplink { link, nat: Some(NatKind::Cone), lan };
+    let [server, scanner] = [0, 1].map(|node| testbed.bind_node(node, uplink.clone()));
+    send_datagram(&*testbed.bind_node(2, Uplink::default()), server.local_address(), b"1");
+    send_datagram(&*scanner, server.local_address(), b"22");
+    assert_eq!(receive_datagram(&*server).await, (scanner.local_address(), 2));
+}
+
+#[tokio::test]
+async fn mtu_drops_a_datagram_that_is_one_byte_too_large() {
+    let testbed = Testbed::new();
+    let link = Link { mtu: Some(1280), ..Link::default() };
+    let node = testbed.bind_node(0, Uplink { link, ..Uplink::default() });
+    let peer = testbed.bind_node(1, Uplink::default());
+    for size in [1253, 1252] {
+        send_datagram(&*peer, node.local_address(), &vec![0; size]);
+    }
+    assert_eq!(receive_datagram(&*node).await.1, 1252);
+}
+
+#[tokio::test]
+async fn stream_keeps_its_bytes_through_a_partition_and_obeys_the_rate() {
+    let link = Link { rate_kbit_s: 800.try_into().ok(), ..Link::default() };
+    let platform = Testbed::new().create_platform(0, Uplink { link, ..Uplink::default() });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = platform.connect_tcp(None, listener.local_addr().unwrap()).await.unwrap();
+    let mut server = listener.accept().await.unwrap().0;
+    let payload = Vec::from_iter((0..30_000).map(|index| (index % 251) as u8));
+
+    let (started_at, mut received) = (Instant::now(), vec![0; payload.len()]);
+    server.write_all(&payload).await.unwrap();
+    client.read_exact(&mut received).await.unwrap();
+    assert!(received == payload && started_at.elapsed() >= Duration::from_millis(300));
+
+    let partition = Impairment::Partition { direction: Direction::Both, links: Links::All };
+    platform.link.add_impairment(1, partition);
+    client.write_all(&payload).await.unwrap();
+    drop(client);
+    tokio::time::timeout(Duration::from_millis(100), server.peek(&mut [0])).await.unwrap_err();
+    platform.link.remove_impairment(1);
+    received.clear();
+    server.read_to_end(&mut received).await.unwrap();
+    assert!(received == payload);
+}
