@@ -223,7 +223,11 @@ impl Client {
         expires_in: Option<Duration>,
     ) -> Result<CreatedToken, ClientError> {
         let secret = Some(STANDARD.encode(rand::random::<[u8; 32]>()));
-        self.post("/v1/tokens", &TokenRequest { scope, expires_in, secret }).await
+        self.post(
+            "/v1/tokens",
+            &TokenRequest { scope, expires_in: Some(expires_in.into()), secret },
+        )
+        .await
     }
 
     pub async fn list_tokens(&self) -> Result<Vec<Token>, ClientError> {

@@ -4,8 +4,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use crate::{
-    DeadlineRequest, Inventory, PolicyRequest, RenumberRequest, RollbackRequest, RotationRequest,
-    TagRequest,
+    DeadlineRequest, Inventory, PolicyRequest, RenameRequest, RenumberRequest, RollbackRequest,
+    RotationRequest, TagRequest,
 };
 
 /// A write. Each one can be submitted or previewed.
@@ -20,6 +20,7 @@ pub enum Operation {
     ApproveCutOff(u64),
     SetDeadline(u64, DeadlineRequest),
     TagNode(String, TagRequest),
+    RenameNode(String, RenameRequest),
     ConfirmDown(String),
     RevokeNode(String),
     RemoveNode(String),
@@ -42,6 +43,7 @@ impl Operation {
             Self::ApproveCutOff(id) => (format!("/v1/changes/{id}/approve-cut-off"), Vec::new()),
             Self::SetDeadline(id, body) => (format!("/v1/changes/{id}/deadline"), to_json(body)),
             Self::TagNode(name, body) => (to_node_path(name, "tags"), to_json(body)),
+            Self::RenameNode(name, body) => (to_node_path(name, "rename"), to_json(body)),
             Self::ConfirmDown(name) => (to_node_path(name, "confirm-down"), Vec::new()),
             Self::RevokeNode(name) => (to_node_path(name, "revoke"), Vec::new()),
             Self::RemoveNode(name) => (to_node_path(name, "remove"), Vec::new()),

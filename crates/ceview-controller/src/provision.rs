@@ -125,7 +125,8 @@ impl NewCluster {
     /// Creates an administrator's token, and returns the operator configuration that holds it.
     pub fn create_operator_config(&self) -> Result<ceview_api::Config> {
         let text = ceview_api::format_operator_token(&rand::random());
-        let scope = TokenScope::Operator { name: "admin".into(), is_read_only: false };
+        let scope =
+            TokenScope::Operator { name: "admin".into(), is_restricted: false, scopes: Vec::new() };
         let token = Token { scope, expires_unix_ms: None, is_revoked: false };
         self.apply(Action::CreateToken { hash: TokenHash::from_secret(text.as_bytes()), token })?;
         let api_address = self.config.get_addresses().api_address;

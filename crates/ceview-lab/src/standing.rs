@@ -160,6 +160,7 @@ impl Starter {
                 user: None,
                 reusable: true,
                 remaining_uses: Some(count as u32),
+                allow_other_names: false,
             };
             let token = client.create_token(scope, None).await?.token;
             let data_directory = self.directory.join(format!("agent-{index}"));

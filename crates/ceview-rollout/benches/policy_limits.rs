@@ -38,7 +38,8 @@ impl Bench {
             let Identity { name, tags, user } = make_identity(index, 0);
             let bytes = *blake3::hash(name.as_bytes()).as_bytes();
             let hash = TokenHash::from_secret(&bytes);
-            let scope = TokenScope::Enroll { tags, user, remaining_uses: None };
+            let scope =
+                TokenScope::Enroll { tags, user, remaining_uses: None, allows_other_names: false };
             let token = Token { scope, expires_unix_ms: None, is_revoked: false };
             bench.submit(Action::CreateToken { hash, token }).unwrap();
             let keys = PublicKeys { wireguard: WireguardKey(bytes), identity: IdentityKey(bytes) };

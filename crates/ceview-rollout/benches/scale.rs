@@ -93,7 +93,12 @@ impl Bench {
                 _ => vec!["tag:gateway".into()],
             };
             let hash = TokenHash::from_secret(&index.to_le_bytes());
-            let scope = TokenScope::Enroll { tags, user: None, remaining_uses: None };
+            let scope = TokenScope::Enroll {
+                tags,
+                user: None,
+                remaining_uses: None,
+                allows_other_names: false,
+            };
             let token = Token { scope, expires_unix_ms: None, is_revoked: false };
             self.operate("", Action::CreateToken { hash, token });
             let (name, keys) = (format!("node-{index}").into(), make_keys(index, 0));

@@ -1,7 +1,8 @@
 //! Who owns which overlay address, and which address a new node gets.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, NodeId};
@@ -27,6 +28,33 @@ pub(crate) struct AddressPool {
     cursors: BTreeMap<Ipv4Net, Ipv4Addr>,
     /// Finished renumbers, oldest first.
     retired_plans: VecDeque<(ChangeId, Arc<AddressPlan>)>,
+}
+
+/// Disjoint networks in ascending order.
+pub(crate) struct NetworkSet(Vec<Ipv4Net>);
+
+impl FromIterator<Ipv4Net> for NetworkSet {
+    fn from_iter<T: IntoIterator<Item = Ipv4Net>>(networks: T) -> Self {
+        Self(Ipv4Net::aggregate(&networks.into_iter().collect()))
+    }
+}
+
+impl NetworkSet {
+    fn find_network(&self, address: Ipv4Addr) -> Option<Ipv4Net> {
+        let index = self.0.partition_point(|network| network.broadcast() < address);
+        self.0.get(index).copied().filter(|network| network.contains(&address))
+    }
+
+    /// Iterates over the `addresses` that are not in the set, and skips each network in one step.
+    fn iter_outside(&self, mut addresses: Range<u32>) -> impl Iterator<Item = Ipv4Addr> {
+        std::iter::from_fn(move || {
+            loop {
+                let address = Ipv4Addr::from_bits(addresses.next()?);
+                let Some(network) = self.find_network(address) else { return Some(address) };
+                addresses.start = network.broadcast().to_bits().saturating_add(1);
+            }
+        })
+    }
 }
 
 /// Returns the first and last address that a node may have in `range`.
@@ -107,24 +135,22 @@ impl AddressPool {
     pub fn find_free(
         &mut self,
         range: Ipv4Net,
-        excluded: &BTreeSet<Ipv4Addr>,
+        excluded: &NetworkSet,
     ) -> Result<Ipv4Addr, Refusal> {
         let (first, last) = get_host_bounds(range);
         let cursor = self.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
-        let unused =
-            (cursor..=last).chain(first..cursor).map(Ipv4Addr::from_bits).find(|address| {
-                !self.owners.contains_key(address)
-                    && !self.quarantine.contains_key(address)
-                    && !excluded.contains(address)
-            });
+        let mut candidates =
+            excluded.iter_outside(cursor..last + 1).chain(excluded.iter_outside(first..cursor));
+        let unused = candidates
+            .find(|it| !self.owners.contains_key(it) && !self.quarantine.contains_key(it));
         let reused = || {
             let freed = self.quarantine.range(range.network()..range.broadcast());
-            let allowed = freed.filter(|(address, _)| !excluded.contains(address));
+            let allowed = freed.filter(|(address, _)| excluded.find_network(**address).is_none());
             allowed.min_by_key(|&(_, freed_at)| freed_at).map(|(&address, _)| address)
         };
         let address = unused.or_else(reused).ok_or_else(|| {
-            Refusal::conflict(format!("range {range} has no free address"))
-                .with_help("remove nodes, or move to a larger range with `ceview renumber`")
+            Refusal::conflict(format!("range {range} has no free address that no rule names"))
+                .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
         })?;
         self.cursors.insert(range, address);
         Ok(address)

@@ -229,6 +229,11 @@ pub enum Action {
         id: ChangeId,
         selection: NodeSelection,
     },
+    /// A rule change that changes no verdict.
+    RenameNode {
+        name: SmolStr,
+        new_name: SmolStr,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

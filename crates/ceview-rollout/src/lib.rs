@@ -54,4 +54,4 @@ pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
 pub use session::{Session, SessionEnd, SessionOutput};
 pub use settings::{Settings, format_duration};
-pub use tokens::{Token, TokenHash, TokenScope};
+pub use tokens::{Token, TokenHash, TokenScope, WriteScope};

@@ -131,11 +131,25 @@ impl Members {
 
     pub fn edit_record(&mut self, operation: &Operation) {
         let node_id = operation.get_node_id().expect("a record edit names its node");
+        let name = self.nodes[node_id].name();
+        if let Operation::SetIdentity(_, identity) = operation
+            && identity.name != *name
+        {
+            self.by_name.remove(name);
+            self.by_name.insert(identity.name.clone(), node_id);
+        }
         operation.edit_record(&mut self.nodes[node_id].record);
     }
 
     /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
-    pub fn enroll(&mut self, node_id: NodeId, key: WireguardKey, addresses: Addresses) {
+    pub fn enroll(
+        &mut self,
+        node_id: NodeId,
+        key: WireguardKey,
+        addresses: Addresses,
+        token_id: Option<SmolStr>,
+    ) {
+        self.nodes[node_id].token_id = token_id;
         let record = &mut self.nodes[node_id].record;
         (record.keys, record.addresses) = (Keys::Single(key), addresses);
         self.activate(node_id);

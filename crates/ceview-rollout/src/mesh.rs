@@ -19,6 +19,7 @@ mod policies;
 mod policy_history;
 mod preparation;
 mod progress;
+mod renames;
 mod renumbers;
 mod reports;
 mod revocations;
@@ -27,6 +28,7 @@ mod rule_changes;
 mod tokens;
 mod upgrade;
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -191,6 +193,13 @@ impl Mesh {
             }
             NodeSelection::Node(name) => (vec![self.find_node(name)?.id()], &**name),
         })
+    }
+
+    /// Returns the node that has `address`, or that had it before a retained renumber.
+    pub fn find_node_by_address(&self, address: Ipv4Addr) -> Option<&Node> {
+        let find_former_owner =
+            || self.addresses.get_owner(self.addresses.find_successor(address)?);
+        self.get_node(self.addresses.get_owner(address).or_else(find_former_owner)?)
     }
 
     /// Iterates over the nodes in ID order, reserved and revoked ones included.

@@ -4,7 +4,6 @@ mod holds;
 mod old_addresses;
 mod progress;
 
-use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::holds::Holds;
 use self::old_addresses::OldAddressUses;
 pub use self::old_addresses::{OldAddressEntry, OldAddressKind, UnreportedReason};
-use crate::address_pool::AddressPool;
+use crate::address_pool::{AddressPool, NetworkSet};
 use crate::change::Enforcements;
 use crate::clock::WaveTimer;
 use crate::common::Common;
@@ -133,7 +132,7 @@ impl Renumber {
         &mut self,
         new: Ipv4Addr,
         pool: &mut AddressPool,
-        excluded: &BTreeSet<Ipv4Addr>,
+        excluded: &NetworkSet,
     ) -> Result<Ipv4Addr, Refusal> {
         let old = match self.plan.find_counterpart(new).filter(|&old| pool.get_owner(old).is_none())
         {

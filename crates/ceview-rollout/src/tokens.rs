@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use ceview_model::Identity;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::clock::Clock;
-use crate::{ClusterTime, Refusal};
+use crate::{ClusterTime, FormatVersion, Refusal};
+
+/// The last admin token can be revoked only in favor of one that lasts this long, or outlasts it.
+const MIN_ADMIN_LIFETIME_DAYS: u64 = 7;
 
 /// The hash of a token's secret. The secret itself is never replicated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,20 +42,38 @@ pub enum TokenScope {
         tags: Vec<SmolStr>,
         user: Option<SmolStr>,
         remaining_uses: Option<u32>,
+        /// Also enrolls names that are not reserved, although an inventory has matching rows.
+        #[serde(with = "ceview_model::encoding::added")]
+        allows_other_names: bool,
     },
     /// Enrolls once under `name`, with the address and tags of the node that it revokes.
-    Replace {
-        name: SmolStr,
-    },
+    Replace { name: SmolStr },
+    /// An admin unless `is_restricted`. A restricted token can read, and write within `scopes`.
     Operator {
         name: SmolStr,
-        is_read_only: bool,
+        is_restricted: bool,
+        #[serde(with = "ceview_model::encoding::added")]
+        scopes: Vec<WriteScope>,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[display(rename_all = "snake_case")]
+pub enum WriteScope {
+    Policy,
+    Nodes,
+    Enroll,
+    Renumber,
+    Keys,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tokens {
     by_hash: imbl::OrdMap<TokenHash, Token>,
+    /// The tags and effective user of every row that was ever imported. An entry outlives its rows,
+    /// or a token would gain power when the last of them is revoked or retagged.
+    #[serde(with = "ceview_model::encoding::added")]
+    imported: imbl::OrdSet<(Vec<SmolStr>, Option<SmolStr>)>,
 }
 
 impl Tokens {
@@ -89,16 +111,50 @@ impl Tokens {
         self.by_hash[&hash] = token;
     }
 
-    pub fn revoke(&mut self, id: &str, unix_ms: u64) -> Result<(), Refusal> {
+    pub fn record_import(&mut self, row: &Identity) {
+        self.imported.insert((row.tags.clone(), row.effective_user().cloned()));
+    }
+
+    pub fn has_imported_rows_like(&self, identity: &Identity) -> bool {
+        self.imported.contains(&(identity.tags.clone(), identity.effective_user().cloned()))
+    }
+
+    /// Makes the tokens that replace the node `old_name` follow it to `new_name`.
+    pub fn rename_node(&mut self, old_name: &str, new_name: &SmolStr) {
+        for (hash, token) in self.by_hash.clone() {
+            if matches!(token.scope, TokenScope::Replace { name } if name.eq_ignore_ascii_case(old_name))
+            {
+                self.by_hash[&hash].scope = TokenScope::Replace { name: new_name.clone() };
+            }
+        }
+    }
+
+    pub fn revoke(
+        &mut self,
+        id: &str,
+        unix_ms: u64,
+        version: FormatVersion,
+    ) -> Result<(), Refusal> {
         let hash = self.by_hash.keys().copied().find(|hash| hash.to_id() == id);
         let hash = hash.ok_or_else(|| Refusal::not_found(format!("there is no token {id:?}")))?;
-        let is_admin = |hash| {
-            let scope = self.authenticate(hash, unix_ms).map(|token| &token.scope);
-            matches!(scope, Ok(TokenScope::Operator { is_read_only: false, .. }))
+        let get_admin_expiry = |hash| {
+            let token = self.authenticate(hash, unix_ms).ok()?;
+            let is_admin = matches!(token.scope, TokenScope::Operator { is_restricted: false, .. });
+            let expiry = token.expires_unix_ms.filter(|_| !version.has_unrestricted_tokens());
+            is_admin.then(|| {
+                expiry
+                    .unwrap_or(u64::MAX)
+                    .min(unix_ms.saturating_add(MIN_ADMIN_LIFETIME_DAYS * 86_400_000))
+            })
         };
-        if is_admin(hash) && !self.by_hash.keys().any(|&other| other != hash && is_admin(other)) {
-            return Err(Refusal::conflict(format!("token {id} is the last valid admin token"))
-                .with_help("create another admin token first"));
+        let others = self.by_hash.keys().copied().filter(|&other| other != hash);
+        if others.filter_map(get_admin_expiry).max() < get_admin_expiry(hash) {
+            return Err(Refusal::conflict(format!(
+                "token {id} is the last valid admin token, apart from any that expire soon"
+            ))
+            .with_help(format!(
+                "first create another that lasts over {MIN_ADMIN_LIFETIME_DAYS} days"
+            )));
         }
         self.by_hash[&hash].is_revoked = true;
         Ok(())

@@ -49,6 +49,7 @@ impl Operation {
                 tags: vec![format_tag(tag)],
                 user: None,
                 remaining_uses: None,
+                allows_other_names: false,
             };
             Self::create_token(get_token_secret(tag), scope)
         });

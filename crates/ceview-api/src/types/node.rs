@@ -30,6 +30,9 @@ pub struct Node {
     /// The address in use first.
     #[schema(value_type = Vec<String>)]
     pub addresses: Vec<Ipv4Addr>,
+    /// Which of two `addresses` the node had before the open renumber.
+    #[schema(value_type = Option<String>)]
+    pub old_address: Option<Ipv4Addr>,
     /// Base64 WireGuard keys, the one in use first.
     pub public_keys: Vec<String>,
     pub tags: Vec<String>,
@@ -52,6 +55,8 @@ pub struct NodeDetail {
     pub cut_off_reason: Option<String>,
     /// Counts the node's resyncs from a snapshot.
     pub incarnation: u32,
+    /// The token that enrolled the node, unless release 0.1.0 did.
+    pub token_id: Option<String>,
     pub offline_since_unix_ms: Option<u64>,
     /// Null if the node holds no lease.
     pub lease_expires_unix_ms: Option<u64>,
@@ -76,6 +81,8 @@ pub struct NodeDetail {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct NodeFilter {
+    /// Whether the node reports an error.
+    pub failing: Option<bool>,
     pub tag: Option<String>,
     pub state: Option<NodeState>,
     /// Only nodes whose `lag` is at least this.
@@ -113,4 +120,10 @@ pub struct TagRequest {
     /// The new owner. An empty string clears it, and null keeps it.
     pub user: Option<String>,
     pub options: RuleChangeOptions,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RenameRequest {
+    pub new_name: String,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use derive_more::Display;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,24 +18,66 @@ pub enum TokenScope {
         #[serde(default)]
         reusable: bool,
         remaining_uses: Option<u32>,
+        /// Otherwise a token whose tags match imported rows enrolls only those rows.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_other_names: bool,
     },
     /// Enrolls once under `name`, with the address and tags of the node that it revokes.
     Replace { name: String },
     /// Authenticates to this API. `name` appears in the audit log.
-    Operator { name: String, read_only: bool },
+    Operator {
+        name: String,
+        read_only: bool,
+        /// Limits what the token may change. With neither this nor `read_only`, it is an admin.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        scopes: Option<Vec<WriteScope>>,
+    },
+}
+
+impl TokenScope {
+    /// A forgotten enrollment token must not admit machines for ever.
+    pub fn get_default_lifetime(&self) -> Option<Duration> {
+        (!matches!(self, Self::Operator { .. })).then_some(Duration::from_secs(30 * 24 * 3600))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[display(rename_all = "snake_case")]
+pub enum WriteScope {
+    /// Apply and roll back rules.
+    Policy,
+    /// Import, retag, rename, revoke and remove nodes, and confirm that they are down.
+    Nodes,
+    /// Create and revoke tokens that enroll new nodes.
+    Enroll,
+    Renumber,
+    /// Rotate node keys.
+    Keys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRequest {
     pub scope: TokenScope,
-    /// Null never expires.
-    #[serde(default, with = "humantime_serde")]
+    /// Null never expires. If absent, an enrollment token expires in 30 days and an operator's never.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_present",
+        skip_serializing_if = "Option::is_none"
+    )]
     #[schema(value_type = Option<String>, example = "30d")]
-    pub expires_in: Option<Duration>,
+    pub expires_in: Option<humantime_serde::Serde<Option<Duration>>>,
     /// 32 random bytes in base64. Without it the controller generates the secret, which it does
     /// not store and so cannot return to a retry.
     pub secret: Option<String>,
+}
+
+/// Distinguishes a field that is null from one that is absent.
+fn deserialize_present<'a, D: Deserializer<'a>, T: Deserialize<'a>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]

@@ -7,12 +7,13 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use ceview_api::{ProblemCode, ReadQuery};
-use ceview_rollout::{Mesh, TokenHash, TokenScope};
+use ceview_rollout::{Action, Mesh, TokenHash, TokenScope, WriteScope};
 use smol_str::SmolStr;
 
 use super::connections::Connection;
 use super::context::{Api, get_unix_ms};
 use super::error::ApiError;
+use super::scopes::list_required_scopes;
 
 const MAX_POLL_DURATION: Duration = Duration::from_secs(60);
 
@@ -22,7 +23,8 @@ pub struct Caller {
     pub token_hash: TokenHash,
     /// The token's name, for the audit log.
     pub name: SmolStr,
-    is_read_only: bool,
+    /// `None` for an admin.
+    scopes: Option<Vec<WriteScope>>,
 }
 
 impl Caller {
@@ -34,9 +36,11 @@ impl Caller {
         let token =
             mesh.authenticate(token_hash, get_unix_ms()).map_err(|it| refuse(it.message))?;
         match &token.scope {
-            TokenScope::Operator { name, is_read_only } => {
-                Ok(Self { token_hash, name: name.clone(), is_read_only: *is_read_only })
-            }
+            TokenScope::Operator { name, is_restricted, scopes } => Ok(Self {
+                token_hash,
+                name: name.clone(),
+                scopes: is_restricted.then(|| scopes.clone()),
+            }),
             _ => Err(refuse(format!("token {} only enrolls nodes", token_hash.to_id()))),
         }
     }
@@ -84,12 +88,32 @@ impl Caller {
     }
 
     pub fn require_admin(&self) -> Result<(), ApiError> {
-        if !self.is_read_only {
-            return Ok(());
+        self.require_scopes(None)
+    }
+
+    /// Refuses a read-only token, before its request costs any work.
+    pub fn require_writer(&self) -> Result<(), ApiError> {
+        self.require_scopes(Some(&[]))
+    }
+
+    pub fn authorize_action(&self, api: &Api, action: &Action) -> Result<(), ApiError> {
+        match self.scopes {
+            None => Ok(()),
+            Some(_) => self.require_scopes(list_required_scopes(&api.read_state(), action)),
         }
-        let message = format!("token {} of {} is read-only", self.token_hash.to_id(), self.name);
+    }
+
+    fn require_scopes(&self, required: Option<&[WriteScope]>) -> Result<(), ApiError> {
+        let Some(scopes) = &self.scopes else { return Ok(()) };
+        let problem = match required.map(|all| all.iter().find(|it| !scopes.contains(it))) {
+            _ if scopes.is_empty() => "is read-only".into(),
+            Some(None) => return Ok(()),
+            Some(Some(missing)) => format!("lacks the scope {missing}"),
+            None => "is not an admin token".into(),
+        };
+        let message = format!("token {} of {} {problem}", self.token_hash.to_id(), self.name);
         Err(ApiError::new(ProblemCode::Forbidden, message)
-            .with_help("use an admin token, or --dry-run"))
+            .with_help("use an admin token; any token can read and make dry runs"))
     }
 }
 

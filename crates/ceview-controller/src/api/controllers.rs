@@ -40,7 +40,7 @@ impl FromRequestParts<Api> for AdminRequest {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
         let caller = Caller::from_request_parts(parts, api).await?;
         caller.linearize(api).await?;
-        caller.require_admin().map_err(|error| error.with_help("use an admin token"))?;
+        caller.require_admin()?;
         if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
             return Err(ApiError::invalid(format!("this route takes no query, and got {query:?}")));
         }

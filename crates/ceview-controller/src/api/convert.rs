@@ -33,10 +33,10 @@ pub fn get_node_state(mesh: &Mesh, node: &rollout::Node) -> NodeState {
     }
 }
 
-/// Looks a node up by its name or by one of its addresses.
+/// Looks a node up by its name or by a current or former address.
 pub fn resolve_node<'a>(mesh: &'a Mesh, text: &str) -> Result<&'a rollout::Node, Refusal> {
     let Ok(address) = text.parse::<Ipv4Addr>() else { return mesh.find_node(text) };
-    let node = mesh.iter_nodes().find(|node| node.record.addresses.contains(address));
+    let node = mesh.find_node_by_address(address);
     node.ok_or_else(|| Refusal::not_found(format!("no node has the address {address}")))
 }
 

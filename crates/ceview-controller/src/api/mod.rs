@@ -28,6 +28,7 @@ mod preview;
 mod progress;
 mod reader;
 mod request_metrics;
+mod scopes;
 mod settings;
 mod submission;
 mod survey;

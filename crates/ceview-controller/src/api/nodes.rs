@@ -2,10 +2,11 @@
 
 use ceview_api::{
     DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
-    PageQuery, ReadQuery, WriteQuery,
+    PageQuery, ReadQuery, RenameRequest, WriteQuery,
 };
 use ceview_model::Identity;
-use ceview_rollout::{self as rollout, Action, Mesh, Reservation};
+use ceview_policy::Policy;
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
 
@@ -22,6 +23,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(list_nodes))
         .routes(routes!(get_node))
         .routes(routes!(confirm_down))
+        .routes(routes!(rename_node))
         .routes(routes!(revoke_node))
         .routes(routes!(remove_node))
         .routes(routes!(import_inventory))
@@ -35,6 +37,7 @@ fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
         id: record.id.0,
         state,
         addresses: record.addresses.iter().collect(),
+        old_address: record.addresses.iter().nth(1).map(|_| record.addresses.original()),
         public_keys: keys.map(|key| key.to_string()).collect(),
         tags: record.identity.tags.iter().map(SmolStr::to_string).collect(),
         user: record.identity.user.as_deref().map(String::from),
@@ -68,11 +71,14 @@ async fn list_nodes(
     let search = filter.search.map(|text| text.trim().to_lowercase());
     reader
         .scan_to_json(move |mesh| {
+            let owner = search.as_ref().and_then(|it| mesh.find_node_by_address(it.parse().ok()?));
             let nodes = mesh.iter_nodes_by_name().filter(|node| {
                 tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
                     && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
                     && filter.min_lag.is_none_or(|lag| mesh.count_backlog(node.id()) as u64 >= lag)
-                    && search.as_ref().is_none_or(|text| matches_search(node, text))
+                    && filter.failing.is_none_or(|it| it == node.status.error.is_some())
+                    && (owner.is_some_and(|owner| owner.id() == node.id())
+                        || search.as_ref().is_none_or(|text| matches_search(node, text)))
             });
             let nodes = nodes.map(|node| (node.name().clone(), node));
             build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node))
@@ -111,6 +117,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
             _ => None,
         },
         incarnation: node.incarnation,
+        token_id: node.token_id.as_deref().map(String::from),
         offline_since_unix_ms: get_time_if(
             node.is_member() && node.replica.is_none(),
             node.offline_since,
@@ -140,6 +147,37 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
     responses((status = OK, body = Outcome)))]
 async fn confirm_down(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
     submission.submit_bodiless(Action::ConfirmDown(name)).await
+}
+
+/// Rename a node that the policy does not name
+#[utoipa::path(post, path = "/v1/nodes/{name}/rename", tag = "nodes", params(("name" = String, Path), WriteQuery),
+    request_body = RenameRequest, responses((status = OK, body = Outcome)))]
+async fn rename_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonResult<Outcome> {
+    let new_name =
+        SmolStr::from(submission.parse_body::<RenameRequest>()?.new_name.to_ascii_lowercase());
+    let prepare = move |mesh: &Mesh| {
+        check_tests_after_rename(mesh, mesh.find_node(&name)?, &new_name)?;
+        Ok(Action::RenameNode { name: name.clone(), new_name: new_name.clone() }.into())
+    };
+    submission.submit(prepare).await
+}
+
+/// A test that names a node which no longer exists would refuse every later policy.
+fn check_tests_after_rename(
+    mesh: &Mesh,
+    node: &rollout::Node,
+    new_name: &SmolStr,
+) -> Result<(), Refusal> {
+    let Ok(policy) = Policy::parse(&mesh.get_saved_policy().1.text) else { return Ok(()) };
+    let identity = Identity { name: new_name.clone(), ..Identity::clone(&node.record.identity) };
+    let check = |identities| policy.check(&mesh.list_subjects(&identities));
+    match check([(node.id(), identity.into())].into()) {
+        Err(error) if check([].into()).is_ok() => {
+            Err(Refusal::conflict(format!("the policy would fail after the rename: {error}"))
+                .with_help("select the node by tag or address until it is renamed"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Revoke a node permanently. It keeps its name and address

@@ -105,7 +105,7 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
         let request = axum::extract::Request::from_parts(parts.clone(), body);
         let body = RequestBody::read(request, MAX_BYTES).await?;
         if !query.dry_run {
-            caller.require_admin()?;
+            caller.require_writer()?;
         }
         let idempotency_key = derive_idempotency_key(&caller, &parts, body.as_bytes());
         Ok(Self { api: api.clone(), caller, idempotency_key, is_final_attempt, query, body })
@@ -252,6 +252,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 Ok(proposal) => proposal,
                 Err(refusal) => break refusal,
             };
+            self.caller.authorize_action(&self.api, &request.action)?;
             let refusal = match self.propose(request).await? {
                 Ok(change_id) => return Ok((change_id, warnings)),
                 Err(refusal) => refusal,

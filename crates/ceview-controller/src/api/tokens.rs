@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ceview_api::{
     CreatedToken, Outcome, Page, PageQuery, ProblemCode, ReadQuery, Token, TokenRequest,
-    TokenScope, TokenState, WriteQuery, format_operator_token,
+    TokenScope, TokenState, WriteQuery, WriteScope, format_operator_token,
 };
 use ceview_proto::EnrollmentToken;
 use ceview_rollout::{self as rollout, Action, TokenHash};
@@ -22,6 +22,13 @@ use super::reader::Reader;
 use super::submission::Submission;
 
 const MAX_OPERATOR_NAME_BYTES: usize = 128;
+const SCOPES: [(WriteScope, rollout::WriteScope); 5] = [
+    (WriteScope::Policy, rollout::WriteScope::Policy),
+    (WriteScope::Nodes, rollout::WriteScope::Nodes),
+    (WriteScope::Enroll, rollout::WriteScope::Enroll),
+    (WriteScope::Renumber, rollout::WriteScope::Renumber),
+    (WriteScope::Keys, rollout::WriteScope::Keys),
+];
 
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(list_tokens, create_token)).routes(routes!(revoke_token))
@@ -50,11 +57,12 @@ async fn create_token(State(api): State<Api>, submission: Submission) -> JsonRes
     }
     let request: TokenRequest = submission.parse_body()?;
     let secret = request.secret.as_deref().map_or_else(|| Ok(rand::random()), parse_secret)?;
+    let lifetime = request.expires_in.map_or(request.scope.get_default_lifetime(), |it| *it);
     let scope = to_stored_scope(request.scope)?;
     let operator_text = matches!(scope, rollout::TokenScope::Operator { .. })
         .then(|| format_operator_token(&secret));
     let hash = TokenHash::from_secret(operator_text.as_ref().map_or(&secret, String::as_bytes));
-    let expires_unix_ms = request.expires_in.map(|duration| {
+    let expires_unix_ms = lifetime.map(|duration| {
         get_unix_ms().saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
     });
     let token = rollout::Token { scope, expires_unix_ms, is_revoked: false };
@@ -92,15 +100,19 @@ fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
         TokenScope::Enroll { remaining_uses: Some(0), .. } => {
             return Err(ApiError::invalid("remaining_uses=0 must be at least 1"));
         }
-        TokenScope::Enroll { tags, user, reusable, remaining_uses } => {
+        TokenScope::Enroll { tags, user, reusable, remaining_uses, allow_other_names } => {
             rollout::TokenScope::Enroll {
                 tags: tags.iter().map(|tag| qualify_tag(tag)).collect(),
                 user: user.map(SmolStr::from),
                 remaining_uses: remaining_uses.or((!reusable).then_some(1)),
+                allows_other_names: allow_other_names,
             }
         }
         TokenScope::Replace { name } => rollout::TokenScope::Replace { name: name.into() },
-        TokenScope::Operator { name, read_only } => {
+        TokenScope::Operator { read_only: true, scopes: Some(_), .. } => {
+            return Err(ApiError::invalid("read_only=true excludes `scopes`"));
+        }
+        TokenScope::Operator { name, read_only, scopes } => {
             let is_valid_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"@._+-".contains(&byte);
             if !(1..=MAX_OPERATOR_NAME_BYTES).contains(&name.len())
                 || !name.bytes().all(is_valid_byte)
@@ -109,22 +121,38 @@ fn to_stored_scope(scope: TokenScope) -> Result<rollout::TokenScope, ApiError> {
                     "operator name {name:?} must be 1 to {MAX_OPERATOR_NAME_BYTES} letters, digits or characters of \"@._+-\""
                 )));
             }
-            rollout::TokenScope::Operator { name: name.into(), is_read_only: read_only }
+            rollout::TokenScope::Operator {
+                name: name.into(),
+                is_restricted: read_only || scopes.is_some(),
+                scopes: SCOPES
+                    .iter()
+                    .filter(|it| scopes.iter().flatten().any(|scope| *scope == it.0))
+                    .map(|it| it.1)
+                    .collect(),
+            }
         }
     })
 }
 
 fn describe_token(hash: TokenHash, token: &rollout::Token) -> Token {
     let scope = match &token.scope {
-        rollout::TokenScope::Enroll { tags, user, remaining_uses } => TokenScope::Enroll {
-            tags: tags.iter().map(SmolStr::to_string).collect(),
-            user: user.as_deref().map(String::from),
-            reusable: remaining_uses.is_none_or(|count| count > 1),
-            remaining_uses: *remaining_uses,
-        },
+        rollout::TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
+            TokenScope::Enroll {
+                tags: tags.iter().map(SmolStr::to_string).collect(),
+                user: user.as_deref().map(String::from),
+                reusable: remaining_uses.is_none_or(|count| count > 1),
+                remaining_uses: *remaining_uses,
+                allow_other_names: *allows_other_names,
+            }
+        }
         rollout::TokenScope::Replace { name } => TokenScope::Replace { name: name.to_string() },
-        rollout::TokenScope::Operator { name, is_read_only } => {
-            TokenScope::Operator { name: name.to_string(), read_only: *is_read_only }
+        rollout::TokenScope::Operator { name, is_restricted, scopes } => {
+            let granted = SCOPES.iter().filter(|it| scopes.contains(&it.1)).map(|it| it.0);
+            TokenScope::Operator {
+                name: name.to_string(),
+                read_only: *is_restricted && scopes.is_empty(),
+                scopes: (!scopes.is_empty()).then(|| granted.collect()),
+            }
         }
     };
     let state = match scope {

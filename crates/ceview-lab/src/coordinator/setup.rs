@@ -125,6 +125,7 @@ impl Coordinator {
                 user: None,
                 reusable: true,
                 remaining_uses: None,
+                allow_other_names: false,
             };
             anyhow::Ok((tags, self.get_client().create_token(scope, None).await?.token))
         };

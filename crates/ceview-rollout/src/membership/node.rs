@@ -80,6 +80,9 @@ pub struct Node {
     /// What the agent reported when it last connected.
     pub release: Release,
     pub(crate) instances: Instances,
+    /// The token that enrolled the node. Release 0.1.0 did not record it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub token_id: Option<SmolStr>,
 }
 
 impl Node {
@@ -99,6 +102,7 @@ impl Node {
             replica: None,
             offline_since: ClusterTime::default(),
             status: NodeStatus::default(),
+            token_id: None,
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
             failover_ends_at: ClusterTime::default(),

@@ -61,6 +61,9 @@ impl Mesh {
             Action::RotateKeys { selection, deadline } => {
                 return self.rotate_keys(selection, *deadline, actor, observer).map(Some);
             }
+            Action::RenameNode { name, new_name } => {
+                return self.rename_node(name, new_name, request).map(Some);
+            }
             Action::Revoke(name) => return self.revoke_node(name, actor, observer).map(Some),
             Action::Remove(name) => return self.remove_node(name, actor, observer).map(Some),
             Action::Initialize { range } => {
@@ -134,7 +137,7 @@ impl Mesh {
                 (None, format!("create token {} {}", hash.to_id(), describe_scope(&token.scope)))
             }
             Action::RevokeToken(id) => {
-                self.tokens.revoke(id, self.common.clock.unix_ms())?;
+                self.tokens.revoke(id, self.common.clock.unix_ms(), self.common.version)?;
                 (None, format!("revoke token {id}"))
             }
         };
@@ -199,14 +202,23 @@ impl Mesh {
 
 fn describe_scope(scope: &TokenScope) -> String {
     match scope {
-        TokenScope::Enroll { tags, user, remaining_uses } => {
+        TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
             let format_limit = |count| format!("up to {}", format_quantity(count as usize, "node"));
             let nodes = remaining_uses.map_or("any number of nodes".into(), format_limit);
             let user = user.as_ref().map(|user| format!(" and user {user}")).unwrap_or_default();
-            format!("to enroll {nodes} with tags [{}]{user}", tags.join(" "))
+            let names = if *allows_other_names { ", under any name" } else { "" };
+            format!("to enroll {nodes} with tags [{}]{user}{names}", tags.join(" "))
         }
         TokenScope::Replace { name } => format!("to replace {name}"),
-        TokenScope::Operator { name, is_read_only: true } => format!("for {name}, read-only"),
-        TokenScope::Operator { name, is_read_only: false } => format!("for {name}, as an admin"),
+        TokenScope::Operator { name, is_restricted: true, scopes } if scopes.is_empty() => {
+            format!("for {name}, read-only")
+        }
+        TokenScope::Operator { name, is_restricted: true, scopes } => {
+            let scopes = Vec::from_iter(scopes.iter().map(ToString::to_string));
+            format!("for {name}, with scopes [{}]", scopes.join(" "))
+        }
+        TokenScope::Operator { name, is_restricted: false, .. } => {
+            format!("for {name}, as an admin")
+        }
     }
 }

@@ -5,21 +5,22 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::{Addresses, Identity, Keys, NodeId, NodeRecord, Selector, WireguardKey};
+use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
-use crate::address_pool::validate_host;
+use crate::address_pool::{NetworkSet, validate_host};
 use crate::generations::Draft;
 use crate::membership::Membership;
 use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
 
 const MAX_TAG_COUNT: usize = 64;
 
-/// The addresses and names by which saved policies select single nodes. A new node must not
-/// inherit the access that was written for an earlier owner, so only an operator can reuse them.
+/// The literals by which saved policies select some of the nodes. A new node must not gain the
+/// access that was written for others, so only an operator can give it such an address or name.
 #[derive(Default)]
-struct NamedNodes {
-    addresses: BTreeSet<Ipv4Addr>,
-    names: BTreeSet<SmolStr>,
+pub(super) struct NamedNodes {
+    networks: Vec<Ipv4Net>,
+    pub names: BTreeSet<SmolStr>,
 }
 
 /// Validates `identity` and returns its canonical form.
@@ -56,11 +57,14 @@ impl Mesh {
         reservations: &[Reservation],
     ) -> Result<usize, Refusal> {
         let mut staged = self.clone();
-        let mut excluded = self.list_named_nodes().addresses;
-        excluded.extend(reservations.iter().filter_map(|reservation| reservation.address));
+        let requested = reservations.iter().filter_map(|row| row.address.map(Ipv4Net::from));
+        let excluded = requested.chain(self.list_named_nodes().networks).collect();
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
+            if !self.common.version.has_unrestricted_tokens() {
+                staged.tokens.record_import(&identity);
+            }
             let Ok(node) = staged.find_node(&identity.name) else {
                 staged.reserve_node(identity, *address, &excluded)?;
                 added_count += 1;
@@ -84,13 +88,17 @@ impl Mesh {
         Ok(added_count)
     }
 
-    fn list_named_nodes(&self) -> NamedNodes {
+    pub(super) fn list_named_nodes(&self) -> NamedNodes {
         let rules = self.policies.iter_saved_rules();
         let mut named = NamedNodes::default();
+        let min_prefix_length = match self.get_range() {
+            Some(range) if !self.common.version.has_unrestricted_tokens() => range.prefix_len() + 1,
+            _ => 32,
+        };
         for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
             match selector {
-                Selector::Network(network) if network.prefix_len() == 32 => {
-                    named.addresses.insert(network.addr());
+                Selector::Network(network) if network.prefix_len() >= min_prefix_length => {
+                    named.networks.push(*network);
                 }
                 Selector::Node(name) => _ = named.names.insert(name.clone()),
                 _ => {}
@@ -105,7 +113,7 @@ impl Mesh {
         &mut self,
         identity: Identity,
         requested: Option<Ipv4Addr>,
-        excluded: &BTreeSet<Ipv4Addr>,
+        excluded: &NetworkSet,
     ) -> Result<NodeId, Refusal> {
         let range = self.addresses.get_range()?;
         let address = match requested {
@@ -151,7 +159,8 @@ impl Mesh {
         enrollments: &[Enrollment],
         observer: &mut dyn Observer,
     ) -> Vec<Result<NodeId, Refusal>> {
-        let named = self.list_named_nodes();
+        let NamedNodes { networks, names } = self.list_named_nodes();
+        let excluded = NetworkSet::from_iter(networks);
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {
@@ -160,7 +169,7 @@ impl Mesh {
             if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
-            let node_id = self.claim_name(enrollment, &named, observer)?;
+            let node_id = self.claim_name(enrollment, &names, &excluded, observer)?;
             self.activate_node(node_id, enrollment, observer);
             draft.add_to_hash(&self.common.members[node_id].record);
             Ok(node_id)
@@ -177,26 +186,39 @@ impl Mesh {
     fn claim_name(
         &mut self,
         enrollment: &Enrollment,
-        named: &NamedNodes,
+        selected_names: &BTreeSet<SmolStr>,
+        excluded: &NetworkSet,
         observer: &mut dyn Observer,
     ) -> Result<NodeId, Refusal> {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
         let mut token = self.authenticate(hash, self.common.clock.unix_ms())?.clone();
         let node_id = match &mut token.scope {
-            TokenScope::Enroll { tags, user, remaining_uses } => {
+            TokenScope::Enroll { tags, user, remaining_uses, allows_other_names } => {
                 *remaining_uses = remaining_uses.map(|count| count - 1);
                 let identity =
                     Identity { name: name.clone(), tags: tags.clone(), user: user.clone() };
                 let identity = normalize_identity(&identity)?;
                 match self.find_node(name) {
                     Ok(node) => validate_claim(node, &identity)?,
-                    Err(_) if named.names.contains(&identity.name) => {
+                    Err(_)
+                        if !*allows_other_names
+                            && self.tokens.has_imported_rows_like(&identity) =>
+                    {
+                        let message = format!(
+                            "token {} enrolls only imported names, and {name} is not one",
+                            hash.to_id()
+                        );
+                        return Err(Refusal::invalid(message).with_help(
+                            "correct --name, import the name, or create a token with --allow-other-names",
+                        ));
+                    }
+                    Err(_) if selected_names.contains(&identity.name) => {
                         let message = format!("the policy names {name}, a node that was removed");
                         return Err(Refusal::conflict(message).with_help(
                             "reserve the name with `ceview inventory import`, or edit the policy",
                         ));
                     }
-                    Err(_) => self.reserve_node(identity, None, &named.addresses)?,
+                    Err(_) => self.reserve_node(identity, None, excluded)?,
                 }
             }
             TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
@@ -239,7 +261,9 @@ impl Mesh {
             addresses = renumber.add_node(node_id, addresses);
         }
         self.rotations.insert_node(node_id, enrollment.keys, self.now());
-        self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses);
+        let token_id =
+            (!self.common.version.has_unrestricted_tokens()).then(|| enrollment.token_hash.to_id());
+        self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses, token_id);
         self.common.start_incarnation(node_id, observer);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
         self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);

@@ -33,13 +33,24 @@ impl Mesh {
         }
         let retags = self.resolve_retags(&request.retags)?;
         request.basis.map(|basis| self.check_basis(basis, &retags)).transpose()?;
+        self.enqueue_rule_change(request, retags, origin, |count| describe_request(request, count))
+    }
+
+    /// Saves a validated `request`. `describe` gets the new number of rules, if it has a policy.
+    pub(super) fn enqueue_rule_change(
+        &mut self,
+        request: &PolicyRequest,
+        retags: Vec<(NodeId, Arc<Identity>)>,
+        origin: &Request,
+        describe: impl FnOnce(Option<usize>) -> String,
+    ) -> Result<ChangeId, Refusal> {
         let whole = request.policy.as_ref();
         let edit = request.edit.clone().or_else(|| Some(to_edit(&self.policies, whole?)));
         let texts = self.policies.patch_texts(edit.as_ref())?;
         let rules = edit.map(|edit| edit.rules);
         let saved_count = self.get_saved_policy().1.rules.as_slice().len();
         let rule_count = rules.as_ref().map(|it| saved_count + it.added.len() - it.removed.len());
-        let (actor, description) = (&origin.actor, describe_request(request, rule_count));
+        let (actor, description) = (&origin.actor, describe(rule_count));
         let id = self.save_change(ChangeKind::Policy, actor, description.clone(), request.deadline);
         if let Some(policy) = whole.filter(|_| self.common.version.logs_whole_policies()) {
             self.text_history_v2.insert(id, policy.text.clone());

@@ -68,6 +68,12 @@ impl FormatVersion {
         self == Self::V2
     }
 
+    /// A token enrolls any name, at any address that no rule names exactly, and the node does not
+    /// record it. Any valid admin token lets the others be revoked.
+    pub(crate) fn has_unrestricted_tokens(self) -> bool {
+        self == Self::V2
+    }
+
     pub(crate) fn refuses_second_rotation(self) -> bool {
         self == Self::V2
     }
@@ -121,6 +127,9 @@ impl Mesh {
         self.policies = PolicyStoreV2::new(self).into_store(self);
         self.text_history_v2 = TextHistoryV2::default();
         self.common.members.expire_reachable(self.now());
+        for node in self.common.members.iter().filter(|it| it.membership == Membership::Reserved) {
+            self.tokens.record_import(&node.record.identity);
+        }
         // Version 2 stored its default, which cannot be told from an operator's choice.
         if !std::mem::replace(&mut Arc::make_mut(&mut self.common.settings).is_overlapping, true) {
             self.policies.mark_queue_serial();

@@ -18,6 +18,7 @@ fn a_token_stops_working_when_used_up_or_revoked() {
         tags: vec!["tag:a".into()],
         user: None,
         remaining_uses,
+        allows_other_names: false,
     };
     let single = fleet.create_token(scope(Some(1)));
     fleet.enroll_with("not a name", single).unwrap_err();
@@ -97,7 +98,12 @@ fn a_token_without_tags_claims_no_tagged_or_owned_reservation() {
     ];
     fleet.operate(Action::ImportInventory(rows)).unwrap();
     for (user, expected_name) in [(None, "kiosk"), (Some("ada@example.com".into()), "laptop")] {
-        let scope = TokenScope::Enroll { tags: Vec::new(), user, remaining_uses: None };
+        let scope = TokenScope::Enroll {
+            tags: Vec::new(),
+            user,
+            remaining_uses: None,
+            allows_other_names: false,
+        };
         let token = fleet.create_token(scope);
         for name in ["server-1", "laptop", "kiosk"] {
             assert_eq!(fleet.enroll_with(name, token).is_ok(), name == expected_name, "{name}");
@@ -111,7 +117,12 @@ fn only_an_operator_can_reuse_a_name_that_the_policy_grants_access_to() {
     fleet.apply_grants(&[("admin-1", "tag:server", "*")]);
     fleet.submit(Action::Remove("admin-1".into()));
     let tags = vec!["tag:guest".into()];
-    let token = fleet.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+    let token = fleet.create_token(TokenScope::Enroll {
+        tags,
+        user: None,
+        remaining_uses: None,
+        allows_other_names: false,
+    });
     assert!(fleet.enroll_with("Admin-1", token).unwrap_err().message.contains("policy names"));
     let rows = vec![reserve("admin-1", "tag:guest", "10.10.3.4")];
     fleet.operate(Action::ImportInventory(rows)).unwrap();
@@ -134,7 +145,71 @@ fn a_token_claims_only_a_reservation_with_exactly_its_tags() {
             tags: tags.iter().map(|&tag| tag.into()).collect(),
             user: None,
             remaining_uses: None,
+            allows_other_names: false,
         });
         assert_eq!(fleet.enroll_with("server-1", token).is_ok(), is_accepted, "tags={tags:?}");
     }
+}
+
+#[test]
+fn a_token_for_imported_rows_enrolls_no_other_name() {
+    let mut fleet = Fleet::new(&[]);
+    fleet
+        .operate(Action::ImportInventory(vec![reserve("gateway-1", "tag:gateway", "10.10.9.1")]))
+        .unwrap();
+    fleet.enroll("gateway-1").unwrap();
+    fleet.submit(Action::Remove("gateway-1".into()));
+    assert!(fleet.enroll("gateway-2").unwrap_err().message.contains("only imported names"));
+    fleet.enroll("scanner-1").unwrap();
+    let token = fleet.create_token(TokenScope::Enroll {
+        tags: vec!["tag:gateway".into()],
+        user: None,
+        remaining_uses: None,
+        allows_other_names: true,
+    });
+    fleet.enroll_with("gateway-2", token).unwrap();
+}
+
+#[test]
+fn an_automatic_address_is_in_no_narrower_network_that_a_rule_names() {
+    let mut fleet = Fleet::with_range("10.10.0.0/16", &[]);
+    let to_grant = |network| (network, "tag:server", "tcp:1");
+    fleet.apply_grants(&["10.10.0.0/16", "10.10.0.0/24", "10.10.1.0/30"].map(to_grant));
+    fleet.enroll("scanner-1").unwrap();
+    assert_eq!(fleet.get_record("scanner-1").addresses.active().to_string(), "10.10.1.4");
+    fleet.apply_grants(&[to_grant("10.10.0.0/17"), ("10.10.128.0/17", "tag:server", "tcp:2")]);
+    assert!(fleet.enroll("scanner-2").unwrap_err().message.contains("no free address"));
+}
+
+#[test]
+fn a_rename_reaches_the_peers_and_never_changes_a_verdict() {
+    let mut fleet = Fleet::new_site();
+    fleet.enroll("payroll-1").unwrap();
+    fleet.enroll("payroll-2").unwrap();
+    fleet.apply_grants(&[
+        ("tag:scanner", "tag:server", "tcp:443"),
+        ("payroll-1", "payroll-2", "tcp:22"),
+    ]);
+    fleet.submit(Action::Remove("payroll-2".into()));
+    let rename = |name: &str, new_name: &str| Action::RenameNode {
+        name: name.into(),
+        new_name: new_name.into(),
+    };
+    for (name, new_name, expected) in [
+        ("scanner-1", "server-1", "exists"),
+        ("scanner-1", "payroll-2", "a rule names"),
+        ("payroll-1", "free", "a rule names"),
+        ("scanner-1", "a b", "a b"),
+    ] {
+        let refusal = fleet.operate(rename(name, new_name)).unwrap_err();
+        assert!(refusal.message.contains(expected), "{refusal:?}");
+    }
+    let node_id = fleet.get_id("scanner-1");
+    let token = fleet.create_token(TokenScope::Replace { name: "scanner-1".into() });
+    let id = fleet.submit(rename("scanner-1", "dock"));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert_eq!(fleet.get_view("server-1").peers[&node_id].record.identity.name, "dock");
+    assert!(fleet.enroll("scanner-1").unwrap() > node_id);
+    fleet.enroll_with("scanner-1", token).unwrap_err();
+    fleet.enroll_with("dock", token).unwrap();
 }

@@ -128,8 +128,12 @@ impl Fleet {
 
     pub fn enroll(&mut self, name: &str) -> Result<NodeId, Refusal> {
         let tags = vec![format!("tag:{}", name.split('-').next().unwrap()).into()];
-        let token_hash =
-            self.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+        let token_hash = self.create_token(TokenScope::Enroll {
+            tags,
+            user: None,
+            remaining_uses: None,
+            allows_other_names: false,
+        });
         self.enroll_with(name, token_hash)
     }
 

@@ -27,8 +27,12 @@ fn build_site() -> Fleet {
     });
     fleet.enroll("scanner").unwrap();
     let tags = vec!["tag:server".into()];
-    let token_hash =
-        fleet.create_token(TokenScope::Enroll { tags, user: None, remaining_uses: None });
+    let token_hash = fleet.create_token(TokenScope::Enroll {
+        tags,
+        user: None,
+        remaining_uses: None,
+        allows_other_names: false,
+    });
     let enrollment = Enrollment { token_hash, name: "server".into(), keys: get_server_keys(0) };
     fleet.apply(Command::Enroll(vec![enrollment]));
     connect_server(&mut fleet, 1, 0).unwrap();

@@ -110,7 +110,12 @@ fn a_removed_node_is_deleted_once_nothing_can_refer_to_it() {
 #[test]
 fn a_repeated_enrollment_does_not_undo_the_removal_of_a_node_without_a_lease() {
     let mut fleet = create_site_with_short_leases();
-    let scope = TokenScope::Enroll { tags: Vec::new(), user: None, remaining_uses: None };
+    let scope = TokenScope::Enroll {
+        tags: Vec::new(),
+        user: None,
+        remaining_uses: None,
+        allows_other_names: false,
+    };
     let (token_hash, keys) = (fleet.create_token(scope), make_keys(u128::MAX));
     let enroll = Command::Enroll(vec![Enrollment { token_hash, name: "job".into(), keys }]);
     fleet.apply(enroll.clone());
@@ -126,7 +131,12 @@ fn a_repeated_enrollment_does_not_undo_the_removal_of_a_node_without_a_lease() {
 fn a_token_is_deleted_after_a_week_of_being_invalid_but_not_by_a_clock_step() {
     const DAY_MS: u64 = 24 * 3600 * 1000;
     let mut fleet = Fleet::new(&[]);
-    let scope = TokenScope::Enroll { tags: Vec::new(), user: None, remaining_uses: None };
+    let scope = TokenScope::Enroll {
+        tags: Vec::new(),
+        user: None,
+        remaining_uses: None,
+        allows_other_names: false,
+    };
     let revoked = fleet.create_token(scope.clone());
     fleet.operate(Action::RevokeToken(revoked.to_id())).unwrap();
     let [expired, valid] = [1, 30].map(|day_count| {

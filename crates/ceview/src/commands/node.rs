@@ -1,10 +1,12 @@
 //! `ceview node`.
 
+mod revoke;
+
 use std::time::{Duration, Instant};
 
 use ceview_api::{
     ClientError, Node, NodeDetail, NodeFilter, NodeState, Operation, Problem, ProblemCode,
-    TagRequest,
+    RenameRequest, TagRequest,
 };
 
 use crate::operator::format::{
@@ -35,6 +37,9 @@ pub enum Arguments {
         /// Only nodes with at least this many unacknowledged generations
         #[arg(long, value_name = "COUNT", num_args = 0..=1, default_missing_value = "1")]
         lag: Option<u64>,
+        /// Only nodes that report an error
+        #[arg(long)]
+        failing: bool,
         /// Only nodes with this text in their name, tags, user or address
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
@@ -59,9 +64,17 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Revoke a lost or compromised node; it keeps its name and address
-    Revoke {
+    /// Rename a node that the policy does not name; its connections stay open
+    Rename {
         name: String,
+        new_name: String,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Revoke lost or compromised nodes; they keep their names and addresses
+    Revoke {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
         #[command(flatten)]
         submit: SubmitArguments,
     },
@@ -99,10 +112,20 @@ pub struct TagEdit {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::List { tag, state, lag, search } => options.run_with_client(async |client| {
-            let nodes = client.list_nodes(&NodeFilter { tag, state, min_lag: lag, search }).await?;
-            print_result(options.json, &nodes, |nodes| render_list(nodes))
-        }),
+        Arguments::List { tag, state, lag, failing, search } => {
+            options.run_with_client(async |client| {
+                let nodes = client
+                    .list_nodes(&NodeFilter {
+                        tag,
+                        state,
+                        min_lag: lag,
+                        failing: failing.then_some(true),
+                        search,
+                    })
+                    .await?;
+                print_result(options.json, &nodes, |nodes| render_list(nodes))
+            })
+        }
         Arguments::Show { name } => options.run_with_client(async |client| {
             let limit = if options.json { ceview_api::MAX_PAGE_SIZE } else { SHOWN_PEER_COUNT };
             print_result(options.json, &client.get_node(&name, limit).await?, render_detail)
@@ -114,9 +137,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             submit_change(options, &Operation::TagNode(name, request), change.into_submit(false))
         }
         Arguments::ConfirmDown { name, submit } => confirm_down(options, &name, submit.preview),
-        Arguments::Revoke { name, submit } => {
-            submit_change(options, &Operation::RevokeNode(name), submit)
+        Arguments::Rename { name, new_name, submit } => {
+            submit_change(options, &Operation::RenameNode(name, RenameRequest { new_name }), submit)
         }
+        Arguments::Revoke { names, submit } => revoke::revoke_nodes(options, &names, submit),
         Arguments::Remove { name, submit } => {
             submit_change(options, &Operation::RemoveNode(name), submit)
         }
@@ -210,6 +234,7 @@ fn render_detail(detail: &NodeDetail) -> String {
                 None => format!("{}, unless it renews", format_time(it)),
             }),
         ),
+        ("enrolled with", detail.token_id.as_ref().map(|id| format!("token {id}"))),
         ("public keys", Some(format_list(&node.public_keys))),
         ("keys created", detail.keys_created_unix_ms.map(format_time)),
         ("endpoints", Some(format_list(&detail.endpoints))),

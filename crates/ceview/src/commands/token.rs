@@ -4,15 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use ceview_api::{Operation, Token, TokenScope, TokenState};
+use ceview_api::{Operation, Token, TokenScope, TokenState, WriteScope};
 
-use crate::operator::format::{format_quantity, format_relative, format_table};
+use crate::operator::format::{format_list, format_quantity, format_relative, format_table};
 use crate::operator::submit::{DryRunArguments, submit_action};
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
-
-/// A forgotten enrollment token must not admit machines for ever.
-const DEFAULT_ENROLLMENT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -46,6 +43,9 @@ pub struct CreateArguments {
     /// Enroll at most this many nodes
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     uses: Option<u32>,
+    /// Also enroll names that were not imported, although imported rows have these tags
+    #[arg(long, conflicts_with_all = ["replace", "operator"])]
+    allow_other_names: bool,
     /// A duration, or never [default: 30d to enroll, never for an operator]
     #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
     expires: Option<Lifetime>,
@@ -58,6 +58,10 @@ pub struct CreateArguments {
     /// Allow the operator only reads and dry runs
     #[arg(long, requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
     read_only: bool,
+    /// Allow the operator only these changes: policy, nodes, enroll, renumber or keys
+    #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',', num_args = 1.., value_parser = parse_keyword::<WriteScope>)]
+    #[arg(requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace", "read_only"])]
+    scopes: Option<Vec<WriteScope>>,
     /// Write the operator a configuration file with the token, instead of printing it
     #[arg(long, value_name = "FILE", requires = "operator", conflicts_with_all = ["tags", "user", "reusable", "uses", "replace"])]
     write_config: Option<PathBuf>,
@@ -112,19 +116,22 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         operator,
         read_only,
         write_config,
+        scopes,
+        allow_other_names,
     } = arguments;
     if let Some(path) = write_config.as_ref().filter(|path| path.exists()) {
         anyhow::bail!(
             "{path:?} exists, and its token would be lost; choose another --write-config"
         );
     }
-    let default_lifetime = Lifetime(operator.is_none().then_some(DEFAULT_ENROLLMENT_LIFETIME));
     let scope = match (operator, replace) {
-        (Some(name), _) => TokenScope::Operator { name, read_only },
+        (Some(name), _) => TokenScope::Operator { name, read_only, scopes },
         (None, Some(name)) => TokenScope::Replace { name },
-        (None, None) => TokenScope::Enroll { tags, user, reusable, remaining_uses: uses },
+        (None, None) => {
+            TokenScope::Enroll { tags, user, reusable, remaining_uses: uses, allow_other_names }
+        }
     };
-    let Lifetime(lifetime) = expires.unwrap_or(default_lifetime);
+    let Lifetime(lifetime) = expires.unwrap_or(Lifetime(scope.get_default_lifetime()));
     let created =
         options.run_with_client(async |client| Ok(client.create_token(scope, lifetime).await?))?;
     let details = &created.details;
@@ -160,7 +167,10 @@ fn describe_scope(scope: &TokenScope) -> String {
             format!("enrolls {nodes} as {attributes}")
         }
         TokenScope::Replace { name } => format!("replaces {name}"),
-        TokenScope::Operator { name, read_only: true } => format!("read-only operator {name}"),
-        TokenScope::Operator { name, read_only: false } => format!("admin operator {name}"),
+        TokenScope::Operator { name, scopes: Some(scopes), .. } => {
+            format!("operator {name} with scopes {}", format_list(scopes))
+        }
+        TokenScope::Operator { name, read_only: true, .. } => format!("read-only operator {name}"),
+        TokenScope::Operator { name, read_only: false, .. } => format!("admin operator {name}"),
     }
 }

@@ -1,15 +1,16 @@
 //! Submits or previews one operation, and waits for the change that it creates.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use ceview_api::{Client, ClientError, Operation, Outcome, RuleChangeOptions, WriteQuery};
+use ceview_api::{Change, Client, ClientError, Operation, Outcome, RuleChangeOptions, WriteQuery};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::change_text::render_headline;
 use super::confirmation::{ask_confirmation, is_interactive};
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::usage_text::render_impact;
-use super::wait::{Milestone, wait_and_print};
+use super::wait::{Milestone, wait_and_print, wait_for_milestone};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
 
@@ -117,14 +118,59 @@ pub fn submit_change(
         let outcome = report_warnings(client.submit(operation).await?);
         // The cluster records this change as seen, so a stale cache only costs a longer request.
         let _ = cache.map(|cache| cache.save(client));
-        let change =
-            outcome.change.ok_or_else(|| ClientError::Response("it names no change".into()))?;
+        let change = get_change(outcome)?;
         if arguments.wait == Milestone::Saved {
             return print_result(options.json, &change, render_headline);
         }
-        note(&format!("change {} saved: {}", change.id, change.description));
+        note_saved(&change);
         wait_and_print(options, client, change, arguments.wait, arguments.wait_timeout).await
     })
+}
+
+/// Like [`submit_change`] for each of `operations`, but saves all changes before it waits for any,
+/// and prints one list.
+pub fn submit_changes(
+    options: &GlobalOptions,
+    operations: &[Operation],
+    arguments: SubmitArguments,
+) -> anyhow::Result<()> {
+    options.run_with_client(async |client| {
+        let query = WriteQuery { message: arguments.message, ..WriteQuery::default() };
+        let client = &client.clone().with_write_query(query);
+        if arguments.preview.dry_run {
+            let previews = stream::iter(operations).then(|it| fetch_preview(client, it));
+            let previews: Vec<_> = previews.try_collect().await?;
+            return print_result(options.json, &previews, |all| {
+                Vec::from_iter(all.iter().map(render_preview)).join("\n\n")
+            });
+        }
+        let mut changes = Vec::new();
+        for operation in operations {
+            let change = get_change(report_warnings(client.submit(operation).await?))?;
+            note_saved(&change);
+            changes.push(change);
+        }
+        let (start, mut result) = (Instant::now(), Ok(()));
+        for change in &mut changes {
+            let timeout = arguments.wait_timeout.map(|it| it.saturating_sub(start.elapsed()));
+            result = wait_for_milestone(client, change, arguments.wait, timeout).await;
+            if result.is_err() {
+                break;
+            }
+        }
+        print_result(options.json, &changes, |all| {
+            Vec::from_iter(all.iter().map(render_headline)).join("\n")
+        })?;
+        Ok(result?)
+    })
+}
+
+fn get_change(outcome: Outcome) -> Result<Change, ClientError> {
+    outcome.change.ok_or_else(|| ClientError::Response("it names no change".into()))
+}
+
+fn note_saved(change: &Change) {
+    note(&format!("change {} saved: {}", change.id, change.description));
 }
 
 /// Runs an operation that is finished once it is saved, and prints `confirmation`.

@@ -62,13 +62,7 @@ pub async fn wait_and_print(
     timeout: Option<Duration>,
 ) -> anyhow::Result<()> {
     let (id, mut latest) = (change.id, change);
-    let result = match latest.state >= milestone.to_state().min(ChangeState::Complete) {
-        true => Ok(()),
-        false => {
-            let wait = client.wait_for_change(id, milestone.to_state());
-            wait_with_progress(client, &mut latest, wait, timeout).await
-        }
-    };
+    let result = wait_for_milestone(client, &mut latest, milestone, timeout).await;
     print_result(options.json, &latest, render_headline)?;
     let listing = warn_of_open_flows(client, &latest).await;
     result.and(listing)?;
@@ -108,6 +102,20 @@ async fn warn_of_open_flows(client: &Client, change: &Change) -> Result<(), Fail
         );
     }
     Ok(())
+}
+
+/// Updates `change` to the last state seen, also if the wait fails.
+pub async fn wait_for_milestone(
+    client: &Client,
+    change: &mut Change,
+    milestone: Milestone,
+    timeout: Option<Duration>,
+) -> Result<(), Failure> {
+    if change.state >= milestone.to_state().min(ChangeState::Complete) {
+        return Ok(());
+    }
+    let wait = client.wait_for_change(change.id, milestone.to_state());
+    wait_with_progress(client, change, wait, timeout).await
 }
 
 /// Waits for the abort of `change`. An abort counts as enforced once it waits for no live node.

@@ -84,3 +84,43 @@ fn an_enrollment_token_stops_at_its_use_limit_and_is_never_listed() {
     let listings = cluster.succeed("token list --all --json") + &cluster.succeed("audit --json");
     assert!(!listings.contains("ceview1-") && !listings.contains("ceview-operator-"));
 }
+
+#[test]
+fn a_scoped_token_changes_only_what_its_scopes_name() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.succeed("token create --operator ci --scope policy --write-config ci.toml");
+    cluster.apply_grants(&[("tag:scanner", "tag:server", "tcp:80")], "--config ci.toml");
+    cluster.succeed("policy rollback 1 --config ci.toml");
+    cluster.write_file("retag.csv", "name,address,tags,user\nscanner,,tag:server,\n");
+    for (line, message) in [
+        ("policy apply policy.hujson --inventory retag.csv", "lacks the scope nodes"),
+        ("node tag scanner server", "lacks the scope nodes"),
+        ("node revoke server", "lacks the scope nodes"),
+        ("renumber 100.64.0.0/10", "lacks the scope renumber"),
+        ("key rotate --all", "lacks the scope keys"),
+        ("token create --tag server", "lacks the scope enroll"),
+        ("settings set drain=9s", "not an admin"),
+    ] {
+        cluster.refuse(&format!("{line} --config ci.toml"), 1, message);
+    }
+    cluster.succeed("token create --operator all --scope policy,nodes,enroll,renumber,keys --write-config all.toml");
+    cluster.succeed("policy apply policy.hujson --inventory retag.csv --force --config all.toml");
+    cluster.succeed("token create --tag server --config all.toml");
+    let admin_id = ceview_rollout::TokenHash::from_secret(
+        Config::load(&cluster.get_config_path()).unwrap().token.as_bytes(),
+    )
+    .to_id();
+    for line in [
+        "controller backup file",
+        "controller rotate-ca",
+        "token create --operator other --read-only",
+        &format!("token revoke {admin_id}"),
+    ] {
+        cluster.refuse(&format!("{line} --config all.toml"), 1, "not an admin");
+    }
+
+    cluster.succeed("token create --operator brief --expires 1h");
+    cluster.refuse(&format!("token revoke {admin_id}"), 1, "last valid admin token");
+    cluster.succeed("token create --operator successor --expires 90d");
+    cluster.succeed(&format!("token revoke {admin_id}"));
+}

@@ -120,6 +120,7 @@ fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
         [(); 2].map(|()| client.send("POST /v1/tokens", "Idempotency-Key: k\r\n", body).0);
     assert_eq!(statuses, [200, 409]);
     assert_eq!(cluster.get_json("token list").as_array().unwrap().len(), 2);
+    assert!(client.send_for_json("POST /v1/tokens", "", body).1["expires_unix_ms"].is_u64());
 }
 
 #[test]

@@ -90,3 +90,41 @@ fn every_setting_can_be_set_read_and_audited() {
     );
     assert_contains(&cluster.succeed("events --limit 1"), &["audit", "admin: set"]);
 }
+
+#[test]
+fn revoke_takes_many_nodes_and_names_their_tokens() {
+    let cluster = Cluster::start(1);
+    cluster.start_agent("first", "--tag a --reusable", "");
+    cluster.start_agent("second", "--tag a", "");
+    cluster.refuse("node revoke first secnod", 1, "secnod");
+    let get_token_id = |name| {
+        cluster.get_json(&format!("node show {name}"))["token_id"].as_str().unwrap().to_owned()
+    };
+    let [reusable_id, used_id] = ["first", "second"].map(get_token_id);
+    let output = cluster.run("node revoke first second --wait complete --json");
+    assert_contains(
+        &output.stderr,
+        &[&format!("token revoke {reusable_id}"), &format!("{used_id}, which is no longer")],
+    );
+    let changes: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert_eq!([&changes[0]["state"], &changes[1]["state"]], ["complete"; 2]);
+    assert_eq!(list_names(&cluster, "--state revoked"), json!(["first", "second"]));
+}
+
+#[test]
+fn a_node_is_found_by_its_new_name_and_its_former_address() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("node rename scanner Dock-7 --wait complete");
+    assert_eq!(list_names(&cluster, "--state live"), json!(["dock-7", "server"]));
+    cluster.succeed("settings set drain=1s");
+    cluster.succeed("renumber 100.64.0.0/10 --wait complete");
+    assert_eq!(cluster.get_json("node show 10.10.2.7")["name"], "dock-7");
+    assert_eq!(list_names(&cluster, "--search 10.10.2.7"), json!(["dock-7"]));
+
+    cluster.write_file(
+        "tested.hujson",
+        r#"{"grants": [], "tests": [{"src": "dock-7", "deny": ["server:22"]}]}"#,
+    );
+    cluster.succeed("policy apply tested.hujson");
+    cluster.refuse("node rename dock-7 dock-8", 1, "the policy would fail");
+}

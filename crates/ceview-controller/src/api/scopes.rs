@@ -1,0 +1,39 @@
+//! Decides which scopes an operator token needs for an action.
+
+use ceview_rollout::{Action, ChangeKind, Mesh, Token, TokenScope, WriteScope};
+
+/// Returns `None` if only an admin may submit `action`, which is the default for a new one.
+pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [WriteScope]> {
+    use WriteScope::{Enroll, Keys, Nodes, Policy, Renumber};
+    let list_for_token = |token: &Token| match token.scope {
+        TokenScope::Enroll { .. } => Some(&[Enroll][..]),
+        TokenScope::Replace { .. } => Some(&[Enroll, Nodes][..]),
+        TokenScope::Operator { .. } => None,
+    };
+    Some(match action {
+        Action::ApplyPolicy(request) if request.retags.is_empty() => &[Policy],
+        Action::ApplyPolicy(request) if request.policy.is_none() && request.edit.is_none() => {
+            &[Nodes]
+        }
+        Action::ApplyPolicy(_) => &[Policy, Nodes],
+        Action::ImportInventory(_)
+        | Action::RenameNode { .. }
+        | Action::ConfirmDown(_)
+        | Action::Revoke(_)
+        | Action::Remove(_) => &[Nodes],
+        Action::Renumber(_) | Action::Advance { .. } | Action::ApproveRetire(_) => &[Renumber],
+        Action::RotateKeys { .. } => &[Keys],
+        Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind
+        {
+            ChangeKind::Policy => &[Policy],
+            ChangeKind::Renumber => &[Renumber],
+            ChangeKind::KeyRotation => &[Keys],
+            ChangeKind::Revocation => &[Nodes],
+        },
+        Action::CreateToken { token, .. } => list_for_token(token)?,
+        Action::RevokeToken(id) => {
+            list_for_token(mesh.iter_tokens().find(|it| it.0.to_id() == *id)?.1)?
+        }
+        _ => return None,
+    })
+}
