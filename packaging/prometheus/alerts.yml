@@ -72,20 +72,20 @@ groups:
           description: "`ceview node list` shows their errors. Check the disk, and run `ceview doctor` on the node."
 
       - alert: CeviewNodesCutOff
-        expr: max by (job) (delta(ceview_nodes{state="cut_off"}[15m])) > 0
+        expr: max by (job) (ceview_nodes{state="cut_off"}) > 0
         labels:
           severity: ticket
         annotations:
-          summary: "Nodes were cut off"
-          description: "They resync when they return. `ceview node list --state cut_off` lists them."
+          summary: "{{ $value }} nodes are cut off"
+          description: "They resync when they return. `ceview node list --state cut_off` lists them; remove those that never will."
 
       - alert: CeviewFleetOffline
-        expr: max by (job) (ceview_nodes{state="offline"}) > 0.25 * max by (job) (ceview_nodes{state="live"})
+        expr: sum by (job) (max by (job, state) (ceview_nodes{state=~"offline|cut_off"})) > 0.25 * max by (job) (ceview_nodes{state="live"})
         for: 5m
         labels:
           severity: page
         annotations:
-          summary: "Over a fifth of the nodes are offline"
+          summary: "Over a fifth of the nodes are offline or cut off"
           description: "`ceview node list --state offline` shows whether they share a site."
 
       - alert: CeviewAuthorityExpiring

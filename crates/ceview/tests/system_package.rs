@@ -40,6 +40,9 @@ fn package_has_valid_units_and_completions() {
         run_program(Command::new(&binary).args(arguments).arg("--help"));
     }
 
+    let licenses = root.join("usr/share/doc/ceview/third-party-licenses");
+    let licenses = fs::read_to_string(licenses).unwrap();
+    assert!(licenses.contains("rustls v") && licenses.contains("Tokio Contributors"));
     let token_file = fs::metadata(root.join("etc/ceview/agent.env")).unwrap();
     assert_eq!(token_file.permissions().mode() & 0o777, 0o600);
     let script = r#"source "$0" && complete -p ceview"#;
