@@ -156,6 +156,10 @@ impl ControlClient {
         &self.cluster
     }
 
+    pub fn instance(&self) -> InstanceId {
+        self.config.instance
+    }
+
     pub fn controller_release(&self) -> &Release {
         &self.controller_release
     }

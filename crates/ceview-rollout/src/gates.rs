@@ -44,7 +44,7 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
@@ -59,6 +59,9 @@ impl Gate {
         Self::ResyncAcked,
         Self::QueuedRotation,
         Self::RevokedEnds,
+        Self::EarlierInstance,
+        Self::FirstInstance,
+        Self::LostHistory,
     ];
 
     /// Returns `condition`, unless a test has removed this gate.

@@ -29,6 +29,7 @@ fn quick_seeds_keep_the_promises() {
         coverage.cut_off_count,
         coverage.resync_count,
         coverage.restore_count,
+        coverage.duplicate_count,
     ];
     assert!(counts.iter().all(|&count| count >= 20), "{coverage:?}");
 }

@@ -6,6 +6,11 @@ use crate::generations::Draft;
 use crate::{ChangeKind, ClusterTime, EventKind, Gate, Mesh, Node, PublicKeys, Refusal};
 
 impl Mesh {
+    /// Returns the instance that the lease and the acknowledgements of `node` belong to.
+    pub fn get_instance(&self, node: &Node) -> InstanceId {
+        node.instances.current()
+    }
+
     /// Returns the release that `node` last connected with, if the state can tell.
     pub fn get_agent_version<'a>(&self, node: &'a Node) -> Option<&'a str> {
         let is_known = node.acked > Generation(0) && !self.common.version.lacks_instances();

@@ -17,8 +17,9 @@ use crate::policy::{format_name, get_initial_tag};
 
 #[derive(Clone, Hash)]
 pub(super) struct Agent {
-    slot: Slot,
+    pub slot: Slot,
     start_count: u8,
+    key_count: u8,
     pub client: ControlClient,
     pub disk: StoredNode,
     pub session: Option<Session>,
@@ -31,21 +32,35 @@ fn read_clock(now_ms: u64) -> ClockReading {
 }
 
 impl Agent {
-    pub fn start(slot: Slot, start_count: u8, disk: StoredNode, now_ms: u64) -> Result<Self> {
+    pub fn start(
+        slot: Slot,
+        instance: InstanceId,
+        start_count: u8,
+        disk: StoredNode,
+        now_ms: u64,
+    ) -> Result<Self> {
         let config = ClientConfig {
             name: format_name(slot),
-            instance: InstanceId(1),
+            instance,
             token_secret: Some(get_token_secret(get_initial_tag(slot))),
             heartbeat_timeout: Duration::from_secs(10),
             defers_empty_acks: false,
-            seed: u64::from(start_count) * 1000,
+            seed: instance.0 * 100_000 + u64::from(start_count) * 1000,
         };
         let client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;
-        Ok(Self { slot, start_count, client, disk, session: None, inbox: VecDeque::new() })
+        Ok(Self {
+            slot,
+            start_count,
+            key_count: 0,
+            client,
+            disk,
+            session: None,
+            inbox: VecDeque::new(),
+        })
     }
 
     pub fn restart(&mut self, disk: StoredNode, now_ms: u64) -> Result<()> {
-        *self = Self::start(self.slot, self.start_count + 1, disk, now_ms)?;
+        *self = Self::start(self.slot, self.client.instance(), self.start_count + 1, disk, now_ms)?;
         Ok(())
     }
 
@@ -59,7 +74,14 @@ impl Agent {
     pub fn persist(&mut self, now_ms: u64) -> Result<()> {
         if let Some(request) = self.client.get_key_request() {
             let mut bytes = [0; 32];
-            bytes[..3].copy_from_slice(&[self.slot as u8 + 1, request.0 as u8, self.start_count]);
+            self.key_count += 1;
+            let instance = self.client.instance().0 as u8;
+            bytes[..4].copy_from_slice(&[
+                self.slot as u8,
+                instance,
+                self.start_count,
+                self.key_count,
+            ]);
             let secrets = SecretKeys { wireguard: bytes, identity: bytes };
             self.client.add_keys(KeyPair::new(request, WireguardKey(bytes), secrets));
         }

@@ -22,6 +22,8 @@ pub struct Budget {
     pub failovers: u8,
     pub peering_drops: u8,
     pub peering_requests: u8,
+    pub clones: u8,
+    pub restores: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +46,8 @@ pub struct Configuration {
     /// A session sends a grant after the generations that it requires, so the node's own check of
     /// that (R19) matters only if this is set.
     pub reorders_grants: bool,
+    /// The backup is from before the script, and not from any point of it.
+    pub has_initial_backup: bool,
     pub budget: Budget,
 }
 
@@ -72,6 +76,7 @@ impl Configuration {
             script: script.into(),
             deadline: None,
             reorders_grants: false,
+            has_initial_backup: false,
             budget,
         }
     }
@@ -105,6 +110,10 @@ impl Configuration {
     fn with_short_leases(mut self) -> Self {
         self.settings.offline_deadline = SECOND;
         self
+    }
+
+    fn with_initial_backup(self) -> Self {
+        Self { has_initial_backup: true, ..self }
     }
 
     fn with_reordered_grants(self) -> Self {
@@ -182,6 +191,18 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_two_faulty_nodes()
             .with_reordered_grants(),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
+        new("rules-clone", &close, budget!(clones: 1, disconnects: 1)),
+        new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
+        new(
+            "rules-restore",
+            &[allow_ports(&[])],
+            budget!(ticks: 1, restores: 1, peering_requests: 1),
+        )
+        .without_peerings()
+        .with_initial_backup(),
+        new("keys-restore", &[Rotate(Some(0))], budget!(ticks: 1, restores: 1))
+            .without_peerings()
+            .with_initial_backup(),
         new("revoke", &[Revoke(1)], budget!(ticks: 1, disconnects: 1, shutdowns: 1)),
         new("keys", &[Rotate(None)], budget!(ticks: 2)),
         new("keys-rollback", &[Rotate(Some(0))], budget!(ticks: 1, rollbacks: 1)),
@@ -302,6 +323,21 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         )
         .without_peerings(),
         new("move-abort-peering", &move_and_abort, peering),
+        new("rules-clone-leases", &close_twice[..1], budget!(ticks: 2, clones: 1))
+            .with_short_leases(),
+        new(
+            "revoke-clone-delay",
+            &[Revoke(1)],
+            budget!(ticks: 1, clones: 1, disconnects: 1, delays: 1),
+        ),
+        new(
+            "keys-clone",
+            std::slice::from_ref(&rotate),
+            budget!(ticks: 1, clones: 1, disconnects: 1),
+        ),
+        new("rules-restore-anytime", &close_twice, budget!(ticks: 1, restores: 1)),
+        new("keys-restore-anytime", std::slice::from_ref(&rotate), budget!(ticks: 1, restores: 1)),
+        new("addresses-restore", std::slice::from_ref(&renumber), budget!(ticks: 1, restores: 1)),
         new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
     ]
 }

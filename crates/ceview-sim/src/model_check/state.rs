@@ -5,8 +5,8 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ceview_model::NodeId;
-use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget};
+use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget, Rejection};
+use ceview_model::{InstanceId, NodeId};
 use ceview_node::StoredNode;
 use ceview_rollout::{
     Admission, AdmissionRequest, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report,
@@ -31,7 +31,7 @@ pub(super) struct Shared<T> {
 }
 
 impl<T: Clone> Shared<T> {
-    fn new(value: T) -> Self {
+    pub fn new(value: T) -> Self {
         Self { value: Rc::new(value), hash: None.into() }
     }
 
@@ -60,7 +60,7 @@ impl<T: Hash> Hash for Shared<T> {
 #[derive(Clone, Default)]
 pub(super) struct Controller {
     pub mesh: Mesh,
-    oracle: Oracle,
+    pub oracle: Oracle,
 }
 
 impl Hash for Controller {
@@ -72,11 +72,13 @@ impl Hash for Controller {
 #[derive(Clone, Hash)]
 pub(super) struct State {
     pub controller: Shared<Controller>,
+    /// One for each slot, and then the clones.
     pub agents: Vec<Shared<Agent>>,
     /// Each node's disk at the end of the set-up.
     pub backups: Shared<Vec<StoredNode>>,
+    pub controller_backup: Option<Shared<Controller>>,
     pub now_ms: u64,
-    /// A disk was rolled back, so a node may have lost a key that a peer uses.
+    /// A disk was rolled back or copied, so a node may have lost a key that a peer uses.
     pub has_lost_keys: bool,
     pub clock_id: u64,
     pub operation_count: usize,
@@ -97,11 +99,13 @@ impl Hash for StalledReports {
 impl State {
     /// Returns the state in which every node is enrolled, peered and current.
     pub fn set_up(configuration: &Configuration) -> Result<Self> {
-        let start_agent = |slot| Agent::start(slot, 0, StoredNode::default(), 0).map(Shared::new);
+        let start_agent =
+            |slot| Agent::start(slot, InstanceId(1), 0, StoredNode::default(), 0).map(Shared::new);
         let mut state = Self {
             controller: Shared::new(Controller::default()),
             agents: (0..configuration.node_count).map(start_agent).collect::<Result<_>>()?,
             backups: Shared::new(Vec::new()),
+            controller_backup: None,
             now_ms: 0,
             has_lost_keys: false,
             clock_id: 1,
@@ -128,6 +132,9 @@ impl State {
         let is_routine = |step: &Step| matches!(step, Step::Receive(_) | Step::Report(_));
         while let Some(step) = state.list_steps(configuration).into_iter().find(is_routine) {
             state.take_step(configuration, step)?;
+        }
+        if configuration.has_initial_backup {
+            state.controller_backup = Some(state.controller.clone());
         }
         state.backups = Shared::new(state.agents.iter().map(|agent| agent.disk.clone()).collect());
         Ok(state)
@@ -171,7 +178,9 @@ impl State {
         let reply = oracle.apply_entry(mesh, &Entry { stamp, command }, operation, &mut notices)?;
         // Nodes enroll in the order of their slots.
         for (node_id, notice) in notices {
-            self.agents[node_id.0 as usize].get_mut().handle_notice(notice);
+            for agent in self.agents.iter_mut().filter(|agent| agent.slot == node_id.0 as usize) {
+                agent.get_mut().handle_notice(notice.clone());
+            }
         }
         self.check_invariants()?;
         Ok(reply)
@@ -200,6 +209,10 @@ impl State {
                     return self.commit_reports(reports);
                 }
                 Admission::Reject(rejection) => {
+                    ensure!(
+                        rejection != Rejection::UnknownKey || self.has_lost_keys,
+                        "P4: slot={slot} kept its disk, and is locked out"
+                    );
                     return agent.receive(ControllerMessage::Reject(rejection));
                 }
                 Admission::Enroll(enrollment) => {

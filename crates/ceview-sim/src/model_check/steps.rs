@@ -1,15 +1,16 @@
 //! The transitions of the model.
 
 use anyhow::{Result, ensure};
-use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, PeerTarget};
-use ceview_rollout::{Command, Report};
+use ceview_model::{InstanceId, NodeId};
+use ceview_rollout::{Action, Command, Report};
 
 use super::Configuration;
-use super::state::{REPLICA, StalledReports, State};
-use crate::Slot;
+use super::agent::Agent;
+use super::state::{Controller, REPLICA, Shared, StalledReports, State};
 use crate::operation::create_proof;
 use crate::policy::format_name;
+use crate::{Operation, Slot};
 
 /// The most that the replicated clock advances with one entry.
 const TICK_MS: u64 = 1000;
@@ -49,6 +50,11 @@ pub enum Step {
     FailOver(Slot),
     /// Stalled reports commit, possibly after later ones.
     CommitStalled,
+    /// A copy of the node's disk starts on another machine, which gets the next free slot.
+    CloneDisk(Slot),
+    BackUp,
+    /// The controllers start again from the backup, in a new recovery epoch.
+    Restore,
 }
 
 impl State {
@@ -58,6 +64,8 @@ impl State {
             (Step::Operate, self.operation_count < configuration.script.len()),
             (Step::Tick, budget.ticks > 0),
             (Step::SilentTick, budget.silent_ticks > 0),
+            (Step::BackUp, budget.restores > 0 && self.controller_backup.is_none()),
+            (Step::Restore, self.controller_backup.is_some()),
             (Step::CommitStalled, self.stalled.is_some()),
         ];
         for (slot, agent) in self.agents.iter().enumerate() {
@@ -83,6 +91,7 @@ impl State {
             if slot < configuration.faulty_node_count {
                 steps.extend([
                     (Step::Disconnect(slot), budget.disconnects > 0 && is_connected),
+                    (Step::CloneDisk(slot), budget.clones > 0),
                     (Step::Crash(slot), budget.crashes > 0),
                     (Step::RollBackDisk(slot), budget.rollbacks > 0),
                     (Step::ShutDown(slot), budget.shutdowns > 0 && is_connected),
@@ -115,7 +124,15 @@ impl State {
                 )?;
             }
             Step::SilentTick => self.tick_silently()?,
-            Step::Connect(slot) => self.connect(slot)?,
+            Step::Connect(slot) => self.connect_beside_copies(slot)?,
+            Step::CloneDisk(slot) => {
+                let (instance, disk) =
+                    (InstanceId(self.agents.len() as u64), self.agents[slot].disk.clone());
+                self.agents.push(Shared::new(Agent::start(slot, instance, 0, disk, self.now_ms)?));
+                self.has_lost_keys = true;
+            }
+            Step::BackUp => self.controller_backup = Some(self.controller.clone()),
+            Step::Restore => self.restore_backup(configuration)?,
             Step::CommitStalled => {
                 let reports = self.stalled.take().map(|stalled| stalled.0.to_vec());
                 self.commit_reports(reports.unwrap_or_default())?;
@@ -146,6 +163,32 @@ impl State {
             | Step::FailOver(slot) => self.take_node_step(slot, step)?,
         }
         self.check_invariants()
+    }
+
+    /// Checks that the connection of `slot` displaces no copy that is connected and forwarding.
+    fn connect_beside_copies(&mut self, slot: Slot) -> Result<()> {
+        let is_serving_copy = |agent: &Shared<Agent>| {
+            agent.slot == self.agents[slot].slot
+                && agent.session.is_some()
+                && agent.client.check_forwarding(self.now_ms).is_ok()
+        };
+        let first = self.agents.iter().position(is_serving_copy);
+        self.connect(slot)?;
+        ensure!(
+            first.is_none_or(|first| self.agents[first].session.is_some()),
+            "R28: slot={slot} displaced slot={first:?}"
+        );
+        Ok(())
+    }
+
+    fn restore_backup(&mut self, configuration: &Configuration) -> Result<()> {
+        self.controller = self.controller_backup.take().expect("`BackUp` precedes `Restore`");
+        self.agents.iter_mut().for_each(|agent| agent.get_mut().disconnect());
+        (self.stalled, self.clock_id) = (None, self.clock_id + 1);
+        let Controller { mesh, oracle } = self.controller.get_mut();
+        oracle.record_restore(mesh);
+        self.operate(configuration, &Operation::Other(Action::StartRecoveryEpoch), u128::MAX)?;
+        Ok(())
     }
 
     fn tick_silently(&mut self) -> Result<()> {
@@ -213,7 +256,7 @@ impl State {
         let agent = self.agents[slot].get_mut();
         agent.persist(self.now_ms)?;
         let reports = agent.send_messages(self.controller.mesh.head(), self.now_ms)?;
-        Ok(reports.into_iter().map(|report| (to_id(slot), report)).collect())
+        Ok(reports.into_iter().map(|report| (to_id(agent.slot), report)).collect())
     }
 
     fn spend_budget(&mut self, step: Step) {
@@ -223,6 +266,8 @@ impl State {
             Step::SilentTick => &mut budget.silent_ticks,
             Step::Heartbeat(_) => &mut budget.heartbeats,
             Step::Disconnect(_) => &mut budget.disconnects,
+            Step::CloneDisk(_) => &mut budget.clones,
+            Step::Restore => &mut budget.restores,
             Step::Crash(_) => &mut budget.crashes,
             Step::RollBackDisk(_) => &mut budget.rollbacks,
             Step::ShutDown(_) => &mut budget.shutdowns,

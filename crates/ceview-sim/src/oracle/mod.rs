@@ -3,6 +3,7 @@
 //! It reads the states of changes and the membership of nodes from the mesh, since those are the
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
+mod instances;
 mod nodes;
 mod rotations;
 
@@ -14,6 +15,7 @@ use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
+use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use self::rotations::ExposedKeys;
 use crate::policy::Rules;
@@ -62,6 +64,8 @@ pub(crate) struct Oracle {
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
     exposed_keys: ExposedKeys,
+    instances: Instances,
+    restore: Restore,
     members: BTreeMap<NodeId, Member>,
     /// Each revoked node, with the changes that the entry which revoked it saved.
     revocations: BTreeMap<NodeId, RangeInclusive<ChangeId>>,
@@ -80,6 +84,8 @@ impl Default for Oracle {
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
             exposed_keys: ExposedKeys::default(),
+            instances: Instances::default(),
+            restore: Restore::default(),
             members: BTreeMap::new(),
             revocations: BTreeMap::new(),
         }
@@ -123,7 +129,28 @@ impl Oracle {
         let last_change = self.last_change;
         self.follow_changes(mesh)?;
         self.follow_members(mesh, last_change);
+        self.instances.follow_mesh(mesh);
+        self.restore.epoch.get_or_insert(mesh.head().epoch);
         Ok(reply)
+    }
+
+    /// `mesh` is a backup, whose next entry starts a recovery epoch.
+    pub fn record_restore(&mut self, mesh: &Mesh) {
+        self.restore = Restore::new(mesh);
+    }
+
+    /// Returns whether `node` has not followed the last restore.
+    pub fn runs_lost_history(&self, node: &RunningNode) -> bool {
+        self.restore.is_lost(node)
+    }
+
+    pub fn is_in_backup(&self, node: &RunningNode) -> bool {
+        self.restore.is_known(node)
+    }
+
+    /// Returns whether another instance has taken `node` over.
+    pub fn is_replaced(&self, node: &RunningNode) -> bool {
+        self.instances.is_replaced(node)
     }
 
     fn follow_changes(&mut self, mesh: &Mesh) -> Result<()> {
@@ -149,6 +176,8 @@ impl Oracle {
             );
             if change.state < ChangeState::Complete {
                 self.open_states.insert(id, change.state);
+            } else if change.state == ChangeState::Complete {
+                self.restore.completed.get_or_insert(id);
             }
             if change.kind != ChangeKind::Policy
                 || change.generation.is_none()
@@ -254,11 +283,12 @@ impl Oracle {
 
     /// Returns the versions that count for a pair: once either end has acknowledged a generation,
     /// only its version and later ones.
-    fn get_versions_of_pair(&self, mesh: &Mesh, ends: [NodeId; 2]) -> RangeInclusive<usize> {
-        let acked = ends.iter().filter_map(|&end| mesh.get_node(end)).map(|node| node.acked);
+    fn get_versions_of_pair(&self, mesh: &Mesh, ends: [&RunningNode; 2]) -> RangeInclusive<usize> {
+        let acked = ends.iter().map(|end| self.instances.get_acked(mesh, end));
         let acked_version = self.get_version_at(acked.max().unwrap_or_default());
         // Two revoked nodes are bound only by the changes that started while one was a member.
-        let bound_version = ends.map(|end| self.members[&end].last_version).into_iter().max();
+        let bound_version =
+            ends.map(|end| self.members[&end.view.local.id].last_version).into_iter().max();
         self.oldest_version.min(bound_version.unwrap_or(0)).max(acked_version)
             ..=self.get_newest_version()
     }

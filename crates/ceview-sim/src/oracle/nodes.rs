@@ -60,16 +60,19 @@ pub(crate) fn check_projection(view: &NodeView, projection: &NodeView) -> Result
 
 impl Oracle {
     pub fn check_nodes(&self, mesh: &Mesh, nodes: &[RunningNode]) -> Result<()> {
-        let forwarding = || nodes.iter().filter(|node| node.is_forwarding);
+        nodes.iter().try_for_each(|node| self.restore.check_node(node))?;
+        let forwarding =
+            || nodes.iter().filter(|node| node.is_forwarding && !self.runs_lost_history(node));
         let mut flows_by_node: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for node in forwarding() {
             self.check_forwarding_node(mesh, node)?;
             for other in forwarding() {
                 if let (Some(remote), Some(local)) = (node.get_peer(other), other.get_peer(node)) {
                     for flow in self.check_rules(mesh, node, remote, other, local)? {
-                        [local.id, remote.id]
-                            .iter()
-                            .for_each(|&end| flows_by_node.entry(end).or_default().push(flow));
+                        for end in [node, other] {
+                            let key = (end.view.local.id, end.client.instance());
+                            flows_by_node.entry(key).or_default().push(flow);
+                        }
                     }
                     if self.are_current_members(node, other) {
                         check_tunnel(node, remote, other, local)?;
@@ -78,7 +81,7 @@ impl Oracle {
             }
         }
         // A node that ended both a stale flow and a newly opened one could relay between them.
-        for (node_id, flows) in flows_by_node {
+        for ((node_id, _), flows) in flows_by_node {
             let allows_all = |version: &Version| {
                 flows.iter().all(|&(from, to, port)| version.rules.allows(from, to, port))
             };
@@ -109,14 +112,13 @@ impl Oracle {
         let Some(state) = mesh.get_node(view.local.id) else {
             bail!("R17: {name} forwards after it was deleted");
         };
-        let generation = view.head.generation;
+        let (generation, acked) = (view.head.generation, self.instances.get_acked(mesh, node));
         ensure!(
-            state.acked <= generation,
-            "P5: {name} forwards at generation={generation} after acked={}",
-            state.acked
+            acked <= generation,
+            "P5: {name} forwards at generation={generation} after acked={acked}"
         );
         let own_version = self.get_version_at(generation);
-        let is_live = state.get_state(mesh.now()) == NodeState::Live;
+        let is_live = state.get_state(mesh.now()) == NodeState::Live && !self.is_replaced(node);
         let claims = self.newly_enforced.iter();
         let claims = claims.filter(|claim| is_live && !claim.exempt_nodes.contains(&state.id()));
         for peer in view.peers.values().map(|peer| &peer.record) {
@@ -161,7 +163,7 @@ impl Oracle {
         local: &NodeRecord,
     ) -> Result<Vec<(Slot, Slot, u16)>> {
         let (from, to) = (source.view, destination.view);
-        let versions = self.get_versions_of_pair(mesh, [local.id, remote.id]);
+        let versions = self.get_versions_of_pair(mesh, [source, destination]);
         let mut flows = Vec::new();
         for port in PORTS {
             let passes = from.rules.allows(from.local.as_subject(), remote.as_subject(), UDP, port)
@@ -176,11 +178,14 @@ impl Oracle {
         Ok(flows)
     }
 
-    /// Returns whether P3 and P4 cover the two nodes: neither is cut off, and each knows of the
-    /// other's current incarnation.
+    /// Returns whether P3 and P4 cover the two nodes: neither is cut off, replaced or on a lost
+    /// history, and each knows of the other's current incarnation.
     pub fn are_current_members(&self, first: &RunningNode, second: &RunningNode) -> bool {
         let generation = first.view.head.generation.min(second.view.head.generation);
         [first, second].iter().all(|node| {
+            if self.runs_lost_history(node) || self.is_replaced(node) {
+                return false;
+            }
             let member = self.members[&node.view.local.id];
             member.is_active && member.joined <= generation
         })

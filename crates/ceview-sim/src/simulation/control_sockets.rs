@@ -114,7 +114,7 @@ impl ControlSockets {
                 let stream = Stream::open([machine.encoding, replica.encoding]);
                 let hello = node.handle_connect(info, machine.get_now(), create_proof);
                 stream.borrow_mut().to_controller.send_message(environment, &hello);
-                replica.accept_stream(machine.slot, dial.tls_key, stream.clone(), now_ms);
+                replica.accept_stream(machine, dial.tls_key, stream.clone(), now_ms);
                 self.stream = Some(stream);
             }
         }

@@ -1,12 +1,14 @@
 //! The faults that take more than setting a field of a [`Machine`](super::Machine).
 
+use std::time::Duration;
+
 use anyhow::Result;
 use ceview_node::StoredNode;
 use ceview_rollout::{Action, Reservation, TokenScope};
 use rand::RngExt;
 
 use super::cluster::Cluster;
-use super::{Flow, Simulation};
+use super::{Flow, INITIAL_UNIX_MS, Simulation};
 use crate::operation::get_token_secret;
 use crate::policy::{create_identity, format_name, get_initial_tag};
 use crate::{Operation, Slot};
@@ -45,10 +47,15 @@ impl Simulation {
 
     /// Replaces every controller by one that starts from `backup`, in a new recovery epoch.
     pub(super) fn restore_backup(&mut self, backup: Cluster) -> Result<()> {
+        // Epochs are numbered by the second, and no real restore follows another within one.
+        self.run_until(Duration::from_secs(60), |it| {
+            it.mesh().head().epoch < (INITIAL_UNIX_MS + it.now_ms()) / 1000
+        })?;
         self.cluster = backup;
         self.cluster.discard_all_proposals();
         self.cluster.fail_over(&mut self.environment, 0);
-        self.has_lost_history = true;
+        self.cluster.oracle.record_restore(&self.cluster.mesh);
+        self.restored_at_ms = Some(self.now_ms());
         self.operate(Operation::Other(Action::StartRecoveryEpoch), None)?;
         for replica in &mut self.replicas {
             replica.crash(&mut self.environment, 0)?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
 use ceview_model::encoding::Encoding;
-use ceview_model::{Generation, NodeView};
+use ceview_model::{Generation, InstanceId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
@@ -60,6 +60,9 @@ pub struct Machine {
     /// The wall clock at virtual time 0.
     pub unix_offset_ms: u64,
 
+    pub(super) instance: InstanceId,
+    /// A copy of the disk runs on another machine until this time.
+    pub(super) cloned_until_ms: u64,
     pub(super) token_secret: [u8; 32],
     pub(super) clock: ClockReading,
 
@@ -95,6 +98,8 @@ impl Machine {
             applied_ranges: Vec::new(),
             snapshot_count: 0,
             disk: StoredNode::default(),
+            instance: InstanceId(1),
+            cloned_until_ms: 0,
             token_secret: get_token_secret(get_initial_tag(slot)),
             clock: ClockReading::default(),
             unix_offset_ms: INITIAL_UNIX_MS,
@@ -147,12 +152,24 @@ impl Machine {
             .max(self.paused_until_ms)
             .max(self.disk_full_until_ms)
             .max(self.locked_out_at_ms)
+            .max(self.get_clone_fault_end_ms())
     }
 
     pub(super) fn get_tunnel_fault_end_ms(&self) -> u64 {
         let blocked_until_ms =
             self.tunnel_egress_blocked_until_ms.max(self.tunnel_ingress_blocked_until_ms);
-        blocked_until_ms.max(self.down_until_ms).max(self.paused_until_ms)
+        blocked_until_ms
+            .max(self.down_until_ms)
+            .max(self.paused_until_ms)
+            .max(self.get_clone_fault_end_ms())
+    }
+
+    /// A clone that was switched off counts as connected for its heartbeat timeout.
+    fn get_clone_fault_end_ms(&self) -> u64 {
+        match self.cloned_until_ms {
+            0 => 0,
+            until_ms => until_ms + HeartbeatSettings::new(false).timeout.as_millis() as u64,
+        }
     }
 
     /// Ends the process. A write in flight is durable or not.
@@ -275,7 +292,7 @@ impl Machine {
         environment.trace(|| format!("n{} starts", self.slot));
         let config = ClientConfig {
             name: format_name(self.slot),
-            instance: ceview_model::InstanceId(1),
+            instance: self.instance,
             token_secret: Some(self.token_secret),
             heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
             defers_empty_acks: self.is_metered,

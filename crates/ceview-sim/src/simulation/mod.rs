@@ -4,6 +4,7 @@
 //! and clocks are simulated. A [`Simulation`] checks the promises at every step; a script or
 //! [`run_seed`] decides what happens in it.
 
+mod clones;
 mod cluster;
 mod control_sockets;
 mod faults;
@@ -24,6 +25,7 @@ use ceview_model::ChangeId;
 use ceview_rollout::{Action, Change, ChangeKind, Mesh, Node, NodeState, Reply, Settings};
 use rand::SeedableRng;
 
+use self::clones::ClonedMachine;
 use self::cluster::{Cluster, Proposal};
 pub use self::machine::Machine;
 use self::network::Environment;
@@ -55,8 +57,8 @@ pub struct Simulation {
     versions_by_slot: Vec<usize>,
     /// What the invariants depend on, as of their last check.
     checked_state: Vec<u64>,
-    /// A backup was restored, and the promises are suspended until every node has resynced (R21).
-    has_lost_history: bool,
+    clones: Vec<ClonedMachine>,
+    restored_at_ms: Option<u64>,
     last_id: u64,
     delivery_count: u64,
 }
@@ -86,7 +88,8 @@ impl Simulation {
             controller_fault_end_ms: 0,
             versions_by_slot: vec![0; node_count],
             checked_state: Vec::new(),
-            has_lost_history: false,
+            clones: Vec::new(),
+            restored_at_ms: None,
             last_id: 2,
             delivery_count: 0,
         };
@@ -167,7 +170,6 @@ impl Simulation {
         result.with_context(|| {
             format!("while {}", self.find_unfinished_work().unwrap_or_default())
         })?;
-        self.has_lost_history = false;
         self.checked_state.clear();
         self.check_invariants()?;
         for replica in self.replicas.iter().filter(|replica| replica.applied_count > 0) {
@@ -253,7 +255,10 @@ impl Simulation {
         self.machines.iter_mut().for_each(|machine| machine.update_clock(now_ms));
         while let Some(proposal) = self.cluster.poll_proposal(now_ms) {
             // An operator confirms only a machine that really is down.
-            let is_true = |operation: &Operation| !matches!(*operation, Operation::ConfirmDown(slot) if self.machines[slot].get_client().is_some());
+            let is_true = |operation: &Operation| {
+                let &Operation::ConfirmDown(slot) = operation else { return true };
+                !self.iter_all_machines().any(|it| it.slot == slot && it.get_client().is_some())
+            };
             if proposal.operation.as_deref().is_none_or(is_true) {
                 self.commit(proposal)?;
             }
@@ -264,9 +269,7 @@ impl Simulation {
                 self.advance_machine(slot)?;
             }
         }
-        if self.has_lost_history {
-            return Ok(());
-        }
+        self.advance_clones()?;
         self.check_invariants()?;
         self.check_availability()?;
         self.check_gaps()
@@ -294,15 +297,14 @@ impl Simulation {
             // The `enforced` time of a complete change comes without an event.
             self.checked_state.clear();
         }
-        if !self.has_lost_history {
-            self.check_invariants()?;
-        }
+        self.check_invariants()?;
         Ok(reply)
     }
 
     fn check_invariants(&mut self) -> Result<()> {
         let Cluster { mesh, oracle, .. } = &self.cluster;
-        let nodes = || self.machines.iter().filter_map(Machine::get_running_node);
+        let machines = self.machines.iter().chain(self.clones.iter().map(|clone| &clone.machine));
+        let nodes = || machines.clone().filter_map(Machine::get_running_node);
         let node_states = nodes().flat_map(|RunningNode { view, is_forwarding, .. }| {
             let acked = mesh.get_node(view.local.id).map_or(u64::MAX, |node| node.acked.0);
             [view.head.generation.0, is_forwarding.into(), acked]
@@ -312,9 +314,13 @@ impl Simulation {
             self.checked_state = state.collect();
             oracle.check_nodes(mesh, &nodes().collect::<Vec<_>>())?;
         }
-        for node in nodes().filter(|node| node.is_forwarding) {
-            let is_leased =
-                mesh.get_node(node.view.local.id).is_some_and(|node| node.is_leased(mesh.now()));
+        for node in nodes().filter(|node| node.is_forwarding && !oracle.runs_lost_history(node)) {
+            let is_leased = mesh.get_node(node.view.local.id).is_some_and(|state| {
+                match oracle.is_replaced(&node) {
+                    true => state.get_earlier_lease_end(mesh.now()).is_some(),
+                    false => state.is_leased(mesh.now()),
+                }
+            });
             ensure!(
                 is_leased,
                 "R17: {} forwards without a lease on the controllers",

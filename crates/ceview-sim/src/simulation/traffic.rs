@@ -198,8 +198,14 @@ impl Simulation {
                 .get_view()
                 .is_none_or(|view| !is_member(&self.cluster.mesh, &view.local))
         };
+        let is_lost = |slot: Slot| {
+            self.machines[slot].get_running_node().is_none_or(|it| oracle.runs_lost_history(&it))
+        };
+        let is_from_lost_history = self.restored_at_ms.is_some_and(|restored_at_ms| {
+            probe.sent_ms <= restored_at_ms || is_lost(key.0) || is_lost(key.1)
+        });
         let is_exempt =
-            self.has_lost_history || key.0 == key.1 || (is_revoked(key.0) && is_revoked(key.1));
+            is_from_lost_history || key.0 == key.1 || (is_revoked(key.0) && is_revoked(key.1));
         let versions = oldest_version..=oracle.get_newest_version();
         ensure!(
             is_exempt || oracle.iter_verdicts(versions.clone(), key).any(|is_allowed| is_allowed),

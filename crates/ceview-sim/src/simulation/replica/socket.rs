@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::{IdentityKey, NodeId};
+use ceview_model::{IdentityKey, InstanceId, NodeId};
 use ceview_rollout::{Refusal, Report, SessionEnd};
 use ceview_session::{
     BatchItem, CloseReason, Connection, Negotiation, NegotiationStep, OfflineTimer, ReplicaStatus,
@@ -39,6 +39,7 @@ pub(super) struct Socket {
     pub id: SocketId,
     pub commit_outcome: Option<Result<(), Refusal>>,
     slot: Slot,
+    instance: InstanceId,
     stream: SharedStream,
     phase: Phase,
     /// When a node that is not admitted yet is disconnected.
@@ -84,7 +85,7 @@ impl Socket {
 impl Replica {
     pub fn accept_stream(
         &mut self,
-        slot: Slot,
+        machine: &Machine,
         tls_key: IdentityKey,
         stream: SharedStream,
         now_ms: u64,
@@ -93,7 +94,8 @@ impl Replica {
         self.sockets.push(Socket {
             id: self.next_socket_id,
             commit_outcome: None,
-            slot,
+            slot: machine.slot,
+            instance: machine.instance,
             stream,
             phase: Phase::AwaitingHello(tls_key),
             deadline_ms: now_ms + Negotiation::HELLO_TIMEOUT.as_millis() as u64,
@@ -110,7 +112,9 @@ impl Replica {
         let mut sockets = std::mem::take(&mut self.sockets);
         for index in 0..sockets.len() {
             let socket = &mut sockets[index];
-            if environment.now_ms >= machines[socket.slot].uplink_blocked_until_ms {
+            let machine = &machines[socket.slot];
+            let is_from_clone = machine.instance != socket.instance;
+            if is_from_clone || environment.now_ms >= machine.uplink_blocked_until_ms {
                 socket
                     .stream
                     .borrow_mut()

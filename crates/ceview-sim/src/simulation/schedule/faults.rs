@@ -1,6 +1,7 @@
 //! Draws and injects faults.
 
 use anyhow::Result;
+use ceview_model::encoding::Encoding;
 
 use super::{MAX_FAULT_MS, Schedule};
 use crate::Slot;
@@ -31,10 +32,12 @@ enum Kind {
     ResetConnection,
     IdlePeering,
     Replace,
+    Clone,
+    CloneUnreachable,
 }
 
 /// Each entry has a bit in `Schedule::fault_mask`.
-const KINDS: [Kind; 21] = [
+const KINDS: [Kind; 23] = [
     Kind::BlockControl,
     Kind::BlockControlOfTwo,
     Kind::BlockUplink,
@@ -56,6 +59,8 @@ const KINDS: [Kind; 21] = [
     Kind::ResetConnection,
     Kind::IdlePeering,
     Kind::Replace,
+    Kind::Clone,
+    Kind::CloneUnreachable,
 ];
 
 impl Schedule {
@@ -102,7 +107,17 @@ impl Schedule {
             Kind::OldDisk if !self.has_offline_start && self.backups[slot].checkpoint.is_some() => {
                 simulation.crash_machine(slot, duration_ms);
                 simulation.machines[slot].disk = self.backups[slot].clone();
-                self.has_old_disk[slot] = true;
+                self.may_lack_keys[slot] = true;
+            }
+            // Release 0.1.0 reports no instance.
+            Kind::Clone | Kind::CloneUnreachable
+                if machine.disk.checkpoint.is_some() && machine.encoding != Encoding::V1 =>
+            {
+                if kind == Kind::CloneUnreachable {
+                    machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
+                }
+                simulation.clone_machine(slot, step_ms % (2 * MAX_FAULT_MS));
+                self.may_lack_keys[slot] = true;
             }
             Kind::ClockStep if !self.has_offline_start => {
                 machine.unix_offset_ms = machine.unix_offset_ms + step_ms - MAX_CLOCK_STEP_MS

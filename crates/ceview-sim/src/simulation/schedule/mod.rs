@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ceview_model::control::Rejection;
+use ceview_model::encoding::Encoding;
 use ceview_node::StoredNode;
 use ceview_rollout::{ChangeKind, ChangeState, Settings};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -38,6 +39,8 @@ pub struct Coverage {
     pub cut_off_count: u64,
     pub resync_count: u64,
     pub restore_count: u64,
+    /// Refused clones, and clones that replaced a leased instance.
+    pub duplicate_count: u64,
 }
 
 struct Schedule {
@@ -52,8 +55,8 @@ struct Schedule {
     operation_mask: u64,
     fault_mask: u64,
     backups: Vec<StoredNode>,
-    has_old_disk: Vec<bool>,
-    /// The controllers' state at some point of the fault phase, if the run ends with a restore.
+    may_lack_keys: Vec<bool>,
+    /// The controllers' state at some point of the fault phase, if the run continues with a restore.
     controller_backup: Option<Cluster>,
     /// Stretches pauses and faults. A few runs are slow, so that faults outlast WireGuard sessions.
     time_scale: u64,
@@ -64,15 +67,15 @@ struct Schedule {
 pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
     let mut schedule = Schedule::new(seed)?;
     schedule.simulation.environment.is_tracing = is_tracing;
-    schedule.run_fault_phase()?;
-    schedule.run_convergence_phase()?;
-    let mut coverage = schedule.measure_coverage();
+    let allow_all = RuleChange::from_grants([Grant::allow_all(PORTS.start)]);
+    schedule.simulation.operate(Operation::ChangeRules(allow_all), None)?;
+    schedule.run_fault_phase(FAULT_PHASE_MS)?;
     if let Some(backup) = schedule.controller_backup.take() {
-        schedule.simulation.restore_backup(backup)?;
-        schedule.run_convergence_phase()?;
-        coverage.restore_count = 1;
+        schedule.restore_backup(backup)?;
+        schedule.run_fault_phase(FAULT_PHASE_MS / 2)?;
     }
-    Ok(coverage)
+    schedule.run_convergence_phase()?;
+    Ok(schedule.measure_coverage())
 }
 
 fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
@@ -134,7 +137,7 @@ impl Schedule {
             operation_mask: draw_mask(),
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],
-            has_old_disk: vec![false; node_count],
+            may_lack_keys: vec![false; node_count],
             controller_backup: None,
             time_scale,
             fault_count: 0,
@@ -157,13 +160,20 @@ impl Schedule {
         self.draw_index(self.simulation.machines.len())
     }
 
-    fn run_fault_phase(&mut self) -> Result<()> {
-        self.simulation.operate(
-            Operation::ChangeRules(RuleChange::from_grants([Grant::allow_all(PORTS.start)])),
-            None,
-        )?;
+    fn restore_backup(&mut self, backup: Cluster) -> Result<()> {
+        for (machine, may_lack_keys) in self.simulation.machines.iter().zip(&mut self.may_lack_keys)
+        {
+            // Release 0.1.0 has no key chain, and a long run can outgrow one.
+            *may_lack_keys |=
+                machine.is_locked_out() || machine.encoding == Encoding::V1 || self.time_scale > 1;
+        }
+        self.simulation.restore_backup(backup)
+    }
+
+    fn run_fault_phase(&mut self, duration_ms: u64) -> Result<()> {
+        let end_ms = self.simulation.now_ms() + duration_ms * self.time_scale;
         let (max_pause_ms, fault_percent) = (500 + self.draw(2000), self.draw(60));
-        while self.simulation.now_ms() < FAULT_PHASE_MS * self.time_scale {
+        while self.simulation.now_ms() < end_ms {
             // Short pauses put a fault between the steps of the operation before it.
             let max_ms =
                 if self.draw(2) == 0 { max_pause_ms / 5 } else { max_pause_ms * self.time_scale };
@@ -173,7 +183,7 @@ impl Schedule {
             if self.simulation.machines[slot].disk.checkpoint.is_some() {
                 self.backups[slot] = self.simulation.machines[slot].disk.clone();
             }
-            if self.draw(199) == 0 && self.simulation.cluster.has_quorum(self.simulation.now_ms()) {
+            if self.draw(119) == 0 && self.simulation.cluster.has_quorum(self.simulation.now_ms()) {
                 self.controller_backup = Some(self.simulation.cluster.clone());
             }
             if self.draw(99) < fault_percent {
@@ -190,7 +200,7 @@ impl Schedule {
     }
 
     fn replace_machine(&mut self, slot: Slot) -> Result<()> {
-        (self.backups[slot], self.has_old_disk[slot]) = (StoredNode::default(), false);
+        (self.backups[slot], self.may_lack_keys[slot]) = (StoredNode::default(), false);
         self.simulation.replace_machine(slot)
     }
 
@@ -214,15 +224,21 @@ impl Schedule {
                 "a node is still locked out after replacement_count={replacement_count}"
             );
             let is_decided = |simulation: &Simulation| {
-                find_rejected(simulation).is_some() || simulation.find_unfinished_work().is_none()
+                find_rejected(simulation).is_some()
+                    || simulation.find_stopped_straggler().is_some()
+                    || simulation.find_unfinished_work().is_none()
             };
             let result = self.simulation.run_until(CONVERGENCE_TIMEOUT, is_decided);
             let work = self.simulation.find_unfinished_work().unwrap_or_default();
             result.map_err(|error| error.context(format!("while {work}")))?;
+            if let Some(name) = self.simulation.find_stopped_straggler() {
+                self.simulation.confirm_down(&name)?;
+                continue;
+            }
             let Some(slot) = find_rejected(&self.simulation) else { break };
             let is_justified = match self.simulation.machines[slot].rejection {
                 Some(Rejection::UnknownKey) => {
-                    self.has_old_disk[slot] || self.simulation.is_deleted(slot)
+                    self.may_lack_keys[slot] || self.simulation.is_deleted(slot)
                 }
                 // The name was revoked or removed before the node could claim it.
                 Some(Rejection::Enrollment(_)) => {
@@ -232,8 +248,13 @@ impl Schedule {
                     .get_view()
                     .is_none_or(|view| !is_member(self.simulation.mesh(), &view.local)),
             };
+            // A restore can lose a token, an enrollment or a revocation, but must not lose a node's keys.
+            let (machine, oracle) =
+                (&self.simulation.machines[slot], &self.simulation.cluster.oracle);
+            let is_orphaned = machine.rejection == Some(Rejection::UnknownKey)
+                && machine.get_running_node().is_some_and(|node| oracle.is_in_backup(&node));
             ensure!(
-                is_justified || self.simulation.has_lost_history,
+                is_justified || (self.simulation.restored_at_ms.is_some() && !is_orphaned),
                 "P4: n{slot} kept its disk, and is locked out"
             );
             self.replace_machine(slot)?;
@@ -242,7 +263,7 @@ impl Schedule {
     }
 
     fn measure_coverage(&self) -> Coverage {
-        use ceview_rollout::EventKind::{NodeCutOff, NodeResynced};
+        use ceview_rollout::EventKind::{NodeCutOff, NodeDuplicate, NodeResynced};
         let mesh = self.simulation.mesh();
         let count_changes =
             |kind| mesh.iter_changes().filter(|change| change.kind == kind).count() as u64;
@@ -262,7 +283,8 @@ impl Schedule {
                 .count() as u64,
             cut_off_count: count_events(NodeCutOff),
             resync_count: count_events(NodeResynced),
-            restore_count: 0,
+            restore_count: self.simulation.restored_at_ms.is_some().into(),
+            duplicate_count: count_events(NodeDuplicate),
         }
     }
 }

@@ -1,0 +1,81 @@
+//! Tells apart the copies of a node (R28), and the nodes that run a lost history (R21).
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use ceview_model::{ChangeId, Generation, InstanceId, NodeId};
+use ceview_rollout::Mesh;
+
+use super::RunningNode;
+
+/// What each instance had acknowledged when it last was the current one of its node.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Instances {
+    current: BTreeMap<NodeId, InstanceId>,
+    acked: BTreeMap<(NodeId, InstanceId), Generation>,
+}
+
+impl Instances {
+    pub fn follow_mesh(&mut self, mesh: &Mesh) {
+        for node in mesh.iter_nodes() {
+            let instance = mesh.get_instance(node);
+            // A new instance has acknowledged nothing in the entry that makes it the current one.
+            if self.current.insert(node.id(), instance) == Some(instance) {
+                self.acked.insert((node.id(), instance), node.acked);
+            }
+        }
+    }
+
+    pub fn is_replaced(&self, node: &RunningNode) -> bool {
+        let current = self.current.get(&node.view.local.id);
+        current.is_some_and(|it| ![InstanceId::UNKNOWN, node.client.instance()].contains(it))
+    }
+
+    /// Returns the generation that the controllers claim for the instance that `node` runs.
+    pub fn get_acked(&self, mesh: &Mesh, node: &RunningNode) -> Generation {
+        let node_id = node.view.local.id;
+        let acked = match self.is_replaced(node) {
+            true => self.acked.get(&(node_id, node.client.instance())).copied(),
+            false => mesh.get_node(node_id).map(|state| state.acked),
+        };
+        acked.unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Restore {
+    /// That of the first entry after the restore. A view of an earlier one may be lost.
+    pub epoch: Option<u64>,
+    /// The members of the backup. No controller can account for other nodes or instances.
+    known: BTreeMap<NodeId, InstanceId>,
+    /// A change that has completed since the restore.
+    pub completed: Option<ChangeId>,
+}
+
+impl Restore {
+    pub fn new(mesh: &Mesh) -> Self {
+        let members = mesh.iter_nodes().filter(|node| node.is_member());
+        let known = members.map(|node| (node.id(), mesh.get_instance(node))).collect();
+        Self { epoch: None, known, completed: None }
+    }
+
+    pub fn is_lost(&self, node: &RunningNode) -> bool {
+        Some(node.view.head.epoch) < self.epoch
+    }
+
+    pub fn is_known(&self, node: &RunningNode) -> bool {
+        let known = self.known.get(&node.view.local.id);
+        known.is_some_and(|it| [InstanceId::UNKNOWN, node.client.instance()].contains(it))
+    }
+
+    pub fn check_node(&self, node: &RunningNode) -> Result<()> {
+        if let Some(id) = self.completed {
+            ensure!(
+                !(node.is_forwarding && self.is_lost(node) && self.is_known(node)),
+                "R21: change {id} is complete, and {} runs the lost history",
+                node.view.local.identity.name
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! Second machines that run a copy of a node's disk (R28), and the operator who resolves them.
+//!
+//! A clone talks to the controllers, and its view is checked like any other. Its datagrams are lost.
+
+use anyhow::Result;
+use ceview_model::InstanceId;
+use ceview_rollout::{Action, Node};
+
+use super::{Machine, Simulation};
+use crate::policy::format_name;
+use crate::{Operation, Slot};
+
+pub(super) struct ClonedMachine {
+    pub machine: Machine,
+    pub until_ms: u64,
+}
+
+impl Simulation {
+    /// Runs a copy of the disk of `slot` for `duration_ms`. The machine that the controllers take
+    /// for the node by then stays, and the other one is switched off.
+    pub fn clone_machine(&mut self, slot: Slot, duration_ms: u64) {
+        self.last_id += 1;
+        let until_ms = self.now_ms() + duration_ms;
+        let (original, mut machine) = (&mut self.machines[slot], Machine::new(slot));
+        (machine.disk, machine.instance) = (original.disk.clone(), InstanceId(self.last_id));
+        original.cloned_until_ms = original.cloned_until_ms.max(until_ms);
+        self.clones.push(ClonedMachine { machine, until_ms });
+    }
+
+    pub(super) fn iter_all_machines(&self) -> impl Iterator<Item = &Machine> + Clone {
+        self.machines.iter().chain(self.clones.iter().map(|clone| &clone.machine))
+    }
+
+    pub(super) fn advance_clones(&mut self) -> Result<()> {
+        let now_ms = self.now_ms();
+        for ClonedMachine { machine, .. } in &mut self.clones {
+            machine.update_clock(now_ms);
+            machine.advance_control(
+                &mut self.environment,
+                &self.cluster,
+                &mut self.replicas,
+                self.step_ms,
+            )?;
+            machine.advance_data_plane(now_ms);
+            machine.output.clear();
+        }
+        let ended = Vec::from_iter(self.clones.extract_if(.., |clone| clone.until_ms <= now_ms));
+        for ClonedMachine { machine: Machine { slot, disk, instance, .. }, .. } in ended {
+            let node = self.mesh().find_node(&format_name(slot));
+            if node.is_ok_and(|node| self.mesh().get_instance(node) == instance) {
+                self.reboot_machine(slot, 0);
+                let machine = &mut self.machines[slot];
+                (machine.disk, machine.instance, machine.rejection) = (disk, instance, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the name of an instance that a change waits for and that will never run again.
+    /// Call it only while no machine that has a view is down.
+    pub(super) fn find_stopped_straggler(&self) -> Option<String> {
+        let (mesh, oracle) = (self.mesh(), &self.cluster.oracle);
+        let is_running = |node: &Node, is_earlier: bool| {
+            let mut running = self.iter_all_machines().filter_map(Machine::get_running_node);
+            running
+                .any(|it| it.view.local.id == node.id() && (!is_earlier || oracle.is_replaced(&it)))
+        };
+        let change = mesh.iter_open_changes().next()?;
+        mesh.get_progress(change.id).pending_responses.iter().find_map(|response| {
+            let node = mesh.get_node(response.node_id)?;
+            if mesh.find_earlier_instance_hold(change.id, node).is_some() {
+                return (!is_running(node, true)).then(|| node.get_earlier_instance_name());
+            }
+            let is_stopped =
+                !node.is_member() && node.is_leased(mesh.now()) && !is_running(node, false);
+            (is_stopped && mesh.head().epoch > 0).then(|| node.get_unique_name())
+        })
+    }
+
+    pub(super) fn confirm_down(&mut self, name: &str) -> Result<()> {
+        self.operate(Operation::Other(Action::ConfirmDown(name.into())), None).map(drop)
+    }
+}
