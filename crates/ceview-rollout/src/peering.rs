@@ -149,6 +149,20 @@ impl Peerings {
         unused
     }
 
+    /// Iterates over the dropped peerings that at most an earlier instance of an end can be using.
+    pub fn iter_abandoned(
+        &self,
+        members: &Members,
+        now: ClusterTime,
+    ) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.dropped.iter().filter_map(move |(&(first, second), &generation)| {
+            let ends = [&members[first], &members[second]];
+            let is_used =
+                ends.iter().any(|it| it.is_member() && it.acked < generation && it.is_leased(now));
+            (!is_used).then_some((first, second))
+        })
+    }
+
     fn get_end_mut(&mut self, node_id: NodeId, peer: NodeId) -> &mut Peering {
         Arc::make_mut(&mut self.by_node[node_id]).get_mut(&peer).expect("peerings are symmetric")
     }

@@ -125,7 +125,12 @@ impl Mesh {
 
     pub(super) fn forget_dropped_peerings(&mut self) {
         let now = self.now();
-        for (first, second) in self.common.peerings.forget_unused(&self.common.members, now) {
+        let mut pairs = self.common.peerings.forget_unused(&self.common.members, now);
+        // An earlier instance never confirms a key, and is promised no traffic (R28).
+        if !self.rotations.open().is_empty() {
+            pairs.extend(self.common.peerings.iter_abandoned(&self.common.members, now));
+        }
+        for (first, second) in pairs {
             self.rotations.remove_pending_confirmation(first, second);
             self.rotations.remove_pending_confirmation(second, first);
         }
