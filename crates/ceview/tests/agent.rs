@@ -97,6 +97,26 @@ fn restarted_node_keeps_its_identity_and_waits_for_a_lease() {
 }
 
 #[test]
+fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
+    let mut pair = Pair::start(&[]);
+    pair.connect().unwrap();
+    pair.server.kill();
+    let run_doctor = |agent: &Agent| {
+        let data_directory = agent.data_directory.to_str().unwrap();
+        let output = pair.cluster.run_command(&["doctor", "--data-dir", data_directory]);
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    assert_eq!(run_doctor(&pair.client), (Some(0), String::new()));
+    pair.signal_controller(Signal::KILL);
+    for (agent, expected_cause) in
+        [(&pair.server, "no agent answers"), (&pair.client, "0 of 1 answer")]
+    {
+        let (status, error) = run_doctor(agent);
+        assert!(status == Some(1) && error.contains(expected_cause), "error={error}");
+    }
+}
+
+#[test]
 fn offline_start_resumes_without_a_controller() {
     let mut pair = Pair::start(&["offline_start_tags=tag:server"]);
     send_signal(pair.server.get_pid(), Signal::TERM);

@@ -46,7 +46,7 @@ pub enum DialError {
 }
 
 impl DialError {
-    fn is_no_route(&self) -> bool {
+    pub fn is_no_route(&self) -> bool {
         let Self::Connect(error) = self else { return false };
         matches!(
             error.raw_os_error(),

@@ -104,21 +104,29 @@ fn check_clock(measurements: &Measurements) -> Outcome {
 fn check_mtu(measurements: &Measurements) -> Outcome {
     const REMEDY: &str =
         "raise the path's MTU to 1,280, or set the uplink's MTU to that of the path";
-    let mut connections = measurements.iter_paths().flat_map(|path| &path.tls).peekable();
-    if connections.peek().is_some() && connections.all(|tls| !tls.carries_full_segments) {
+    let [min_mtu, _, segment_mtu, _] = PROBED_MTUS;
+    let is_black_hole = |path: &Path| match &path.tls {
+        Ok(tls) => !tls.carries_full_segments,
+        // The controller's certificate is the first large segment.
+        Err(DialError::HandshakeTimeout) => measurements.mtu.is_some_and(|mtu| mtu < segment_mtu),
+        Err(_) => false,
+    };
+    let is_intact = |path: &Path| path.tls.as_ref().is_ok_and(|tls| tls.carries_full_segments);
+    if measurements.iter_paths().any(is_black_hole) && !measurements.iter_paths().any(is_intact) {
         return Outcome::failed(
             "the path to the controllers drops full TCP segments silently",
             REMEDY,
         );
     }
-    let [min_mtu, .., max_mtu] = PROBED_MTUS;
-    match measurements.mtu {
-        None => Outcome::skipped("no relay answers over UDP"),
-        Some(0) => Outcome::failed(format!("the path drops packets of {min_mtu} bytes"), REMEDY),
-        Some(mtu) if mtu == max_mtu => Outcome::ok(format!("at least {mtu} bytes")),
-        Some(mtu) => Outcome::ok(format!(
-            "at least {mtu} and under {max_mtu} bytes; tunnels fragment what does not fit"
-        )),
+    let Some(mtu) = measurements.mtu else { return Outcome::skipped("no relay answers over UDP") };
+    match PROBED_MTUS.into_iter().find(|&larger| larger > mtu) {
+        None => Outcome::ok(format!("at least {mtu} bytes")),
+        Some(limit) if limit == min_mtu => {
+            Outcome::failed(format!("the path drops packets of {limit} bytes"), REMEDY)
+        }
+        Some(limit) => {
+            Outcome::ok(format!("at least {mtu} and under {limit} bytes; tunnels fragment to fit"))
+        }
     }
 }
 
@@ -137,6 +145,9 @@ fn check_controllers(measurements: &Measurements) -> Outcome {
     let (cause, remedy) = match best_path.map(|path| path?.tls.as_ref().err()) {
         Ok(Some(error @ DialError::Handshake(HandshakeError::UntrustedCertificate(_)))) => {
             (error.to_string(), format!("check the clock, and exempt {name} from TLS inspection"))
+        }
+        Ok(Some(error)) if error.is_no_route() => {
+            (error.to_string(), "give it a name with an address in this machine's family".into())
         }
         Ok(Some(error)) => (
             error.to_string(),
@@ -240,5 +251,60 @@ fn check_agent(measurements: &Measurements) -> Outcome {
             Outcome::warning(format!("forwarding; {error}"), EARLIER_CHECKS)
         }
         (None, None, None) => Outcome::ok("forwarding"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::probes::TlsMeasurement;
+    use super::*;
+
+    fn build_healthy_path() -> Path {
+        let (handshake_time, carries_full_segments) = (Duration::ZERO, true);
+        Path {
+            remote: ([198, 51, 100, 1], 443).into(),
+            source: Some([192, 168, 1, 2].into()),
+            tls: Ok(TlsMeasurement { clock_offset_s: 0.2, handshake_time, carries_full_segments }),
+            public_address: Some(([203, 0, 113, 1], 20_000).into()),
+        }
+    }
+
+    #[test]
+    fn each_fault_is_named_by_its_own_check_with_a_remedy() {
+        use Verdict::{Failed, Warning};
+        type InjectFault = fn(&mut Measurements, &mut Path);
+        let test_cases: [(InjectFault, _); 10] = [
+            (|_, _| {}, None),
+            (|_, path| path.source = Some([10, 10, 0, 1].into()), Some(("routes", Failed))),
+            (|it, _| it.unrouted_peers.push([10, 10, 0, 2].into()), Some(("routes", Failed))),
+            (|_, path| path.tls.as_mut().unwrap().clock_offset_s = -61.0, Some(("clock", Warning))),
+            (|it, _| it.mtu = Some(0), Some(("mtu", Failed))),
+            (|_, it| it.tls.as_mut().unwrap().carries_full_segments = false, Some(("mtu", Failed))),
+            (|_, path| path.tls = Err(DialError::Timeout), Some(("controllers", Failed))),
+            (|_, path| path.public_address = None, Some(("udp", Warning))),
+            (
+                |_, path| {
+                    (path.public_address, path.tls) =
+                        (None, Err(HandshakeError::WrongProtocol("").into()))
+                },
+                Some(("udp", Failed)),
+            ),
+            (|it, _| it.stop_reason = Some(StopReason::Revoked), Some(("agent", Failed))),
+        ];
+        for (inject_fault, expected_fault) in test_cases {
+            let overlay_addresses = vec![[10, 10, 0, 1].into()];
+            let mut measurements = Measurements { overlay_addresses, ..Measurements::default() };
+            let mut path = build_healthy_path();
+            inject_fault(&mut measurements, &mut path);
+            measurements
+                .controllers
+                .push(Controller { name: "one:443".into(), paths: Ok(vec![path]) });
+            let checks = diagnose_node(&measurements);
+            let faults = checks.iter().filter(|check| check.remedy.is_some());
+            let faults: Vec<_> = faults.map(|check| (check.name.as_str(), check.verdict)).collect();
+            assert_eq!(faults, expected_fault.as_slice());
+        }
     }
 }

@@ -13,7 +13,7 @@ mod usage;
 mod view_change;
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, NodeView};
@@ -84,7 +84,6 @@ pub struct DataPlane {
     /// Holds an outbound packet during its translation.
     translation_buffer: Vec<u8>,
     is_forwarding: bool,
-    underlay: Option<Underlay>,
 }
 
 struct PeerState {
@@ -137,7 +136,6 @@ impl DataPlane {
             queue_budget: QueueBudget::default(),
             translation_buffer: Vec::new(),
             is_forwarding: false,
-            underlay: None,
         };
         for peer in view.peers.values() {
             data_plane.directory.insert_new(None, &peer.record);
@@ -183,42 +181,6 @@ impl DataPlane {
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
         self.transport.relays.set_underlay(context, underlay);
         self.poll_relays(context);
-    }
-
-    /// Calls [`Self::set_underlay`] with other local addresses and another controller.
-    pub fn set_network(
-        &mut self,
-        context: &mut Context<'_>,
-        local_addresses: &[SocketAddr],
-        controller: Option<SocketAddr>,
-    ) {
-        let Some(controller) = controller else {
-            let endpoints =
-                ceview_model::Endpoints { direct: local_addresses.into(), ..Default::default() };
-            return context.output.events.push(crate::Event::EndpointsChanged(endpoints));
-        };
-        let (relays, is_metered) =
-            self.underlay.take().map_or((Vec::new(), true), |old| (old.relays, old.is_metered));
-        let underlay =
-            Underlay { local_addresses: local_addresses.into(), controller, relays, is_metered };
-        self.underlay = Some(underlay.clone());
-        self.set_underlay(context, underlay);
-    }
-
-    /// Calls [`Self::set_underlay`] with other relays.
-    pub fn set_relays(
-        &mut self,
-        context: &mut Context<'_>,
-        relays: Vec<SocketAddr>,
-        is_metered: bool,
-    ) {
-        let Some(previous) = self.underlay.take() else { return };
-        let relays = relays.into_iter().map(|relay| vec![relay]).collect();
-        let underlay = Underlay { relays, is_metered, ..previous.clone() };
-        self.underlay = Some(underlay.clone());
-        if underlay != previous {
-            self.set_underlay(context, underlay);
-        }
     }
 
     /// Makes the node notice soon if it has a new public address, or has lost the use of UDP.

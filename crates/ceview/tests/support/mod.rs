@@ -61,9 +61,9 @@ pub fn start_echo_server() -> SocketAddr {
     address
 }
 
-/// Sends a few bytes to an echo server and reads them back.
+/// Sends more than one full-size packet to an echo server and reads it back.
 pub fn exchange_echo(mut stream: &TcpStream) -> io::Result<()> {
-    let (sent, mut received) = (rand::random::<[u8; 16]>(), [0; 16]);
+    let (sent, mut received) = (rand::random::<[u8; 2000]>(), [0; 2000]);
     stream.set_read_timeout(Some(Duration::from_secs(15)))?;
     stream.write_all(&sent)?;
     stream.read_exact(&mut received)?;

@@ -1,0 +1,94 @@
+//! The relay's TLS connection, over loopback.
+
+use std::io::ErrorKind;
+use std::time::{Duration, SystemTime};
+
+use ceview_proto::tls::{self, ReplaceableCertificate};
+use ceview_proto::*;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio_rustls::TlsConnector;
+
+const LIFETIME: Duration = Duration::from_secs(3600);
+
+fn build_acceptor(issued_at: SystemTime) -> (RelayAcceptor, Vec<Vec<u8>>) {
+    let authority = CertificateAuthority::generate(issued_at, LIFETIME).unwrap();
+    let certificate = authority.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap();
+    (RelayAcceptor::new(ReplaceableCertificate::new(certificate)), authority.get_trust_anchors())
+}
+
+async fn connect_sockets() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (client, listener.accept().await.unwrap().0)
+}
+
+#[tokio::test]
+async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
+    let ((acceptor, anchors), (client, server)) =
+        (build_acceptor(SystemTime::now()), connect_sockets().await);
+    let accept = async {
+        assert!(is_relay_connection(&server).await.unwrap());
+        acceptor.accept(server).await.unwrap()
+    };
+    let (client, server) = tokio::join!(RelayStream::connect(client, &anchors), accept);
+    let [(frames, mut client_queue), (_unused, mut server_queue)] =
+        [(); 2].map(|()| create_frame_queue());
+    let offered = (1..1400).map(|size| vec![size as u8; size]);
+    let expected: Vec<_> = offered.filter(|frame| frames.send_frame(frame)).collect();
+    assert_eq!(expected.len(), 512);
+
+    let (inbound, mut received) = mpsc::channel(1);
+    let compare_frames = async {
+        for frame in expected {
+            assert_eq!(received.recv().await, Some(frame));
+        }
+    };
+    tokio::select! {
+        result = client.unwrap().0.exchange_frames(&mut client_queue, &inbound, |it| it) => panic!("{result:?}"),
+        result = server.exchange_frames(&mut server_queue, &inbound, |it| it) => panic!("{result:?}"),
+        () = compare_frames => {}
+    }
+}
+
+#[tokio::test]
+async fn an_oversized_frame_ends_the_connection() {
+    let ((acceptor, anchors), (client, server)) =
+        (build_acceptor(SystemTime::now()), connect_sockets().await);
+    let config = tls::build_client_config(&anchors, "ceview-relay/1").unwrap();
+    let connect =
+        TlsConnector::from(std::sync::Arc::new(config)).connect(tls::get_controller_name(), client);
+    let (mut client, server) = tokio::try_join!(connect, acceptor.accept(server)).unwrap();
+    client.write_u16(u16::MAX).await.unwrap();
+    let ((_frames, mut queue), (inbound, _received)) = (create_frame_queue(), mpsc::channel(1));
+    let error = server.exchange_frames(&mut queue, &inbound, drop).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidData);
+}
+
+#[tokio::test]
+async fn other_protocols_are_not_taken_for_the_relay() {
+    let (mut client, server) = connect_sockets().await;
+    client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    assert!(!is_relay_connection(&server).await.unwrap());
+
+    let ((client, server), identity) = (connect_sockets().await, IdentityKeyPair::generate());
+    let connector = NodeConnector::new(&build_acceptor(SystemTime::now()).1).unwrap();
+    tokio::select! {
+        _ = connector.connect(client, &identity) => panic!("the server has not answered"),
+        is_relay = is_relay_connection(&server) => assert!(!is_relay.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_clock_is_told_from_a_foreign_certificate() {
+    let (now, year) = (SystemTime::now(), Duration::from_secs(365 * 86_400));
+    for (issued_at, is_trusted) in [(now + year, true), (now - year, true), (now, false)] {
+        let ((acceptor, anchors), (client, server)) =
+            (build_acceptor(issued_at), connect_sockets().await);
+        let anchors = if is_trusted { anchors } else { build_acceptor(now).1 };
+        let (result, _) =
+            tokio::join!(RelayStream::connect(client, &anchors), acceptor.accept(server));
+        assert_eq!(result.err().unwrap().is_outside_validity_period(), is_trusted);
+    }
+}
