@@ -19,6 +19,7 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::encoding::Encoding;
 use crate::{
     AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, NodeId,
     NodeView, Release, Update, UsageQuery, UsageReport, WireguardKey,
@@ -126,12 +127,48 @@ pub enum ControllerMessage {
     /// Asks the node to move to this less loaded controller. The connection stays usable.
     Redirect {
         address: String,
+        /// The node stays if that controller is farther.
+        #[serde(with = "crate::encoding::added")]
+        is_optional: bool,
     },
     /// The ranges of the mesh. It precedes the update that gives the node an address in a new one.
     Ranges(Arc<[Ipv4Net]>),
     QueryUsage(Arc<UsageQuery>),
     /// The terms of the next grant have changed. A node whose lease has other terms renews it.
     LeaseTerms(LeaseTerms),
+    /// A part of a large message.
+    Chunk {
+        chunk: Chunk,
+        is_last: bool,
+    },
+    /// Answers a heartbeat while the controller has no leader or cannot write its log.
+    Detached,
+}
+
+impl ControllerMessage {
+    /// The limit on an encoded message, such as a hub's snapshot or a long backlog.
+    pub const MAX_BYTES: usize = 256 << 20;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Chunk {
+    Content(Arc<Vec<u8>>),
+    /// One of [`Hello::held_chunks`].
+    Held(ChunkId),
+}
+
+impl Chunk {
+    /// The encoding of the message that the chunks add up to.
+    pub const ENCODING: Encoding = Encoding::V2;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkId([u8; 16]);
+
+impl ChunkId {
+    pub fn from_content(content: &[u8]) -> Self {
+        Self(*blake3::hash(content).as_bytes().first_chunk().expect("a digest has 32 bytes"))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -155,9 +192,13 @@ pub struct Hello {
     /// Present once the TLS client key has a predecessor.
     #[serde(with = "crate::encoding::added")]
     pub succession: Option<KeySuccession>,
+    /// The chunks of an interrupted transfer, to which the first view on this connection can refer.
+    #[serde(with = "crate::encoding::added")]
+    pub held_chunks: Vec<ChunkId>,
 }
 
 impl Hello {
+    pub const MAX_HELD_CHUNK_COUNT: usize = 512;
     pub const MAX_PROOF_COUNT: usize = 4;
     pub const MAX_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(600);
 }

@@ -10,6 +10,10 @@ pub enum Capability {
     ExtensibleMessages = 0,
     /// Since 0.2.0: a flow keeps its addresses in the tunnel, and those on old ones are reported.
     FlowAddresses = 1,
+    /// Since 0.2.0: joins `Chunk` messages.
+    Chunks = 8,
+    /// Since 0.2.0: acts on a [`crate::Prompt`], and takes `Detached` as the answer to a heartbeat.
+    Prompts = 9,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -19,8 +23,11 @@ pub struct Capabilities(u64);
 impl Capabilities {
     pub const NONE: Self = Self(0);
     /// The capabilities of this program.
-    pub const SUPPORTED: Self =
-        Self::NONE.with(Capability::ExtensibleMessages).with(Capability::FlowAddresses);
+    pub const SUPPORTED: Self = Self::NONE
+        .with(Capability::ExtensibleMessages)
+        .with(Capability::FlowAddresses)
+        .with(Capability::Chunks)
+        .with(Capability::Prompts);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

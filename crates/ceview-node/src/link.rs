@@ -3,6 +3,7 @@
 mod backoff;
 mod liveness;
 mod selector;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
@@ -20,6 +21,7 @@ pub use self::liveness::HeartbeatSettings;
 use self::liveness::Liveness;
 pub(crate) use self::liveness::MessageKind;
 use self::selector::ControllerSelector;
+use self::transfer::Transfer;
 use crate::{ControlClient, KeyPair};
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -116,6 +118,7 @@ struct Dial {
 pub(crate) struct ControlLink {
     pub config: LinkConfig,
     pub actions: VecDeque<LinkAction>,
+    pub transfer: Transfer,
     random: Xoshiro256PlusPlus,
     selector: ControllerSelector,
     backoff: Backoff,
@@ -139,6 +142,7 @@ impl ControlLink {
             random: SeedableRng::seed_from_u64(config.seed),
             config,
             actions: VecDeque::new(),
+            transfer: Transfer::default(),
             selector: ControllerSelector::default(),
             backoff: Backoff::default(),
             open: None,
@@ -262,9 +266,13 @@ impl ControlLink {
         open.liveness.record_received(kind, now);
         if client.is_established() {
             self.error = None;
+            self.transfer.discard_held_chunks();
+            if now >= open.opened_at + STABLE_CONNECTION_AGE {
+                self.backoff = Backoff::default();
+            }
         }
         // The controller was only slow.
-        self.cancel_dial(|dial| !dial.is_move);
+        self.cancel_dial(|dial| !dial.is_move && kind != MessageKind::Detached);
     }
 
     pub fn record_progress(&mut self, now: Instant) {
@@ -381,7 +389,7 @@ impl ControlLink {
     fn take_connection(&mut self, now: Instant) -> Option<OpenConnection> {
         let open = self.open.take()?;
         if open.liveness.is_welcomed() && now >= open.opened_at + STABLE_CONNECTION_AGE {
-            self.backoff = Backoff::default();
+            self.backoff.reset_delay();
             self.selector.restart_round(&open.address);
         }
         Some(open)

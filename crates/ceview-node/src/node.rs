@@ -155,6 +155,9 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) {
+        if Prompt::has_type(bytes) {
+            return self.link.handle_prompt(&self.client, bytes, now.instant);
+        }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_stream_frame(context, relay, bytes)
         });
@@ -322,9 +325,6 @@ impl Node {
         match *event {
             ClientEvent::Welcomed { peering_idle_timeout, .. } => {
                 self.idle_timeout = Some(peering_idle_timeout)
-            }
-            ClientEvent::Redirected { ref address } => {
-                self.link.handle_redirect(address.clone(), true, now.instant)
             }
             ClientEvent::SnapshotApplied(_) if self.data_plane.is_none() => {
                 self.create_data_plane(now)

@@ -25,11 +25,11 @@ use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
 pub const NODE_PROTOCOL: Protocol =
     Protocol { name: "ceview-node/2", previous_name: "ceview-node/1" };
 /// The limit on a frame from a node that is not yet authorized.
-pub const MAX_HELLO_FRAME_BYTES: usize = 4 << 10;
+pub const MAX_HELLO_FRAME_BYTES: usize = 12 << 10;
 /// The limit on a frame from an authorized node.
 pub const MAX_NODE_FRAME_BYTES: usize = 1 << 20;
 /// The limit on a frame from a controller, such as a hub's snapshot or a long backlog.
-pub const MAX_CONTROLLER_FRAME_BYTES: usize = 256 << 20;
+pub const MAX_CONTROLLER_FRAME_BYTES: usize = ControllerMessage::MAX_BYTES;
 
 /// The controller's end of a control connection.
 pub type ControllerSideStream<S = TcpStream> =

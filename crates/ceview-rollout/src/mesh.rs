@@ -217,6 +217,19 @@ impl Mesh {
         self.common.members.iter_replica_loads()
     }
 
+    /// Iterates over the replicas that are reporting, with the number of each one's last batch.
+    pub fn iter_replica_sequences(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
+        self.common.members.iter_replica_sequences()
+    }
+
+    /// Iterates over the identity keys of `node_id`, the oldest first.
+    pub fn iter_identity_keys(
+        &self,
+        node_id: NodeId,
+    ) -> impl Iterator<Item = ceview_model::IdentityKey> {
+        self.rotations.keys().iter_identity_keys(node_id)
+    }
+
     /// Returns how many generations affect `node_id` and are unacknowledged.
     pub fn count_backlog(&self, node_id: NodeId) -> usize {
         self.common.generations.get_backlog(node_id).len()

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, IdentityProof, NodeMessage};
-use ceview_model::{Head, NodeId};
+use ceview_model::control::{
+    ANSWER_TIMEOUT, ChunkId, ControllerMessage, IdentityProof, NodeMessage,
+};
+use ceview_model::{Capabilities, Capability, Head, NodeId};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
 
-use crate::Health;
+use crate::{ChunkStore, Health};
 
 /// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
 /// peering with thousands of nodes, so this slows a node down and does not refuse it.
@@ -37,6 +39,16 @@ pub struct ReplicaStatus {
     /// A head up to which the connection has been given every notice.
     pub head: Head,
     pub health: Health,
+    /// The replica has no leader, or cannot write its log.
+    pub is_detached: bool,
+}
+
+/// What a `Hello` says about the connection.
+#[derive(Default)]
+pub(crate) struct NodeOptions {
+    pub heartbeat_timeout: Duration,
+    pub capabilities: Capabilities,
+    pub held_chunks: Vec<ChunkId>,
 }
 
 /// A socket that holds bytes which the node's TCP has not acknowledged.
@@ -46,7 +58,7 @@ pub struct SendProgress {
     pub acknowledged_at: Instant,
 }
 
-/// After each input the caller sends [`Self::drain_messages`] and commits [`Self::poll_report`].
+/// After each input the caller sends [`Self::poll_message`] and commits [`Self::poll_report`].
 /// It calls [`Self::handle_timeout`] at [`Self::poll_timeout`], and [`Self::close`] after an error.
 pub struct Connection {
     session: Session,
@@ -55,7 +67,9 @@ pub struct Connection {
     reports: VecDeque<Report>,
     /// The start of the current window, and the reports in it.
     report_window: (Instant, usize),
-    heartbeat_timeout: Duration,
+    options: NodeOptions,
+    /// The messages that the caller has yet to take, with the large ones in chunks.
+    unsent: VecDeque<ControllerMessage>,
     /// When the node counts as offline unless it sends something.
     offline_at: Instant,
     /// The socket's count at the last check for progress.
@@ -67,7 +81,7 @@ impl Connection {
     pub(crate) fn new(
         session: Session,
         output: SessionOutput,
-        heartbeat_timeout: Duration,
+        options: NodeOptions,
         now: Instant,
     ) -> Self {
         Self {
@@ -75,8 +89,9 @@ impl Connection {
             output,
             reports: VecDeque::new(),
             report_window: (now, 0),
-            heartbeat_timeout,
-            offline_at: now + heartbeat_timeout,
+            offline_at: now + options.heartbeat_timeout,
+            options,
+            unsent: VecDeque::new(),
             acknowledged_byte_count: 0,
             redirects_at: now,
         }
@@ -88,7 +103,7 @@ impl Connection {
 
     /// Only a metered node asks for a longer timeout than the one for an answer.
     pub fn is_metered(&self) -> bool {
-        self.heartbeat_timeout > ANSWER_TIMEOUT
+        self.options.heartbeat_timeout > ANSWER_TIMEOUT
     }
 
     /// Returns whether the caller stops reading, because reports wait for the next window.
@@ -99,8 +114,8 @@ impl Connection {
     pub fn handle_notice(&mut self, notice: Notice, now: Instant) -> Result<(), CloseReason> {
         let is_delta = matches!(notice, Notice::Delta { .. });
         self.session.handle_notice(notice, &mut self.output)?;
-        let silence_timeout = self.session.get_silence_timeout(self.heartbeat_timeout);
-        if is_delta && silence_timeout < self.heartbeat_timeout {
+        let silence_timeout = self.session.get_silence_timeout(self.options.heartbeat_timeout);
+        if is_delta && silence_timeout < self.options.heartbeat_timeout {
             self.offline_at = self.offline_at.min(now + silence_timeout);
         }
         Ok(())
@@ -120,12 +135,19 @@ impl Connection {
             return Err(CloseReason::InvalidProof);
         }
         let is_heartbeat = message == NodeMessage::Heartbeat;
-        self.offline_at = now + self.heartbeat_timeout;
+        self.offline_at = now + self.options.heartbeat_timeout;
         if is_heartbeat && replica.health == Health::Stalled {
             return Err(CloseReason::Stalled);
         }
-        self.session.handle_message(message, replica.head, &mut self.output)?;
-        self.offline_at = now + self.session.get_silence_timeout(self.heartbeat_timeout);
+        if is_heartbeat
+            && replica.is_detached
+            && self.options.capabilities.contains(Capability::Prompts)
+        {
+            self.output.messages.push(ControllerMessage::Detached);
+        } else {
+            self.session.handle_message(message, replica.head, &mut self.output)?;
+        }
+        self.offline_at = now + self.session.get_silence_timeout(self.options.heartbeat_timeout);
         if is_heartbeat
             && self.redirects_at <= now
             && let Some(redirect) = take_redirect()
@@ -138,7 +160,7 @@ impl Connection {
 
     /// Handles a heartbeat without answering it, for a caller whose send queue is full.
     pub fn record_heartbeat(&mut self, now: Instant) {
-        self.offline_at = now + self.session.get_silence_timeout(self.heartbeat_timeout);
+        self.offline_at = now + self.session.get_silence_timeout(self.options.heartbeat_timeout);
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -164,8 +186,27 @@ impl Connection {
         if now < self.offline_at { Ok(()) } else { Err(CloseReason::Silence) }
     }
 
-    pub fn drain_messages(&mut self) -> impl Iterator<Item = ControllerMessage> {
-        self.output.messages.drain(..)
+    pub fn has_unsent_messages(&self) -> bool {
+        !self.unsent.is_empty() || !self.output.messages.is_empty()
+    }
+
+    pub fn poll_message(&mut self, store: &ChunkStore) -> Option<ControllerMessage> {
+        let can_split = self.options.capabilities.contains(Capability::Chunks);
+        for message in self.output.messages.drain(..) {
+            let is_view =
+                matches!(message, ControllerMessage::Update(_) | ControllerMessage::Snapshot(_));
+            let held =
+                if is_view { std::mem::take(&mut self.options.held_chunks) } else { Vec::new() };
+            match can_split.then(|| store.split_message(&message, &held)).flatten() {
+                Some(chunks) => self.unsent.extend(chunks),
+                None => self.unsent.push_back(message),
+            }
+        }
+        let message = self.unsent.pop_front();
+        if self.unsent.is_empty() {
+            self.unsent = VecDeque::new();
+        }
+        message
     }
 
     pub fn poll_report(&mut self, now: Instant) -> Option<Report> {
@@ -180,7 +221,11 @@ impl Connection {
     pub fn close(self, now: Instant) -> OfflineTimer {
         // No update reaches a closed connection, so none would shorten a long heartbeat timeout.
         let offline_at = self.offline_at.min(now + ANSWER_TIMEOUT);
-        OfflineTimer { closed_at: now, offline_at, heartbeat_timeout: self.heartbeat_timeout }
+        OfflineTimer {
+            closed_at: now,
+            offline_at,
+            heartbeat_timeout: self.options.heartbeat_timeout,
+        }
     }
 }
 

@@ -5,11 +5,15 @@
 //! The controller and the simulation drive the same types.
 
 mod batcher;
+mod chunks;
 mod connection;
 mod negotiation;
+mod prompter;
 mod redirects;
 
 pub use batcher::{BatchItem, Batcher, Health};
+pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
 pub use negotiation::{Negotiation, NegotiationStep};
+pub use prompter::{AddressedPrompt, Prompter};
 pub use redirects::Redirects;

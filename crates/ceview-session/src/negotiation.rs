@@ -7,6 +7,7 @@ use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
 use ceview_rollout::{Admission, AdmissionRequest, Refusal, Resync};
 
+use crate::connection::NodeOptions;
 use crate::{BatchItem, CloseReason, Connection};
 
 /// An enrollment or a resync takes two rounds, and catching up takes one more.
@@ -29,7 +30,7 @@ pub enum NegotiationStep {
 
 pub struct Negotiation {
     request: AdmissionRequest,
-    heartbeat_timeout: Duration,
+    options: NodeOptions,
     round_count: usize,
     has_caught_up: bool,
     /// The node that was asked to resync, and the report that its answer completes.
@@ -49,14 +50,18 @@ impl Negotiation {
         tls_key: IdentityKey,
         verify: impl Fn(&IdentityProof) -> bool,
     ) -> Result<Self, CloseReason> {
-        let NodeMessage::Hello(hello) = message else {
+        let NodeMessage::Hello(mut hello) = message else {
             return Err(CloseReason::UnexpectedMessage { expected: "Hello" });
         };
         if hello.proofs.len() > Hello::MAX_PROOF_COUNT || !hello.proofs.iter().all(verify) {
             return Err(CloseReason::InvalidProof);
         }
         Ok(Self {
-            heartbeat_timeout: hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT),
+            options: NodeOptions {
+                heartbeat_timeout: hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT),
+                capabilities: hello.release.capabilities,
+                held_chunks: std::mem::take(&mut hello.held_chunks),
+            },
             request: AdmissionRequest::new(*hello, tls_key),
             round_count: 0,
             has_caught_up: false,
@@ -72,7 +77,8 @@ impl Negotiation {
         self.round_count += 1;
         match admission {
             Admission::Accept(session, output) => {
-                let connection = Connection::new(session, output, self.heartbeat_timeout, now);
+                let connection =
+                    Connection::new(session, output, std::mem::take(&mut self.options), now);
                 NegotiationStep::Accept(Box::new(connection))
             }
             _ if self.round_count >= MAX_ROUND_COUNT => {

@@ -9,11 +9,14 @@ use ceview_rollout::{Mesh, ReplicaId};
 const MAX_MOVES_PER_INTERVAL: u32 = 500;
 /// An imbalance below this, or below a tenth of the mean, is not worth the handshakes.
 const MIN_IMBALANCE: u32 = 8;
+/// Up to this multiple of the mean load, a replica keeps the nodes to which it is nearest.
+const MAX_LOAD_FACTOR: u32 = 2;
 
 /// The redirects for the next nodes that send a heartbeat.
 #[derive(Debug, Default)]
 pub struct Redirects {
     addresses: Vec<String>,
+    is_optional: bool,
 }
 
 impl Redirects {
@@ -26,7 +29,9 @@ impl Redirects {
     }
 
     pub fn take_message(&mut self) -> Option<ControllerMessage> {
-        self.addresses.pop().map(|address| ControllerMessage::Redirect { address })
+        self.addresses
+            .pop()
+            .map(|address| ControllerMessage::Redirect { address, is_optional: self.is_optional })
     }
 
     fn from_loads(replica: ReplicaId, loads: &[(ReplicaId, u32)], addresses: &[String]) -> Self {
@@ -54,7 +59,7 @@ impl Redirects {
                 move_count * u64::from(mean.saturating_sub(count)) / u64::from(total_deficit);
             std::iter::repeat_n(address.clone(), share as usize)
         });
-        Self { addresses: shares.collect() }
+        Self { addresses: shares.collect(), is_optional: own_count <= MAX_LOAD_FACTOR * mean }
     }
 }
 
@@ -71,6 +76,7 @@ mod tests {
             Redirects::from_loads(replicas[index], &loads, &addresses)
         };
         assert_eq!(plan(0, [300, 300, 0]).addresses, vec!["c:1"; 50]);
+        assert!(plan(0, [300, 300, 0]).is_optional && !plan(0, [500, 50, 50]).is_optional);
         assert!(plan(2, [300, 300, 0]).addresses.is_empty());
         assert!(plan(0, [210, 200, 190]).addresses.is_empty());
     }

@@ -18,8 +18,8 @@ use tokio::time::sleep_until;
 use super::Server;
 use crate::mailbox::{Mailbox, MailboxClosed};
 
-/// The most that may wait for a node that does not read. An admission's snapshot is exempt.
-const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// No further message is encoded while this much waits for the socket.
+const MAX_QUEUED_BYTES: usize = 16 << 10;
 
 pub struct ConnectionTask {
     connection: Connection,
@@ -84,7 +84,7 @@ impl ConnectionTask {
     }
 
     fn can_queue(&self) -> bool {
-        self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+        !self.connection.has_unsent_messages()
     }
 
     fn handle_notices(&mut self) -> anyhow::Result<()> {
@@ -102,8 +102,11 @@ impl ConnectionTask {
                 .usage_queries
                 .add_report(self.connection.node_id(), std::mem::take(report));
         }
-        let replica =
-            ReplicaStatus { head: server.state.head(), health: server.committer.get_health() };
+        let replica = ReplicaStatus {
+            head: server.state.head(),
+            health: server.committer.get_health(),
+            is_detached: server.replica.is_detached(),
+        };
         if self.can_queue() {
             self.handle_notices()?;
         } else if message == NodeMessage::Heartbeat {
@@ -122,7 +125,9 @@ impl ConnectionTask {
     }
 
     async fn dispatch_output(&mut self, server: &Server) {
-        for message in self.connection.drain_messages() {
+        while self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+            && let Some(message) = self.connection.poll_message(&server.chunks)
+        {
             self.stream.queue(&message);
         }
         let now = Instant::now();

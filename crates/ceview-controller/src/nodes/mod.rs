@@ -6,14 +6,14 @@ mod connection;
 mod handshake;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ceview_proto::{NodeAcceptor, is_relay_connection};
 use ceview_rollout::ReplicaId;
-use ceview_session::{Health, Redirects};
+use ceview_session::{AddressedPrompt, ChunkStore, Health, Prompter, Redirects};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::raft::Replica;
 use crate::relay::RelayListener;
@@ -27,6 +27,8 @@ const MAX_HANDSHAKE_COUNT: usize = 512;
 const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A longer burst could overflow the interface's queue.
+pub(crate) const PROMPTS_PER_MILLISECOND: usize = 64;
 
 /// What every connection shares.
 struct Server {
@@ -38,6 +40,7 @@ struct Server {
     committer: Committer,
     admitter: Admitter,
     redirects: Mutex<Redirects>,
+    chunks: ChunkStore,
 }
 
 /// Accepts nodes on `listener` until the future is dropped. `advertised_address` is this
@@ -46,6 +49,7 @@ pub(crate) async fn serve(
     listener: TcpListener,
     acceptor: NodeAcceptor,
     relay: RelayListener,
+    prompts: mpsc::Sender<AddressedPrompt>,
     state: Arc<SharedState>,
     replica: Replica,
     advertised_address: String,
@@ -62,11 +66,13 @@ pub(crate) async fn serve(
         committer,
         admitter,
         redirects: Mutex::default(),
+        chunks: ChunkStore::default(),
     });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
     tasks.spawn(admit_loop);
     tasks.spawn(plan_redirects(server.clone()));
+    tasks.spawn(send_prompts(server.clone(), prompts));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
 }
@@ -78,6 +84,22 @@ async fn plan_redirects(server: Arc<Server>) {
         let Ok(redirects) = plan.await else { return };
         *server.redirects.lock() = redirects;
         tokio::time::sleep(Redirects::INTERVAL).await;
+    }
+}
+
+async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>) {
+    let mut prompter = Prompter::new(server.replica_id);
+    loop {
+        tokio::time::sleep(Prompter::INTERVAL).await;
+        let (health, now) = (server.committer.get_health(), Instant::now());
+        let prompts = server.state.try_read().map(|mesh| prompter.poll_prompts(&mesh, health, now));
+        for (count, prompt) in (1..).zip(prompts.unwrap_or_default()) {
+            // The relay stops only when the process shuts down.
+            let _ = relay.send(prompt).await;
+            if count % PROMPTS_PER_MILLISECOND == 0 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
     }
 }
 

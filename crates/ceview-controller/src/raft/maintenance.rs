@@ -1,5 +1,6 @@
 //! The periodic tasks of a running replica.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -75,6 +76,12 @@ impl Replica {
                     None => tracing::warn!("this controller has no working leader"),
                 }
             }
+            // A single voter has no contact with another, and shows its health by applying entries.
+            let idle_time = contact.map_or(Duration::MAX, |(_, time)| time.elapsed());
+            let is_detached = idle_time.min(get_leader_silence(raft))
+                > self.options.election_timeout * 2 / 3
+                || self.log.get_disk_error().is_some();
+            self.is_detached.store(is_detached, Ordering::Relaxed);
             raft.runtime_config().elect(self.may_campaign());
             if self.log.get_disk_error().is_some()
                 && last_handover.is_none_or(|time| time.elapsed() > contact_timeout)

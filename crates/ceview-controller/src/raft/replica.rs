@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -88,6 +88,7 @@ pub struct ReplicaState {
     pub(super) raft: SetOnce<Raft>,
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
+    pub(super) is_detached: AtomicBool,
     /// Ends the peer server, so that no message reaches a stopped Raft.
     pub(super) stopping: CancellationToken,
     pub(super) started_read_count: AtomicU64,
@@ -131,6 +132,7 @@ impl Replica {
             raft: SetOnce::new(),
             leader: LeaderState::new(),
             working_leader: watch::Sender::new(None),
+            is_detached: true.into(),
             stopping: CancellationToken::new(),
             started_read_count: AtomicU64::new(0),
             last_read: (0, Ok(None)).into(),
@@ -138,6 +140,11 @@ impl Replica {
         }));
         replica.connections.record_membership(&replica.get_membership());
         Ok(replica)
+    }
+
+    /// Returns whether this replica has lost its leader or its majority, or cannot write its log.
+    pub fn is_detached(&self) -> bool {
+        self.is_detached.load(Ordering::Relaxed)
     }
 
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.

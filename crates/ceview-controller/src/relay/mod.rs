@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_proto::{bind_udp_socket, to_canonical_address};
+use ceview_session::AddressedPrompt;
 use ceview_tunnel::relay::{Hop, RelayServer};
 use ceview_tunnel::{Output, PrivateKey};
 use socket2::SockRef;
 use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
 
 use crate::state::SharedState;
 use directory::CachedDirectory;
@@ -25,7 +27,12 @@ const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
 
 /// Relays frames and never returns.
-pub(crate) async fn serve(address: SocketAddr, mut streams: Streams, state: Arc<SharedState>) {
+pub(crate) async fn serve(
+    address: SocketAddr,
+    mut streams: Streams,
+    mut prompts: mpsc::Receiver<AddressedPrompt>,
+    state: Arc<SharedState>,
+) {
     let mut socket: Option<UdpSocket> = None;
     let mut bind_attempts = tokio::time::interval(BIND_RETRY_INTERVAL);
     let mut server = RelayServer::new(PrivateKey::from_bytes(rand::random()));
@@ -40,6 +47,10 @@ pub(crate) async fn serve(address: SocketAddr, mut streams: Streams, state: Arc<
                 let Ok((length, sender)) = received else { continue };
                 let (sender, now) = (to_canonical_address(sender), Instant::now());
                 server.handle_datagram(&mut directory, sender, &buffer[..length], now, &mut output);
+            }
+            Some(AddressedPrompt { node_id, endpoints, datagram }) = prompts.recv() => {
+                let (node, now) = ((node_id, &*endpoints), Instant::now());
+                server.send_to_node(node, address, &datagram, now, &mut output);
             }
             event = streams.next_event() => match event {
                 StreamEvent::Frame(sender, frame) => {

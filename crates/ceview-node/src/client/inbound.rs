@@ -24,8 +24,8 @@ pub enum ClientEvent {
     EndpointsChanged(Vec<NodeId>),
     RangesChanged,
     LeaseGranted(LeaseGrant),
-    PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
     Redirected { address: String },
+    PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
 }
 
 /// Why the connection has to be closed. The view is unchanged.
@@ -44,6 +44,8 @@ pub enum ClientError {
     DifferentNode { announced: NodeId, local: NodeId },
     #[error("the controller sent a message out of order")]
     UnexpectedMessage,
+    #[error("the controller sent chunks that are not a valid message")]
+    InvalidChunks,
 }
 
 impl ControlClient {
@@ -134,7 +136,6 @@ impl ControlClient {
                 self.cancel_peering(&target);
                 ClientEvent::PeeringRefused { target, reason }
             }
-            (_, Message::Redirect { address }) => ClientEvent::Redirected { address },
             (_, Message::Ranges(ranges)) => {
                 return Ok(self.apply_ranges(&ranges).then_some(ClientEvent::RangesChanged));
             }
@@ -142,7 +143,13 @@ impl ControlClient {
                 self.set_cluster(cluster);
                 return Ok(None);
             }
-            (_, Message::Heartbeat | Message::QueryUsage(_)) => {
+            (
+                _,
+                Message::Heartbeat
+                | Message::QueryUsage(_)
+                | Message::Redirect { .. }
+                | Message::Detached,
+            ) => {
                 return Ok(None);
             }
             _ => return Err(ClientError::UnexpectedMessage),

@@ -48,6 +48,7 @@ impl ControlClient {
             succession: tls_pair.filter(|pair| pair.chain != KeyChain::default()).map(|pair| {
                 KeySuccession { wireguard_key: pair.wireguard_key, chain: pair.chain.clone() }
             }),
+            held_chunks: Vec::new(),
         }))
     }
 

@@ -40,6 +40,10 @@ impl Backoff {
         self.failure_count > 0
     }
 
+    pub fn reset_delay(&mut self) {
+        (self.failure_count, self.refusal_count) = (0, 0);
+    }
+
     /// Counts a failure, and returns the upper bound of the delay before the next attempt.
     pub fn record_failure(&mut self, kind: FailureKind, is_metered: bool) -> Duration {
         self.refusal_count += u32::from(kind == FailureKind::Refused);

@@ -30,6 +30,8 @@ pub(crate) enum MessageKind {
     Welcome,
     /// An update or a heartbeat, after which the node is at the controller's head.
     Head,
+    /// The controller is up, but confirms any prompt about it.
+    Detached,
     Other,
 }
 
@@ -94,7 +96,8 @@ impl Liveness {
             self.last_head_received = now;
         }
         self.probe_sent_at = (!self.is_welcomed).then_some(now);
-        (self.last_received, self.prompted_at, self.is_receiving) = (now, None, false);
+        self.prompted_at = self.prompted_at.filter(|_| kind == MessageKind::Detached);
+        (self.last_received, self.is_receiving) = (now, false);
     }
 
     /// Records that bytes of an incomplete message have arrived.

@@ -40,7 +40,11 @@ impl Node {
     ) -> NodeMessage {
         self.link.open_connection(info, now.instant);
         self.usage_reports.clear();
-        self.client.handle_connect(info.tls_key, prove)
+        let mut message = self.client.handle_connect(info.tls_key, prove);
+        if let NodeMessage::Hello(hello) = &mut message {
+            hello.held_chunks = self.link.transfer.restart();
+        }
+        message
     }
 
     pub fn handle_dial_failure(&mut self, failure: DialFailure, cause: &str, now: Now) {
@@ -69,6 +73,30 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) -> Result<Option<ClientEvent>, ClientError> {
+        let result = match message {
+            ControllerMessage::Chunk { chunk, is_last } => {
+                self.link.transfer.add_chunk(chunk, is_last)
+            }
+            message => Ok(Some(message)),
+        };
+        match result.inspect_err(|error| self.handle_client_error(error, now))? {
+            Some(message) => self.handle_whole_message(message, now, output),
+            None => {
+                self.handle_receive_progress(now);
+                Ok(None)
+            }
+        }
+    }
+
+    fn handle_whole_message(
+        &mut self,
+        message: ControllerMessage,
+        now: Now,
+        output: &mut Output,
+    ) -> Result<Option<ClientEvent>, ClientError> {
+        if let ControllerMessage::Redirect { address, is_optional } = &message {
+            self.link.handle_redirect(address.clone(), *is_optional, now.instant);
+        }
         if matches!(message, ControllerMessage::Heartbeat) && !self.link.is_awaiting_reply() {
             self.run_data_plane(now, output, DataPlane::check_public_address);
         }
@@ -78,6 +106,7 @@ impl Node {
         let kind = match message {
             ControllerMessage::Welcome { .. } => MessageKind::Welcome,
             ControllerMessage::Update(_) | ControllerMessage::Heartbeat => MessageKind::Head,
+            ControllerMessage::Detached => MessageKind::Detached,
             _ => MessageKind::Other,
         };
         self.update_forwarding(now, output);

@@ -40,6 +40,10 @@ impl Members {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.node_count))
     }
 
+    pub fn iter_replica_sequences(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
+        self.replicas.iter().map(|(&replica, presence)| (replica, presence.last_sequence))
+    }
+
     /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
     pub fn record_batch(
         &mut self,

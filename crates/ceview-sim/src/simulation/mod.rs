@@ -223,8 +223,12 @@ impl Simulation {
 
         for (slot, machine) in self.machines.iter().enumerate() {
             let is_current = machine.get_running_node().is_some_and(|node| {
+                // A metered node skips the generations that do not affect it only every 25 s.
+                let has_every_edit = machine.is_metered
+                    && node.view.head.epoch == mesh.head().epoch
+                    && mesh.count_backlog(node.view.local.id) == 0;
                 node.is_forwarding
-                    && node.view.head == mesh.head()
+                    && (node.view.head == mesh.head() || has_every_edit)
                     && node.client.keys().len() == 1
                     && node.view.local.addresses.iter().count() == 1
             });

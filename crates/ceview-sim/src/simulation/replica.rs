@@ -10,7 +10,7 @@ use ceview_model::NodeId;
 use ceview_model::encoding::Encoding;
 use ceview_node::DialFailure;
 use ceview_rollout::{Mesh, Notice, ReplicaId};
-use ceview_session::{Batcher, Health, Redirects};
+use ceview_session::{Batcher, ChunkStore, Health, Prompter, Redirects};
 use ceview_tunnel::PrivateKey;
 use ceview_tunnel::relay::RelayServer;
 use rand::RngExt;
@@ -41,6 +41,9 @@ pub(super) struct Replica {
     proposal: Option<Proposal>,
     redirects: Redirects,
     plans_redirects_at: Instant,
+    chunks: ChunkStore,
+    is_detached: bool,
+    prompter: Prompter,
     relay: RelayServer,
     sockets: Vec<Socket>,
     next_socket_id: SocketId,
@@ -63,9 +66,12 @@ impl Replica {
             lag_ms,
             batcher: Batcher::new(id, environment.get_instant()),
             proposal: None,
+            prompter: Prompter::new(id),
             redirects: Redirects::default(),
             plans_redirects_at: environment.get_instant(),
             relay: RelayServer::new(PrivateKey::from_bytes(environment.random.random())),
+            chunks: ChunkStore::default(),
+            is_detached: false,
             sockets: Vec::new(),
             next_socket_id: 0,
             notices: Vec::new(),
@@ -117,6 +123,7 @@ impl Replica {
             self.plans_redirects_at = now + Redirects::INTERVAL;
         }
         let read_index = (has_leader && cluster.has_quorum(now_ms)).then_some(cluster.log.len());
+        self.is_detached = read_index.is_none();
         self.advance_sockets(environment, machines, read_index)?;
         if let Some(command) = self.batcher.poll_command(now) {
             let due_ms = environment.draw_due_time();

@@ -123,6 +123,21 @@ impl RelayServer {
         Some(header.source)
     }
 
+    /// Sends a frame of the controller itself, whose relay is bound to `local`, to a node.
+    pub fn send_to_node(
+        &self,
+        (node_id, endpoints): (NodeId, &Endpoints),
+        local: SocketAddr,
+        frame: &[u8],
+        now: Instant,
+        output: &mut Output,
+    ) {
+        let published = || select_published_address(endpoints, Hop::Udp(local)).map(Hop::Udp);
+        if let Some(hop) = self.find_location(node_id, now).map(|it| it.hop).or_else(published) {
+            output.send_frame(hop, frame);
+        }
+    }
+
     /// Forgets the TLS connection from `address`, on which `node_id` has authenticated.
     pub fn handle_stream_close(&mut self, node_id: NodeId, address: SocketAddr) {
         if let Some(client) = self.clients.get_mut(&node_id) {

@@ -253,7 +253,11 @@ impl Replica {
         for (_, notice) in self.notices.iter().filter(|notice| notice.0 == node_id) {
             connection.handle_notice(notice.clone(), now)?;
         }
-        let status = ReplicaStatus { head: self.mesh.head(), health: self.batcher.health() };
+        let status = ReplicaStatus {
+            head: self.mesh.head(),
+            health: self.batcher.health(),
+            is_detached: self.is_detached,
+        };
         loop {
             self.dispatch_output(environment, socket, connection);
             let Some(message) = socket.receive_message()? else { break };
@@ -278,7 +282,9 @@ impl Replica {
         socket: &Socket,
         connection: &mut Connection,
     ) {
-        connection.drain_messages().for_each(|message| socket.send_message(environment, &message));
+        while let Some(message) = connection.poll_message(&self.chunks) {
+            socket.send_message(environment, &message);
+        }
         while let Some(report) = connection.poll_report(environment.get_instant()) {
             self.batcher.push_item(BatchItem::Report(connection.node_id(), report), None);
         }
