@@ -6,6 +6,7 @@ mod api;
 mod api_certificate;
 pub mod config;
 mod credentials;
+mod fan_out;
 mod mailbox;
 mod nodes;
 mod process;

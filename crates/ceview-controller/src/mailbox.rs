@@ -3,6 +3,7 @@
 use std::task::{Poll, Waker};
 
 use ceview_rollout::Notice;
+use ceview_session::{Priority, ReceiptId};
 use parking_lot::Mutex;
 
 /// A connection this far behind is closed. Its node loses nothing, because it can replay.
@@ -24,9 +25,18 @@ pub(crate) enum MailboxClosed {
 #[derive(Default)]
 pub(crate) struct Mailbox(Mutex<Inner>);
 
+#[derive(Clone, Copy, Default)]
+enum Pacing {
+    #[default]
+    Idle,
+    Waiting(Priority),
+    Released(Option<ReceiptId>),
+}
+
 #[derive(Default)]
 struct Inner {
     notices: Vec<Notice>,
+    pacing: Pacing,
     closed: Option<MailboxClosed>,
     waker: Option<Waker>,
     usage_support: Option<UsageSupport>,
@@ -40,12 +50,37 @@ pub(crate) enum UsageSupport {
 }
 
 impl Mailbox {
-    /// Never blocks, so a stuck node delays no other.
-    pub fn push(&self, notice: Notice) {
-        self.edit(|inner| match inner.closed {
-            Some(_) => {}
-            None if inner.notices.len() < MAX_NOTICE_COUNT => inner.notices.push(notice),
-            None => (inner.notices, inner.closed) = (Vec::new(), Some(MailboxClosed::Overflow)),
+    /// Returns the priority with which the caller has to queue this mailbox for [`Self::release`].
+    pub fn push(&self, notice: Notice) -> Option<Priority> {
+        let mut inner = self.0.lock();
+        if inner.closed.is_some() {
+            return None;
+        }
+        if inner.notices.len() >= MAX_NOTICE_COUNT {
+            drop(inner);
+            self.close(MailboxClosed::Overflow);
+            return None;
+        }
+        let priority = Priority::from(&notice);
+        inner.notices.push(notice);
+        match inner.pacing {
+            Pacing::Released(_) => return None,
+            Pacing::Waiting(current) if current <= priority => return None,
+            Pacing::Idle | Pacing::Waiting(_) => inner.pacing = Pacing::Waiting(priority),
+        }
+        Some(priority)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.0.lock().pacing, Pacing::Waiting(_))
+    }
+
+    /// Wakes the connection, unless it has taken its notices meanwhile.
+    pub fn release(&self, receipt_id: Option<ReceiptId>) {
+        self.edit(|inner| {
+            if let Pacing::Waiting(_) = inner.pacing {
+                inner.pacing = Pacing::Released(receipt_id);
+            }
         });
     }
 
@@ -68,16 +103,24 @@ impl Mailbox {
         });
     }
 
-    /// Moves the queued notices into `notices`, which must be empty.
-    pub fn take(&self, notices: &mut Vec<Notice>) -> Result<(), MailboxClosed> {
+    /// Moves the queued notices into `notices`, which must be empty. Returns the receipt to ask
+    /// the node for.
+    pub fn take(&self, notices: &mut Vec<Notice>) -> Result<Option<ReceiptId>, MailboxClosed> {
         let mut inner = self.0.lock();
         std::mem::swap(&mut inner.notices, notices);
-        inner.closed.map_or(Ok(()), Err)
+        match (inner.closed, std::mem::take(&mut inner.pacing)) {
+            (Some(reason), _) => Err(reason),
+            (None, Pacing::Released(receipt_id)) => Ok(receipt_id),
+            (None, Pacing::Idle | Pacing::Waiting(_)) => Ok(None),
+        }
     }
 
-    /// Waits until [`Mailbox::take`] has a notice or an error to return.
+    /// Waits until the mailbox is released or closed.
     pub async fn wait_until_ready(&self) {
-        self.wait_until(|inner| inner.closed.is_some() || !inner.notices.is_empty()).await
+        self.wait_until(|inner| {
+            inner.closed.is_some() || matches!(inner.pacing, Pacing::Released(_))
+        })
+        .await
     }
 
     /// Waits until the node has a newer connection to this controller.

@@ -9,6 +9,7 @@ use ceview_rollout::{
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
+use crate::fan_out::FanOut;
 use crate::mailbox::{Mailbox, MailboxClosed, UsageSupport};
 use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
@@ -19,14 +20,19 @@ const PRUNE_INTERVAL: usize = 1024;
 #[derive(Default)]
 struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
 
-impl Observer for Mailboxes {
+struct NoticeRouter<'a> {
+    mailboxes: &'a Mailboxes,
+    fan_out: &'a FanOut,
+}
+
+impl Observer for NoticeRouter<'_> {
     fn is_watching(&self, node_id: NodeId) -> bool {
-        matches!(self.0.get(node_id.0 as usize), Some(Some(_)))
+        matches!(self.mailboxes.0.get(node_id.0 as usize), Some(Some(_)))
     }
 
     fn notify(&mut self, node_id: NodeId, notice: Notice) {
-        if let Some(Some(mailbox)) = self.0.get(node_id.0 as usize) {
-            mailbox.push(notice);
+        if let Some(Some(mailbox)) = self.mailboxes.0.get(node_id.0 as usize) {
+            self.fan_out.deliver_notice(mailbox, notice);
         }
     }
 }
@@ -41,6 +47,7 @@ pub struct SharedState {
     format_version: RwLock<FormatVersion>,
     applied: watch::Sender<()>,
     pub(crate) usage_queries: UsageQueries,
+    pub(crate) fan_out: FanOut,
 }
 
 impl SharedState {
@@ -49,7 +56,10 @@ impl SharedState {
     /// An entry that touches every peering takes hundreds of milliseconds at 40,000 nodes.
     pub fn apply(&self, entry: &Entry) -> Reply {
         let mut mesh = self.mesh.write();
-        let reply = mesh.apply(entry, &mut *self.mailboxes.lock());
+        let reply = mesh.apply(
+            entry,
+            &mut NoticeRouter { mailboxes: &self.mailboxes.lock(), fan_out: &self.fan_out },
+        );
         *self.head.write() = mesh.head();
         *self.format_version.write() = mesh.format_version();
         drop(mesh);
@@ -82,8 +92,8 @@ impl SharedState {
 
     /// Passes `notice` to the node's connection, if it has one here and no entry is being applied.
     pub(crate) fn try_notify(&self, node_id: NodeId, notice: Notice) {
-        if let Some(mut mailboxes) = self.mailboxes.try_lock() {
-            mailboxes.notify(node_id, notice);
+        if let Some(mailboxes) = self.mailboxes.try_lock() {
+            NoticeRouter { mailboxes: &mailboxes, fan_out: &self.fan_out }.notify(node_id, notice);
         }
     }
 
@@ -118,7 +128,7 @@ impl SharedState {
                 request.metered_nodes.remove(&node_id).map_or(shared.clone(), |excluded_peers| {
                     Arc::new(UsageQuery { excluded_peers, ..UsageQuery::clone(&shared) })
                 });
-            mailbox.push(Notice::QueryUsage(query));
+            self.fan_out.deliver_notice(&mailbox, Notice::QueryUsage(query));
             tokio::task::coop::consume_budget().await;
         }
         UsageResponse { reports: open.wait_for_reports().await, ..response }

@@ -73,6 +73,8 @@ pub enum NodeMessage {
     ReportAddresses(Arc<AddressReport>),
     /// Answers `QueryUsage`.
     Usage(Box<UsageReport>),
+    /// Answers a `Ping`, without waiting for the disk.
+    Pong,
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -143,6 +145,8 @@ pub enum ControllerMessage {
     },
     /// Answers a heartbeat while the controller has no leader or cannot write its log.
     Detached,
+    /// Asks for a `Pong` at once.
+    Ping,
 }
 
 impl ControllerMessage {

@@ -14,6 +14,8 @@ pub enum Capability {
     Chunks = 8,
     /// Since 0.2.0: acts on a [`crate::Prompt`], and takes `Detached` as the answer to a heartbeat.
     Prompts = 9,
+    /// Since 0.2.0: answers a `Ping`.
+    Pings = 10,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -27,7 +29,8 @@ impl Capabilities {
         .with(Capability::ExtensibleMessages)
         .with(Capability::FlowAddresses)
         .with(Capability::Chunks)
-        .with(Capability::Prompts);
+        .with(Capability::Prompts)
+        .with(Capability::Pings);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

@@ -106,6 +106,7 @@ struct OpenConnection {
     liveness: Liveness,
     opened_at: Instant,
     is_heartbeat_due: bool,
+    unanswered_ping_count: u8,
 }
 
 struct Dial {
@@ -218,6 +219,7 @@ impl ControlLink {
             liveness,
             opened_at: now,
             is_heartbeat_due: false,
+            unanswered_ping_count: 0,
         });
     }
 
@@ -296,6 +298,17 @@ impl ControlLink {
             open.liveness.record_probe(now);
             open.is_heartbeat_due = true;
         }
+    }
+
+    pub fn handle_ping(&mut self) {
+        if let Some(open) = &mut self.open {
+            open.unanswered_ping_count = open.unanswered_ping_count.saturating_add(1);
+        }
+    }
+
+    pub fn take_pong(&mut self) -> bool {
+        let open = self.open.as_mut().filter(|open| open.unanswered_ping_count > 0);
+        open.map(|open| open.unanswered_ping_count -= 1).is_some()
     }
 
     pub fn take_heartbeat(&mut self) -> bool {

@@ -93,11 +93,15 @@ impl Session {
         self.node_id
     }
 
+    pub fn is_ack_pending(&self) -> bool {
+        self.acked < self.required_ack
+    }
+
     /// Returns the silence after which the node is offline. A node answers an update at once, so a
     /// long `heartbeat_timeout` does not apply while it owes an acknowledgement. Otherwise each
     /// truck that loses its signal would hold a change for a minute.
     pub fn get_silence_timeout(&self, heartbeat_timeout: Duration) -> Duration {
-        match self.acked < self.required_ack && !self.has_error {
+        match self.is_ack_pending() && !self.has_error {
             true => heartbeat_timeout.min(ANSWER_TIMEOUT),
             false => heartbeat_timeout,
         }
@@ -222,6 +226,7 @@ impl Session {
             }
             // Usage is never committed.
             NodeMessage::Usage(_) => None,
+            NodeMessage::Pong => None,
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));
             }

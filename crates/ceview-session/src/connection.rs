@@ -9,7 +9,7 @@ use ceview_model::control::{
 use ceview_model::{Capabilities, Capability, Head, NodeId};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
 
-use crate::{ChunkStore, Health};
+use crate::{ChunkStore, Health, Receipt, ReceiptId};
 
 /// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
 /// peering with thousands of nodes, so this slows a node down and does not refuse it.
@@ -17,6 +17,8 @@ const MAX_REPORTS_PER_WINDOW: usize = 4096;
 const REPORT_WINDOW: Duration = Duration::from_secs(1);
 /// A node can decline a redirect, and pays for the bytes of each.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
+/// Linux delays a TCP ACK by 40 ms, and retransmits a lone segment only after 200 ms.
+const LOSS_PROBE_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the caller has to close a connection.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +77,13 @@ pub struct Connection {
     /// The socket's count at the last check for progress.
     acknowledged_byte_count: u64,
     redirects_at: Instant,
+    round_trip_time: Duration,
+    /// When to check that the node's TCP has the last update.
+    probes_loss_at: Option<Instant>,
+    unanswered_ping_count: u32,
+    /// What the answer to the last `Ping` confirms.
+    receipt_id: Option<ReceiptId>,
+    receipt: Option<Receipt>,
 }
 
 impl Connection {
@@ -94,6 +103,11 @@ impl Connection {
             unsent: VecDeque::new(),
             acknowledged_byte_count: 0,
             redirects_at: now,
+            round_trip_time: Duration::ZERO,
+            probes_loss_at: None,
+            unanswered_ping_count: 0,
+            receipt_id: None,
+            receipt: None,
         }
     }
 
@@ -106,6 +120,21 @@ impl Connection {
         self.options.heartbeat_timeout > ANSWER_TIMEOUT
     }
 
+    /// Sets the shortest round trip that the socket has measured.
+    pub fn set_round_trip_time(&mut self, round_trip_time: Duration) {
+        self.round_trip_time = round_trip_time;
+    }
+
+    /// Asks the node to confirm the messages so far, for [`Self::take_receipt`].
+    pub fn request_receipt(&mut self, id: ReceiptId) {
+        self.receipt_id = Some(id);
+        self.send_ping();
+    }
+
+    pub fn take_receipt(&mut self) -> Option<Receipt> {
+        self.receipt.take()
+    }
+
     /// Returns whether the caller stops reading, because reports wait for the next window.
     pub fn is_throttled(&self) -> bool {
         !self.reports.is_empty()
@@ -114,6 +143,9 @@ impl Connection {
     pub fn handle_notice(&mut self, notice: Notice, now: Instant) -> Result<(), CloseReason> {
         let is_delta = matches!(notice, Notice::Delta { .. });
         self.session.handle_notice(notice, &mut self.output)?;
+        if is_delta {
+            self.probes_loss_at = Some(now + self.round_trip_time * 5 / 4 + LOSS_PROBE_DELAY);
+        }
         let silence_timeout = self.session.get_silence_timeout(self.options.heartbeat_timeout);
         if is_delta && silence_timeout < self.options.heartbeat_timeout {
             self.offline_at = self.offline_at.min(now + silence_timeout);
@@ -134,6 +166,9 @@ impl Connection {
         if matches!(&message, NodeMessage::OfferKeys(offer) if !verify(&offer.identity)) {
             return Err(CloseReason::InvalidProof);
         }
+        if message == NodeMessage::Pong {
+            self.handle_pong(now);
+        }
         let is_heartbeat = message == NodeMessage::Heartbeat;
         self.offline_at = now + self.options.heartbeat_timeout;
         if is_heartbeat && replica.health == Health::Stalled {
@@ -148,6 +183,7 @@ impl Connection {
             self.session.handle_message(message, replica.head, &mut self.output)?;
         }
         self.offline_at = now + self.session.get_silence_timeout(self.options.heartbeat_timeout);
+        self.probes_loss_at.take_if(|_| !self.session.is_ack_pending());
         if is_heartbeat
             && self.redirects_at <= now
             && let Some(redirect) = take_redirect()
@@ -164,15 +200,23 @@ impl Connection {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        if self.is_throttled() { self.report_window.0 + REPORT_WINDOW } else { self.offline_at }
+        if self.is_throttled() {
+            self.report_window.0 + REPORT_WINDOW
+        } else {
+            self.probes_loss_at.map_or(self.offline_at, |time| time.min(self.offline_at))
+        }
     }
 
     /// An early call is harmless. `read_progress` returns `None` if everything is acknowledged.
     pub fn handle_timeout(
         &mut self,
-        read_progress: impl FnOnce() -> Option<SendProgress>,
+        read_progress: impl Fn() -> Option<SendProgress>,
         now: Instant,
     ) -> Result<(), CloseReason> {
+        // The node's TCP reports the gap before a later segment, which triggers a retransmission.
+        if self.probes_loss_at.take_if(|time| *time <= now).is_some() && read_progress().is_some() {
+            self.send_ping();
+        }
         if now < self.offline_at || self.is_throttled() {
             return Ok(());
         }
@@ -216,6 +260,20 @@ impl Connection {
         }
         let count = &mut self.report_window.1;
         self.reports.pop_front_if(|_| *count < MAX_REPORTS_PER_WINDOW).inspect(|_| *count += 1)
+    }
+
+    fn send_ping(&mut self) {
+        if self.options.capabilities.contains(Capability::Pings) {
+            self.unanswered_ping_count = self.unanswered_ping_count.saturating_add(1);
+            self.output.messages.push(ControllerMessage::Ping);
+        }
+    }
+
+    fn handle_pong(&mut self, now: Instant) {
+        self.unanswered_ping_count = self.unanswered_ping_count.saturating_sub(1);
+        let id = self.receipt_id.take_if(|_| self.unanswered_ping_count == 0);
+        let departed_at = now.checked_sub(self.round_trip_time).unwrap_or(now);
+        self.receipt = id.map(|id| Receipt { id, departed_at });
     }
 
     pub fn close(self, now: Instant) -> OfflineTimer {

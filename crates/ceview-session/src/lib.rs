@@ -8,6 +8,7 @@ mod batcher;
 mod chunks;
 mod connection;
 mod negotiation;
+mod pacer;
 mod prompter;
 mod redirects;
 
@@ -15,5 +16,6 @@ pub use batcher::{BatchItem, Batcher, Health};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
 pub use negotiation::{Negotiation, NegotiationStep};
+pub use pacer::{Pacer, Priority, Receipt, ReceiptId};
 pub use prompter::{AddressedPrompt, Prompter};
 pub use redirects::Redirects;

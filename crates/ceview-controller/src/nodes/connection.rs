@@ -30,7 +30,10 @@ pub struct ConnectionTask {
 }
 
 impl ConnectionTask {
-    pub fn new(node: AcceptedNode, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
+    pub fn new(node: AcceptedNode, mut connection: Connection, mailbox: Arc<Mailbox>) -> Self {
+        if let Some(statistics) = read_statistics(&node.stream) {
+            connection.set_round_trip_time(statistics.min_round_trip_time);
+        }
         Self {
             connection,
             stream: node.stream,
@@ -63,9 +66,8 @@ impl ConnectionTask {
         let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
         loop {
             self.dispatch_output(server).await;
-            // A later deadline takes effect when the timer fires, and not with each message.
             let deadline = self.connection.poll_timeout().into();
-            if deadline < timer.deadline() || timer.is_elapsed() {
+            if deadline != timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
@@ -88,10 +90,11 @@ impl ConnectionTask {
     }
 
     fn handle_notices(&mut self) -> anyhow::Result<()> {
-        self.mailbox.take(&mut self.notices)?;
+        let receipt_id = self.mailbox.take(&mut self.notices)?;
         let now = Instant::now();
         self.notices.drain(..).try_for_each(|notice| self.connection.handle_notice(notice, now))?;
         self.notices.shrink_to(4);
+        receipt_id.into_iter().for_each(|id| self.connection.request_receipt(id));
         Ok(())
     }
 
@@ -125,6 +128,9 @@ impl ConnectionTask {
     }
 
     async fn dispatch_output(&mut self, server: &Server) {
+        if let Some(receipt) = self.connection.take_receipt() {
+            server.state.fan_out.handle_receipt(receipt);
+        }
         while self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(message) = self.connection.poll_message(&server.chunks)
         {
@@ -137,8 +143,12 @@ impl ConnectionTask {
     }
 }
 
+fn read_statistics(stream: &ControllerSideStream) -> Option<StreamStatistics> {
+    StreamStatistics::read(stream.get_ref().get_ref().0).ok()
+}
+
 fn read_send_progress(stream: &ControllerSideStream) -> Option<SendProgress> {
-    let statistics = StreamStatistics::read(stream.get_ref().get_ref().0).ok()?;
+    let statistics = read_statistics(stream)?;
     statistics.has_unacked_data.then(|| SendProgress {
         acknowledged_byte_count: statistics.acked_byte_count,
         acknowledged_at: Instant::now() - statistics.ack_idle_time,

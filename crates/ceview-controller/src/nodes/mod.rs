@@ -71,6 +71,8 @@ pub(crate) async fn serve(
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
     tasks.spawn(admit_loop);
+    let state = server.state.clone();
+    tasks.spawn(async move { state.fan_out.run_timer().await });
     tasks.spawn(plan_redirects(server.clone()));
     tasks.spawn(send_prompts(server.clone(), prompts));
     tasks.spawn(accept_connections(listener, server));

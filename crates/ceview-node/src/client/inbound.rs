@@ -148,7 +148,8 @@ impl ControlClient {
                 Message::Heartbeat
                 | Message::QueryUsage(_)
                 | Message::Redirect { .. }
-                | Message::Detached,
+                | Message::Detached
+                | Message::Ping,
             ) => {
                 return Ok(None);
             }

@@ -94,14 +94,15 @@ impl Node {
         now: Now,
         output: &mut Output,
     ) -> Result<Option<ClientEvent>, ClientError> {
-        if let ControllerMessage::Redirect { address, is_optional } = &message {
-            self.link.handle_redirect(address.clone(), *is_optional, now.instant);
-        }
-        if matches!(message, ControllerMessage::Heartbeat) && !self.link.is_awaiting_reply() {
-            self.run_data_plane(now, output, DataPlane::check_public_address);
-        }
-        if let (ControllerMessage::QueryUsage(query), Some(plane)) = (&message, &self.data_plane) {
-            self.usage_reports.push(plane.report_usage(query, now.instant));
+        match &message {
+            ControllerMessage::Redirect { address, is_optional } => {
+                self.link.handle_redirect(address.clone(), *is_optional, now.instant)
+            }
+            ControllerMessage::Ping => self.link.handle_ping(),
+            ControllerMessage::Heartbeat if !self.link.is_awaiting_reply() => {
+                self.run_data_plane(now, output, DataPlane::check_public_address)
+            }
+            _ => {}
         }
         let kind = match message {
             ControllerMessage::Welcome { .. } => MessageKind::Welcome,
@@ -144,6 +145,9 @@ impl Node {
         now: Now,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
+        if self.link.take_pong() {
+            return Some(NodeMessage::Pong);
+        }
         if self.link.take_heartbeat() {
             // The client has no reports to add to it before the view has arrived.
             if !self.client.is_established() {
