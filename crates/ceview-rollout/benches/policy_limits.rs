@@ -230,9 +230,13 @@ fn list_policies() -> Vec<(String, Box<dyn Fn() -> String>)> {
         ("tags", format_tag),
     ];
     for (kind, format_item) in kinds {
-        for (count, destination) in
-            [(1200, "*"), (40_000, "*"), (2400, "autogroup:tagged"), (40_000, "tag:site-1")]
-        {
+        for (count, destination) in [
+            (1200, "*"),
+            (40_000, "*"),
+            (2400, "autogroup:tagged"),
+            (4000, "tag:site-1"),
+            (40_000, "tag:site-1"),
+        ] {
             let generate = move || {
                 format_policy("", [format_grant(&join_items(count, format_item), destination, "*")])
             };

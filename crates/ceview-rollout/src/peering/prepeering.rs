@@ -20,6 +20,9 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 const MAX_EDITS_PER_PASS: usize = 50_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
+/// A group is peered only on demand if its rules together lead to more nodes than this many large
+/// groups have.
+const MAX_LARGE_GROUP_COUNT: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Prepeering {
@@ -162,6 +165,17 @@ fn select_small_rules(common: &Common, rules: &RuleSet, groups: &Groups<'_>) -> 
             candidates.push((sources * destinations, rule));
         }
     }
+    // A long list of names or users is one large group, although each entry is a rule of its own.
+    let mut peer_counts = HashMap::<&Selector, usize>::default();
+    for (_, Rule { source, destination, .. }) in &candidates {
+        *peer_counts.entry(source).or_default() += count_members(destination);
+        *peer_counts.entry(destination).or_default() += count_members(source);
+    }
+    let max_peer_count = MAX_LARGE_GROUP_COUNT * common.settings.prepeer_large_group_size as usize;
+    candidates.retain(|(_, rule)| {
+        peer_counts[&rule.source].max(peer_counts[&rule.destination]) <= max_peer_count
+            || common.version.has_unbounded_rule_changes()
+    });
     candidates.sort_unstable();
     let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());
     let affordable = candidates.into_iter().take_while(|&(pair_count, _)| {

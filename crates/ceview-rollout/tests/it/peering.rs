@@ -78,3 +78,16 @@ fn offline_nodes_that_never_met_do_not_hold_up_narrowing_an_allow_all_rule() {
         assert_eq!(fleet.get_state(id), ChangeState::Complete, "selector={everyone}");
     }
 }
+
+#[test]
+fn a_long_list_of_names_is_peered_on_demand_like_a_large_group() {
+    let names = Vec::from_iter((0..9).map(|index| format!("client-{index}")));
+    let mut fleet =
+        Fleet::new(&Vec::from_iter(names.iter().map(String::as_str).chain(["server-1"])));
+    fleet.edit_settings(|settings| settings.prepeer_large_group_size = 2);
+    for (name_count, expected_peer_count) in [(9, 0), (8, 8)] {
+        fleet.apply_grants(&[(&names[..name_count].join("\", \""), "tag:server", "tcp:1")]);
+        fleet.run_for(Duration::from_secs(1));
+        assert_eq!(fleet.get_view("server-1").peers.len(), expected_peer_count);
+    }
+}
