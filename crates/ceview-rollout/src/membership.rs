@@ -267,7 +267,6 @@ impl Members {
                 "node_id={id} is inactive or on an unknown replica, and counts as connected"
             );
         }
-        self.check_recovery(now)?;
         ensure!(self.by_name.len() == self.iter().count(), "by_name has a deleted node");
         let active_count = self.iter().filter(|node| node.is_active()).count() as u64;
         ensure!(self.active.len() == active_count, "active has a deleted node");

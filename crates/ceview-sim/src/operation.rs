@@ -49,7 +49,7 @@ impl Operation {
                 tags: vec![format_tag(tag)],
                 user: None,
                 remaining_uses: None,
-                allows_other_names: false,
+                allows_other_names: true,
             };
             Self::create_token(get_token_secret(tag), scope)
         });

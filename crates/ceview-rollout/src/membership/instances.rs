@@ -8,9 +8,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{Members, Node};
-use crate::invariant::ensure;
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, InvariantError, Notice, Observer};
+use crate::{ClusterTime, Gate, Notice, Observer};
 
 /// Further ones are merged into the newest.
 const MAX_EARLIER_INSTANCE_COUNT: usize = 4;
@@ -143,17 +142,6 @@ impl Members {
         let awaited =
             iter_ids(awaited).filter(|&id| self.may_enforce_older(id, *first_generation, now));
         self.recovery.awaited = awaited.map(|node_id| node_id.0).collect();
-    }
-
-    pub(super) fn check_recovery(&self, now: ClusterTime) -> Result<(), InvariantError> {
-        for node_id in self.list_ids(Node::is_member) {
-            ensure!(
-                self.recovery.awaited.contains(node_id.0)
-                    || !self.may_enforce_older(node_id, self.recovery.first_generation, now),
-                "node_id={node_id} may run a lost history, and is not awaited"
-            );
-        }
-        Ok(())
     }
 }
 

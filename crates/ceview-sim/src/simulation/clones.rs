@@ -65,10 +65,12 @@ impl Simulation {
             running
                 .any(|it| it.view.local.id == node.id() && (!is_earlier || oracle.is_replaced(&it)))
         };
-        let change = mesh.iter_open_changes().next()?;
-        mesh.get_progress(change.id).pending_responses.iter().find_map(|response| {
+        let mut responses = mesh.iter_open_changes().flat_map(|change| {
+            mesh.get_progress(change.id).pending_responses.into_iter().map(|it| (change.id, it))
+        });
+        responses.find_map(|(id, response)| {
             let node = mesh.get_node(response.node_id)?;
-            if mesh.find_earlier_instance_hold(change.id, node).is_some() {
+            if mesh.find_earlier_instance_hold(id, node).is_some() {
                 return (!is_running(node, true)).then(|| node.get_earlier_instance_name());
             }
             let is_stopped =

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
 use ceview_model::encoding::Encoding;
-use ceview_model::{Generation, InstanceId, NodeView};
+use ceview_model::{Generation, Head, InstanceId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
@@ -27,9 +27,9 @@ use crate::policy::{format_name, get_initial_tag};
 struct Process {
     node: Node,
     sockets: ControlSockets,
-    /// The write in flight, its due time, and the generation that it makes durable.
-    write: Option<(Write, u64, Generation)>,
-    durable_generation: Generation,
+    /// The write in flight, its due time, and the head that it makes durable.
+    write: Option<(Write, u64, Head)>,
+    durable_head: Head,
 }
 
 /// Each `*_until_ms` field is a fault that lasts until that virtual time.
@@ -302,7 +302,7 @@ impl Machine {
         if client.view().is_none() {
             client.set_cluster(describe_cluster().into());
         }
-        let durable_generation = client.persisted_head().unwrap_or_default().generation;
+        let durable_head = client.persisted_head().unwrap_or_default();
         let link = LinkConfig {
             is_metered: self.is_metered,
             listen: self.attachment.get_listen_address(),
@@ -317,7 +317,7 @@ impl Machine {
             self.get_now(),
             self.clock.unix_ms,
         );
-        Ok(Process { node, sockets: ControlSockets::default(), write: None, durable_generation })
+        Ok(Process { node, sockets: ControlSockets::default(), write: None, durable_head })
     }
 
     fn read_messages(
@@ -390,14 +390,13 @@ impl Machine {
             let wireguard_key = PrivateKey::from_bytes(secrets.wireguard).public_key();
             node.add_keys(KeyPair::new(request, wireguard_key, secrets));
         }
-        if let Some((write, _, generation)) =
-            process.write.take_if(|write| write.1 <= environment.now_ms)
+        if let Some((write, _, head)) = process.write.take_if(|write| write.1 <= environment.now_ms)
         {
             let is_full = environment.now_ms < self.disk_full_until_ms;
             // A write that reports an error can be durable all the same.
             if !is_full || environment.sample_bool(0.2) {
                 self.disk.apply_write(write);
-                process.durable_generation = generation;
+                process.durable_head = head;
             }
             node.handle_write_result(
                 if is_full { Err("disk full".into()) } else { Ok(()) },
@@ -405,9 +404,8 @@ impl Machine {
             );
         }
         if let Some(write) = node.poll_write(self.clock) {
-            let generation =
-                node.client().view().map_or(Generation(0), |view| view.head.generation);
-            process.write = Some((write, environment.draw_due_time(), generation));
+            let head = node.client().view().map(|view| view.head).unwrap_or_default();
+            process.write = Some((write, environment.draw_due_time(), head));
         }
     }
 
@@ -415,11 +413,12 @@ impl Machine {
         while let Some(stream) = &process.sockets.stream
             && let Some(message) = process.node.poll_message(self.get_now(), create_proof)
         {
-            if let NodeMessage::Ack { generation, .. }
-            | NodeMessage::ConfirmKeys { generation, .. } = message
+            if let NodeMessage::Ack { epoch, generation }
+            | NodeMessage::ConfirmKeys { epoch, generation, .. } = message
             {
                 ensure!(
-                    generation <= process.durable_generation,
+                    (epoch, generation)
+                        <= (process.durable_head.epoch, process.durable_head.generation),
                     "P5: n{} sent {message:?} before it was on disk",
                     self.slot
                 );
