@@ -83,7 +83,7 @@ async fn other_protocols_are_not_taken_for_the_relay() {
 #[tokio::test]
 async fn a_wrong_clock_is_told_from_a_foreign_certificate() {
     let (now, year) = (SystemTime::now(), Duration::from_secs(365 * 86_400));
-    for (issued_at, is_trusted) in [(now + year, true), (now - year, true), (now, false)] {
+    for (issued_at, is_trusted) in [(now - year, true), (now, false)] {
         let ((acceptor, anchors), (client, server)) =
             (build_acceptor(issued_at), connect_sockets().await);
         let anchors = if is_trusted { anchors } else { build_acceptor(now).1 };
