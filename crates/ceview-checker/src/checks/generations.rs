@@ -129,7 +129,7 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// A node that has a view replays every generation, unless it must resync (R18, R19, R21).
+    /// A node that has a view replays every generation, unless it must resync (R18, R19, R21, R28).
     fn allows_snapshot(&self, time: Timestamp, head: Head, incarnation: u32) -> bool {
         let Some(current) = self.head else { return true };
         let has_fault =
@@ -144,7 +144,9 @@ impl<'a> Replay<'a> {
             || (head.epoch == current.epoch
                 && head.generation >= current.generation
                 && is_new_incarnation
-                && (was_cut_off || has_fault(FaultKind::DiskRollback)))
+                && (was_cut_off
+                    || has_fault(FaultKind::DiskRollback)
+                    || has_fault(FaultKind::NodeCloned)))
     }
 
     fn apply_event(&mut self, time: Timestamp, event: &NodeEvent) {

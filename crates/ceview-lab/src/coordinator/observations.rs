@@ -58,11 +58,13 @@ impl Coordinator {
     /// Records between which nodes the `enforced` rule change `id` says that traffic can still pass.
     pub(super) async fn observe_open_flows(self: Arc<Self>, id: u64) -> Result<()> {
         let detail = self.get_client().get_change(id, ceview_api::MAX_PAGE_SIZE).await?;
-        let fleet = &self.plan.fleet;
+        // A removed node, or an earlier instance of one, has a suffix.
+        let find_node =
+            |name: &str| self.plan.fleet.find_node(name.split('~').next().unwrap_or(name));
         let pairs = detail
             .open_flows
             .iter()
-            .map(|flow| Ok([fleet.find_node(&flow.source)?, fleet.find_node(&flow.destination)?]));
+            .map(|flow| Ok([find_node(&flow.source)?, find_node(&flow.destination)?]));
         let is_whole = detail.open_flows.len() as u64 == detail.open_flow_count;
         self.history.record(Event::OpenFlows {
             change: id,

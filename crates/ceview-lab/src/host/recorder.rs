@@ -32,6 +32,8 @@ pub struct Recorder {
 #[derive(Default)]
 struct State {
     incarnation: u32,
+    /// That of the last snapshot.
+    epoch: u64,
     generation: u64,
     is_connected: bool,
     addresses: Option<NodeEvent>,
@@ -155,9 +157,10 @@ impl Observer for Recorder {
                 state.addresses = None;
                 self.record_local(state, now, &view.local);
                 self.address_version.fetch_add(1, Relaxed);
-                state.generation = head.generation;
+                (state.epoch, state.generation) = (head.epoch, head.generation);
             }
-            AgentEvent::Acked(head) => {
+            // After a restore, a node can still acknowledge the disk state of the lost epoch.
+            AgentEvent::Acked(head) if head.epoch >= state.epoch => {
                 self.record(now, NodeEvent::Acked { generation: head.generation.0 })
             }
             AgentEvent::Forwarding(result) => {
