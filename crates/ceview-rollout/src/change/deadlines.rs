@@ -14,13 +14,21 @@ use crate::invariant::ensure;
 use crate::node_map::iter_ids;
 use crate::{Change, ChangeKind, ClusterTime, InvariantError, PendingResponse};
 
+/// Lateness that ended more than this many grace periods before the deadline does not count.
+const COUNTED_GRACE_PERIODS: u32 = 3;
+
+/// For how long one node has been late, over all steps of a change.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Lateness {
+    total: Duration,
+    counted_until: ClusterTime,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Deadline {
     /// What the operator last asked for. An abort gets this much time again.
     duration: Duration,
-    /// The first and the latest time at which each node was late. Its one grace period for this
-    /// change starts at the first.
-    lateness: Arc<BTreeMap<NodeId, (ClusterTime, ClusterTime)>>,
+    lateness: Arc<BTreeMap<NodeId, Lateness>>,
     /// The nodes that were cut off or revoked before they acknowledged the change.
     departed: RoaringBitmap,
 }
@@ -51,16 +59,18 @@ impl Deadlines {
         self.by_change.get(&id).map(|deadline| deadline.duration)
     }
 
-    /// Returns whether the lateness of nodes counts for `change` yet. Lateness that ended more
-    /// than `grace` before the deadline is forgotten.
+    /// Returns whether the lateness of nodes counts for `change` yet.
     pub fn is_near(change: &Change, common: &Common) -> bool {
-        let lead = if has_several_steps(change) { common.settings.grace } else { Duration::ZERO };
+        let lead = if has_several_steps(change) {
+            COUNTED_GRACE_PERIODS * common.settings.grace
+        } else {
+            Duration::ZERO
+        };
         common.now() + lead >= change.deadline
     }
 
-    /// Starts the grace period of each node that has left one of `responses` open for
-    /// `step_timeout`, unless it has started before.
-    pub fn start_grace_periods(
+    /// Adds to the lateness of each node that has left one of `responses` open for `step_timeout`.
+    pub fn count_lateness(
         &mut self,
         change: &Change,
         responses: &[PendingResponse],
@@ -72,17 +82,18 @@ impl Deadlines {
             if let Some(since) = response.late_since
                 && common.now() >= since + common.settings.step_timeout
             {
-                let times =
-                    Arc::make_mut(lateness).entry(response.node_id).or_insert((since, since));
-                *times = (times.0.min(since), common.now());
+                let Lateness { total, counted_until } =
+                    Arc::make_mut(lateness).entry(response.node_id).or_default();
+                let start = since.max(std::mem::replace(counted_until, common.now()));
+                *total += Duration::from_millis(common.now().0 - start.0);
             }
         }
     }
 
-    /// Returns whether `node_id` was still late for change `id` at the end of its grace period.
+    /// Returns whether `node_id` has been late for change `id` for a total of `grace`.
     pub fn has_used_grace(&self, id: ChangeId, node_id: NodeId, grace: Duration) -> bool {
-        let times = self.by_change.get(&id).and_then(|deadline| deadline.lateness.get(&node_id));
-        times.is_some_and(|&(first, latest)| latest >= first + grace)
+        let lateness = self.by_change.get(&id).and_then(|deadline| deadline.lateness.get(&node_id));
+        lateness.is_some_and(|lateness| lateness.total >= grace)
     }
 
     /// Returns when `change` cuts off the node that owes `response`, unless it answers.
@@ -97,14 +108,13 @@ impl Deadlines {
         let mut grace_end = since + grace;
         // A response that is requested after the deadline's own grace period, for example while the
         // change waits for an operator, gets a whole one.
-        if let Some(deadline) = self.by_change.get(&change.id)
-            && has_several_steps(change)
+        if let Some(lateness) =
+            self.by_change.get(&change.id).and_then(|it| it.lateness.get(&node.id()))
             && since <= change.deadline + grace
         {
-            let first_since = deadline.lateness.get(&node.id()).map_or(since, |it| it.0.min(since));
-            let min_response_time = common.settings.step_timeout.min(grace);
-            grace_end =
-                (first_since.min(change.deadline) + grace).max(response.since + min_response_time);
+            let used_up_at =
+                since.max(lateness.counted_until) + grace.saturating_sub(lateness.total);
+            grace_end = grace_end.min(used_up_at.max(since + common.settings.step_timeout));
         }
         let failover_end = common.members.get_failover_end(node, common.now(), common.version);
         Some(change.deadline.max(grace_end).max(failover_end + grace))

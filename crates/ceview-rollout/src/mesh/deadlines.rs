@@ -86,7 +86,7 @@ impl Mesh {
             self.iter_open_changes().filter(|change| Deadlines::is_near(change, &self.common));
         for id in near.map(|change| change.id).collect::<Vec<_>>() {
             let responses = self.list_responses_for_deadline(id);
-            self.deadlines.start_grace_periods(self.changes.get(id), &responses, &self.common);
+            self.deadlines.count_lateness(self.changes.get(id), &responses, &self.common);
             let is_due = |it: &&PendingResponse| {
                 self.get_cut_off_time(id, it).is_some_and(|time| self.now() >= time)
             };

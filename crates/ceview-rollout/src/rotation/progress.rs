@@ -1,5 +1,6 @@
 //! Says how far a rotation is, and which responses it waits for.
 
+use ceview_model::control::ANSWER_TIMEOUT;
 use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 
@@ -8,6 +9,17 @@ use super::{KeyPhase, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
+
+/// A node is reported offline only after a silence of at least [`ANSWER_TIMEOUT`].
+fn get_silence_start(node: &Node, common: &Common) -> ClusterTime {
+    // A resync resets `offline_since` without any silence.
+    match common.version.counts_all_lateness() || node.acked < node.snapshot_generation {
+        true => node.offline_since,
+        false => {
+            ClusterTime(node.offline_since.0.saturating_sub(ANSWER_TIMEOUT.as_millis() as u64))
+        }
+    }
+}
 
 impl Rotations {
     pub fn list_pending_responses(&self, id: ChangeId, common: &Common) -> Vec<PendingResponse> {
@@ -35,11 +47,14 @@ impl Rotations {
             // frozen one.
             let build_response = |node_id, kind, generation, since: ClusterTime| {
                 let (node, since): (&Node, _) = (&members[node_id], since.max(rotation.started_at));
-                let late_since =
-                    match node.acked < generation && !common.version.counts_all_lateness() {
-                        true => Some(since),
-                        false => node.replica.is_none().then(|| since.max(node.offline_since)),
-                    };
+                let late_since = match node.acked < generation
+                    && !common.version.counts_all_lateness()
+                {
+                    true => Some(since),
+                    false => {
+                        node.replica.is_none().then(|| since.max(get_silence_start(node, common)))
+                    }
+                };
                 PendingResponse { node_id, kind, since, late_since }
             };
             let get_emitted_at =

@@ -116,3 +116,18 @@ fn a_node_that_returns_late_and_never_confirms_is_cut_off_and_its_hub_is_not() {
         (ChangeState::Complete, vec!["scanner-1"])
     );
 }
+
+#[test]
+fn a_hub_that_stalls_twice_for_less_than_the_grace_period_in_all_is_not_cut_off() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("server-1");
+    fleet.take_offline("scanner-1");
+    let id = start_renumber(&mut fleet, 2 * SECOND);
+    fleet.run_for(3 * SECOND);
+    fleet.bring_online("server-1");
+    fleet.run_for(6 * SECOND);
+    fleet.freeze("server-1");
+    fleet.bring_online("scanner-1");
+    fleet.run_for(6 * SECOND);
+    assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["server-1"], vec![]));
+}
