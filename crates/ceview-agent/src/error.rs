@@ -24,6 +24,8 @@ pub enum AgentError {
     Bind { address: SocketAddr, cause: String },
     #[error("name={name}: {rejection}")]
     Rejected { name: SmolStr, rejection: Rejection },
+    #[error("cannot use the --tun interface any more: {0}")]
+    Interface(String),
     #[error("name={name} has stopped")]
     Stopped { name: SmolStr },
 }

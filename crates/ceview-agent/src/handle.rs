@@ -1,14 +1,16 @@
 //! The interface between a running node and its applications.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use ceview_model::control::PeerTarget;
 use ceview_model::{Addresses, NodeId, NodeView};
-use ceview_node::{Refusal, StopReason};
+use ceview_node::{Node, Refusal, StopReason};
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::apps::Interface;
 use crate::{AgentError, PacketBatch, PacketPort, PacketSender, PortEvent, StatusReport, doctor};
 
 const PORT_QUEUE_LENGTH: usize = 256;
@@ -25,14 +27,17 @@ pub struct NodeState {
     pub exit: Option<Result<(), AgentError>>,
 }
 
-type ViewReader = Box<dyn FnOnce(Option<&NodeView>) + Send>;
+type NodeReader = Box<dyn FnOnce(&Node) + Send>;
 
 pub(crate) enum Command {
     SendPackets(PacketBatch),
     SendPacketsIgnoringRules(PacketBatch),
     OpenPort(mpsc::Sender<PortEvent>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
-    ReadView(ViewReader),
+    ReadNode(NodeReader),
+    AttachInterface(Box<Interface>),
+    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<bool>),
+    Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),
     SetListenersBound,
@@ -91,10 +96,32 @@ impl NodeHandle {
         &self,
         read: impl FnOnce(&NodeView) -> T + Send + 'static,
     ) -> Option<T> {
-        let build_command = |reply: oneshot::Sender<Option<T>>| {
-            Command::ReadView(Box::new(move |view| drop(reply.send(view.map(read)))))
+        self.read_node(|node| node.client().view().map(read)).await.flatten()
+    }
+
+    /// Runs `read` on the node's task. Returns `None` if the node has stopped.
+    pub(crate) async fn read_node<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> Option<T> {
+        let build_command = |reply: oneshot::Sender<T>| {
+            Command::ReadNode(Box::new(move |node| drop(reply.send(read(node)))))
         };
-        self.request(build_command).await.ok().flatten()
+        self.request(build_command).await.ok()
+    }
+
+    pub(crate) async fn attach_interface(&self, interface: Interface) {
+        self.send_command(Command::AttachInterface(Box::new(interface))).await;
+    }
+
+    /// Repairs the kernel interface, which exempts the addresses of `controllers`. Returns whether
+    /// it needs frequent refreshes: in a renumber, with a retired address, or after an error.
+    pub(crate) async fn refresh_interface(&self, controllers: BTreeSet<Ipv4Addr>) -> bool {
+        self.request(|reply| Command::RefreshInterface(controllers, reply)).await.unwrap_or(false)
+    }
+
+    pub(crate) async fn stop_with_error(&self, error: AgentError) {
+        self.send_command(Command::Fail(Box::new(error))).await;
     }
 
     pub async fn get_status(&self) -> Result<StatusReport, AgentError> {

@@ -8,6 +8,7 @@ use anyhow::Context;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use rustix::thread::{CapabilitySet, capabilities, capability_is_in_ambient_set, set_capabilities};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -31,11 +32,27 @@ pub struct AgentOptions {
 
 /// Runs the nodes until SIGTERM, SIGINT or a fatal error.
 pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
+    if options.apps.tun.is_none() {
+        drop_network_capability().context("cannot drop CAP_NET_ADMIN")?;
+    }
     let runtime = build_runtime(options.thread_count, options.nodes.len())?;
     let result = runtime.block_on(run_nodes(options));
     // Dropping the runtime would wait for a host name lookup that has not returned.
     runtime.shutdown_timeout(Duration::from_millis(500));
     result
+}
+
+/// The systemd unit grants `CAP_NET_ADMIN`, so that `--tun` works without editing it. Capabilities
+/// belong to a thread, so this has to run before any other thread starts.
+fn drop_network_capability() -> std::io::Result<()> {
+    if capability_is_in_ambient_set(CapabilitySet::NET_ADMIN) == Ok(true) {
+        let mut sets = capabilities(None)?;
+        for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
+            set.remove(CapabilitySet::NET_ADMIN);
+        }
+        set_capabilities(None, sets)?;
+    }
+    Ok(())
 }
 
 fn build_runtime(thread_count: Option<usize>, node_count: usize) -> std::io::Result<Runtime> {

@@ -19,16 +19,30 @@ const GROUPS: libc::c_int = libc::RTMGRP_IPV4_IFADDR
 
 /// Tells `node` whenever the kernel's addresses or routes change. Returns only on an error.
 pub async fn watch_routes(node: &NodeHandle) -> io::Result<()> {
-    let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
-    let netlink = socket(AddressFamily::Netlink, SockType::Raw, flags, SockProtocol::NetlinkRoute)?;
-    bind(netlink.as_raw_fd(), &NetlinkAddr::new(0, GROUPS as u32))?;
-    // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
-    let netlink = unsafe { AsyncFd::register(netlink) }?;
+    let monitor = NetlinkMonitor::open(SockProtocol::NetlinkRoute, GROUPS)?;
     loop {
-        let mut guard = netlink.ready(Interest::READABLE | Interest::ERROR).await?;
-        guard.clear_ready();
-        while discard_notification(netlink.get_ref())? {}
+        monitor.wait_for_change().await?;
         node.handle_route_change().await;
+    }
+}
+
+/// A subscription to the kernel's notifications.
+pub(crate) struct NetlinkMonitor(AsyncFd<OwnedFd>);
+
+impl NetlinkMonitor {
+    pub fn open(protocol: SockProtocol, group_mask: libc::c_int) -> io::Result<Self> {
+        let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+        let netlink = socket(AddressFamily::Netlink, SockType::Raw, flags, protocol)?;
+        bind(netlink.as_raw_fd(), &NetlinkAddr::new(0, group_mask.cast_unsigned()))?;
+        // SAFETY: an `OwnedFd` stays open and unchanged until it is dropped.
+        Ok(Self(unsafe { AsyncFd::register(netlink) }?))
+    }
+
+    /// Waits for at least one notification, and discards all that have arrived. Cancel safe.
+    pub async fn wait_for_change(&self) -> io::Result<()> {
+        self.0.ready(Interest::READABLE | Interest::ERROR).await?.clear_ready();
+        while discard_notification(self.0.get_ref())? {}
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod control_events;
 mod crypto;
+mod interface;
 mod packets;
 mod receive;
 mod report;
@@ -16,6 +17,7 @@ use std::time::Instant;
 
 use ceview_node::{Node, Now};
 use ceview_tunnel::Output;
+use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
@@ -24,6 +26,7 @@ use self::crypto::HandshakeJobs;
 use self::packets::DriverDrops;
 use self::receive::ReceiveState;
 use self::send_queues::SendQueues;
+use crate::apps::Interface;
 use crate::clock::{read_clocks, read_now};
 use crate::control::ControlSockets;
 use crate::handle::Command;
@@ -101,6 +104,9 @@ pub struct NodeTask {
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
     lookups: Vec<Lookup>,
+    interface: Option<Box<Interface>>,
+    /// Why the kernel interface differs from the view.
+    interface_error: Option<SmolStr>,
     handshake_jobs: HandshakeJobs,
     drops: DriverDrops,
     is_connected: bool,
@@ -138,6 +144,8 @@ impl NodeTask {
             timer_deadline: Some(now),
             write: None,
             lookups: Vec::new(),
+            interface: None,
+            interface_error: None,
             handshake_jobs: HandshakeJobs::default(),
             drops: DriverDrops::default(),
             is_connected: false,
@@ -247,6 +255,10 @@ impl NodeTask {
         let Some(write) = is_due.then(|| self.node.poll_write(read_clocks())).flatten() else {
             return;
         };
+        // A generation is not persisted, and so not acknowledged, until its routes exist (R27).
+        if let Some(error) = self.interface_error.clone() {
+            return self.handle_write_result(Err(error), now);
+        }
         let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
         let host = self.host.clone();
         let commit = async move { flatten_reply(host.store.submit_write(mutation).await) };

@@ -33,15 +33,12 @@ pub struct AppArgs {
     /// Create a kernel interface instead of the userspace stack; needs CAP_NET_ADMIN
     // Off by default because it needs privileges and edits the machine's routes. Turn it on for
     // programs that cannot use a proxy or a forward. See journal/tun-interface.md.
-    #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "ceview0")]
+    #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = super::DEFAULT_INTERFACE_NAME)]
     #[arg(conflicts_with_all = ["socks5", "http_proxy", "expose", "forward"])]
-    // Without a route for the range, the kernel sends packets for a node that is not a peer to the
-    // default gateway, unencrypted.
-    #[arg(requires = "tun_routes")]
-    pub(super) tun: Option<String>,
-    /// The mesh's range, which is routed into --tun; repeat it for the next range of a renumber
-    #[arg(long = "tun-route", value_name = "CIDR", requires = "tun")]
-    pub(super) tun_routes: Vec<Ipv4Net>,
+    pub(crate) tun: Option<String>,
+    /// Ignored. Release 0.1.0 required it.
+    #[arg(long = "tun-route", hide = true, requires = "tun")]
+    tun_routes: Vec<Ipv4Net>,
 }
 
 impl AppArgs {
@@ -157,10 +154,10 @@ mod tests {
     }
 
     #[test]
-    fn tun_requires_a_route() {
+    fn tun_needs_no_route_and_ignores_one() {
         let command = <AppArgs as clap::Args>::augment_args(clap::Command::new("agent"));
         let parse = |line: &str| command.clone().try_get_matches_from(line.split(' '));
-        assert!(parse("agent --tun").unwrap_err().to_string().contains("--tun-route"));
+        parse("agent --tun").unwrap();
         parse("agent --tun --tun-route 10.10.0.0/16").unwrap();
     }
 

@@ -1,19 +1,22 @@
-//! An authoritative DNS server for node names.
+//! An authoritative DNS server for the names and addresses of nodes.
 
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::control::PeerTarget;
+use ceview_node::Node;
 use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, ResponseCode};
-use hickory_proto::rr::{DNSClass, RData, Record, RecordType};
+use hickory_proto::rr::rdata::PTR;
+use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
+use ipnet::IpNet;
+use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
 
 use super::server::{accept_next, limit_request_time, receive_datagram, serve_connections};
 use super::target::{DOMAIN, parse_target};
-use super::tun::Interface;
 use crate::{NodeHandle, Refusal};
 
 /// Below the default drain time of a renumber, so that no cache holds a retired address (R15).
@@ -21,63 +24,76 @@ const TTL_SECONDS: u32 = 1;
 /// A query waits while its peering is set up. Further UDP queries are dropped, and clients retry.
 const MAX_PENDING_QUERY_COUNT: usize = 1024;
 
-#[derive(Clone)]
-pub(super) struct Resolver {
-    pub node: NodeHandle,
-    pub interface: Option<Arc<Interface>>,
+/// Where answers come from.
+pub(super) trait Directory {
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode>;
+    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode>;
 }
 
-impl Resolver {
-    async fn answer_query(&self, query: &[u8]) -> Option<Vec<u8>> {
-        build_response(query, |target| self.resolve_target(target)).await
+impl Directory for NodeHandle {
+    async fn find_address(&self, name: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+        self.resolve(PeerTarget::Name(name)).await.map_err(convert_refusal)
     }
 
-    async fn resolve_target(&self, target: PeerTarget) -> Result<Ipv4Addr, Refusal> {
-        let address = self.node.resolve(target).await?;
-        // The client is about to use the address, and a new peer has no route yet.
-        self.interface.iter().for_each(|interface| interface.add_routes([address]));
-        Ok(address)
+    async fn find_name(&self, address: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+        let is_in_mesh = move |node: &Node| {
+            let own = node.client().view()?.local.addresses;
+            let mut ranges = node.client().get_ranges().iter().filter(|it| it.contains(&address));
+            Some(ranges.any(|range| own.iter().any(|own| range.contains(&own))))
+        };
+        if !self.read_node(is_in_mesh).await.flatten().ok_or(ResponseCode::ServFail)? {
+            return Err(ResponseCode::Refused);
+        }
+        self.resolve(PeerTarget::Address(address)).await.map_err(convert_refusal)?;
+        let read_name = move |node: &Node| {
+            let view = node.client().view()?;
+            let owner =
+                view.get_record(node.data_plane()?.find_peer(address).unwrap_or(view.local.id))?;
+            owner.addresses.contains(address).then(|| owner.identity.name.clone())
+        };
+        self.read_node(read_name).await.flatten().ok_or(ResponseCode::NXDomain)
     }
 }
 
-pub(super) async fn serve(socket: UdpSocket, listener: TcpListener, resolver: Resolver) {
-    let serve_tcp = serve_connections(listener, |client| serve_client(client, resolver.clone()));
-    tokio::join!(serve_datagrams(Arc::new(socket), &resolver), serve_tcp);
+fn convert_refusal(refusal: Refusal) -> ResponseCode {
+    match refusal {
+        Refusal::DeniedByPolicy | Refusal::AddressRetired => ResponseCode::NXDomain,
+        _ => ResponseCode::ServFail,
+    }
 }
 
-async fn serve_datagrams(socket: Arc<UdpSocket>, resolver: &Resolver) {
+pub(super) async fn serve(socket: UdpSocket, listener: TcpListener, node: NodeHandle) {
+    let serve_tcp = serve_connections(listener, |client| serve_client(client, node.clone()));
+    tokio::join!(serve_datagrams(Arc::new(socket), &node), serve_tcp);
+}
+
+async fn serve_datagrams(socket: Arc<UdpSocket>, node: &NodeHandle) {
     let mut queries = JoinSet::new();
     loop {
         if let Ok((query, client)) = accept_next(receive_datagram(&socket), &mut queries).await
             && queries.len() < MAX_PENDING_QUERY_COUNT
         {
-            let (socket, resolver) = (socket.clone(), resolver.clone());
+            let (socket, node) = (socket.clone(), node.clone());
             queries.spawn(async move {
-                let Some(response) = resolver.answer_query(&query).await else { return Ok(()) };
+                let Some(response) = build_response(&query, &node).await else { return Ok(()) };
                 socket.send_to(&response, client).await.map(drop)
             });
         }
     }
 }
 
-async fn serve_client(mut client: TcpStream, resolver: Resolver) -> io::Result<()> {
+async fn serve_client(mut client: TcpStream, node: NodeHandle) -> io::Result<()> {
     loop {
         let length = limit_request_time(client.read_u16()).await?;
         let mut query = vec![0; length.into()];
         limit_request_time(client.read_exact(&mut query)).await?;
-        let Some(response) = resolver.answer_query(&query).await else { return Ok(()) };
+        let Some(response) = build_response(&query, &node).await else { return Ok(()) };
         client.write_all(&[&(response.len() as u16).to_be_bytes()[..], &response].concat()).await?;
     }
 }
 
 /// Returns the response to `bytes`, or `None` if they are not a query. It always fits 512 bytes.
-pub(super) async fn build_response<F>(
-    bytes: &[u8],
-    resolve: impl FnOnce(PeerTarget) -> F,
-) -> Option<Vec<u8>>
-where
-    F: Future<Output = Result<Ipv4Addr, Refusal>>,
-{
+pub(super) async fn build_response(bytes: &[u8], directory: &impl Directory) -> Option<Vec<u8>> {
     let request = Message::from_vec(bytes).ok()?;
     if request.metadata.message_type != MessageType::Query {
         return None;
@@ -90,7 +106,7 @@ where
         _ if request.version() != 0 => Err(ResponseCode::BADVERS),
         [query] => {
             response.add_query(query.clone());
-            find_answer(query, resolve).await
+            find_answer(query, directory).await
         }
         _ => Err(ResponseCode::FormErr),
     };
@@ -103,29 +119,44 @@ where
 }
 
 /// Negative answers carry no SOA record, so resolvers do not cache them (RFC 2308, section 5).
-async fn find_answer<F>(
+async fn find_answer(
     query: &Query,
-    resolve: impl FnOnce(PeerTarget) -> F,
-) -> Result<Option<Record>, ResponseCode>
-where
-    F: Future<Output = Result<Ipv4Addr, Refusal>>,
-{
+    directory: &impl Directory,
+) -> Result<Option<Record>, ResponseCode> {
     if query.query_class != DNSClass::IN {
         return Err(ResponseCode::Refused);
     }
-    let name = query.name.to_lowercase().to_ascii();
-    let name = name.trim_end_matches('.');
-    let target = match (parse_target(name), name.strip_suffix(DOMAIN)) {
-        (Ok(target @ PeerTarget::Name(_)), _) => target,
-        (_, Some("")) => return Ok(None),
-        (_, Some(prefix)) if prefix.ends_with('.') => return Err(ResponseCode::NXDomain),
-        _ => return Err(ResponseCode::Refused),
+    let data = match query.name.parse_arpa_name() {
+        Ok(IpNet::V4(host)) if host.prefix_len() == 32 => {
+            let name =
+                Name::from_ascii(format!("{}.{DOMAIN}.", directory.find_name(host.addr()).await?));
+            Some(RData::PTR(PTR(name.map_err(|_| ResponseCode::ServFail)?)))
+        }
+        _ => resolve_name(&query.name, directory).await?.map(|address| RData::A(address.into())),
     };
-    let address = resolve(target).await.map_err(|refusal| match refusal {
-        Refusal::DeniedByPolicy => ResponseCode::NXDomain,
-        _ => ResponseCode::ServFail,
-    })?;
-    let has_address_type = matches!(query.query_type, RecordType::A | RecordType::ANY);
-    Ok(has_address_type
-        .then(|| Record::from_rdata(query.name.clone(), TTL_SECONDS, RData::A(address.into()))))
+    let data =
+        data.filter(|data| [data.record_type(), RecordType::ANY].contains(&query.query_type));
+    Ok(data.map(|data| Record::from_rdata(query.name.clone(), TTL_SECONDS, data)))
+}
+
+/// Returns `None` for the domain itself.
+async fn resolve_name(
+    name: &Name,
+    directory: &impl Directory,
+) -> Result<Option<Ipv4Addr>, ResponseCode> {
+    let name = name.to_lowercase().to_ascii();
+    let name = name.trim_end_matches('.');
+    let result = match parse_target(name) {
+        _ if name == DOMAIN => Ok(None),
+        Ok(PeerTarget::Name(label)) if name != "localhost" => {
+            directory.find_address(label).await.map(Some)
+        }
+        _ => Err(ResponseCode::NXDomain),
+    };
+    // A bare label that names no node may be a top-level domain, which another server knows.
+    let is_in_domain = name.strip_suffix(DOMAIN).is_some_and(|prefix| prefix.ends_with('.'));
+    match result {
+        Err(ResponseCode::NXDomain) if !is_in_domain => Err(ResponseCode::Refused),
+        _ => result,
+    }
 }

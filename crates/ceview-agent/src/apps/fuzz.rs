@@ -4,7 +4,8 @@
 use std::net::Ipv4Addr;
 
 use futures::FutureExt;
-use hickory_proto::op::Message;
+use hickory_proto::op::{Message, ResponseCode};
+use smol_str::SmolStr;
 
 use super::credentials::Credentials;
 use super::socks5::wire;
@@ -61,10 +62,17 @@ pub fn check_http(bytes: &[u8]) {
 
 /// A response is well formed, fits a plain UDP datagram, and is itself never answered.
 pub fn check_dns(bytes: &[u8]) {
-    let answer_query = |query: &[u8]| {
-        let resolve = |_| std::future::ready(Ok(Ipv4Addr::new(10, 10, 0, 1)));
-        dns::build_response(query, resolve).now_or_never().flatten()
-    };
+    struct OneNode;
+    impl dns::Directory for OneNode {
+        async fn find_address(&self, _: SmolStr) -> Result<Ipv4Addr, ResponseCode> {
+            Ok(Ipv4Addr::new(10, 10, 0, 1))
+        }
+
+        async fn find_name(&self, _: Ipv4Addr) -> Result<SmolStr, ResponseCode> {
+            Ok("dock".into())
+        }
+    }
+    let answer_query = |query: &[u8]| dns::build_response(query, &OneNode).now_or_never().flatten();
     if let Some(response) = answer_query(bytes) {
         assert!(response.len() <= 512 && response[..2] == bytes[..2]);
         assert!(Message::from_vec(&response).is_ok());
@@ -120,6 +128,7 @@ mod tests {
 
         #[test]
         fn dns_server_keeps_its_invariants(bytes in mutate_samples(&[
+            b"\x12\x34\x01\x00\x00\x01\x00\x00\x00\x00\x00\x00\x011\x010\x0210\x0210\x07in-addr\x04arpa\x00\x00\x0c\x00\x01",
             b"\x12\x34\x01\x00\x00\x01\x00\x00\x00\x00\x00\x00\x04dock\x00\x00\x01\x00\x01",
             b"\x12\x34\x01\x20\x00\x01\x00\x00\x00\x00\x00\x01\x04Dock\x06ceview\x08internal\x00\x00\x1c\x00\x01\
               \x00\x00\x29\x04\xd0\x00\x00\x00\x00\x00\x00",

@@ -19,7 +19,6 @@ mod tun;
 mod udp_forward;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -29,6 +28,8 @@ pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
 pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
+pub(crate) use tun::Interface;
+pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
 
 use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;
@@ -50,15 +51,12 @@ pub struct Apps {
 /// Binds every listener that `arguments` names. It does not wait for the node to enroll.
 pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<Apps> {
     let mut tasks = JoinSet::new();
-    let mut resolver = dns::Resolver { node: node.clone(), interface: None };
     let mut sockets = None;
     let permits = (0..arguments.count_listeners()).map(|_| reserve_descriptor());
     let _listener_permits =
         permits.collect::<Result<_, _>>().context("cannot bind the listeners")?;
     if let Some(name) = &arguments.tun {
-        let interface = Arc::new(tun::Interface::create(name, &arguments.tun_routes)?);
-        tasks.spawn(tun::run_interface(node.clone(), interface.clone()));
-        resolver.interface = Some(interface);
+        tasks.spawn(tun::start_interface(node.clone(), name).await?);
     } else {
         let sockets = sockets.insert(Sockets::open(node));
         start_proxies(sockets, arguments, &mut tasks)?;
@@ -73,7 +71,7 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     if let Some(address) = arguments.dns {
         let socket = bind_udp("--dns", address).await?;
         let listener = bind_tcp("--dns", socket.local_addr()?)?;
-        tasks.spawn(dns::serve(socket, listener, resolver));
+        tasks.spawn(dns::serve(socket, listener, node.clone()));
     }
     Ok(Apps { sockets, _tasks: tasks, _listener_permits })
 }

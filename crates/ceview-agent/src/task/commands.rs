@@ -63,7 +63,15 @@ impl NodeTask {
                     turn.now,
                 );
             }
-            Command::ReadView(read) => read(self.node.client().view()),
+            Command::ReadNode(read) => read(&self.node),
+            Command::AttachInterface(interface) => {
+                self.interface = Some(interface);
+                self.update_interface(None, turn.now);
+            }
+            Command::RefreshInterface(controllers, reply) => {
+                let _ = reply.send(self.refresh_interface(controllers, turn.now));
+            }
+            Command::Fail(error) => self.exit = Some(Err(*error)),
             Command::GetStatus(reply) => drop(reply.send(self.build_report(turn.now))),
             Command::GetDoctorSubject(reply) => {
                 drop(reply.send(self.build_doctor_subject(turn.now)))

@@ -124,6 +124,7 @@ impl NodeTask {
     }
 
     fn handle_client_event(&mut self, event: ClientEvent, now: Now) {
+        self.prepare_interface(&event, now);
         let view = self.node.client().view();
         match event {
             ClientEvent::Applied { update, change } => {

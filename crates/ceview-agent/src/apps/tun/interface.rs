@@ -1,150 +1,162 @@
-//! The addresses and routes of the kernel interface.
+//! Keeps the kernel's configuration equal to the plan for the node's view (R24, R27).
 //!
-//! The kernel breaks a connection whose local address or route disappears. A retired address
-//! therefore stays until no socket uses it, and the routes name the source for new connections.
+//! The node's own task calls it between two packets, so an address and its routes exist before the
+//! first packet that needs them, and before the node acknowledges.
 
-use std::io;
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::time::Instant;
 
 use anyhow::Context;
-use ceview_model::Addresses;
-use foldhash::HashSet;
-use ipnet::Ipv4Net;
-use parking_lot::Mutex;
-use route_manager::{Route, RouteManager};
-use tun_rs::{AsyncDevice, DeviceBuilder};
+use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
+use ceview_node::Node;
+use resolv_conf::ScopedIp;
 
-/// The kernel removes the interface, with its addresses and routes, when this is dropped.
-pub(in crate::apps) struct Interface {
-    pub device: AsyncDevice,
-    index: u32,
-    /// The `--tun-route` networks. Peers outside them get host routes.
-    networks: Vec<Ipv4Net>,
-    state: Mutex<State>,
-}
+use super::firewall::Firewall;
+use super::plan::Configuration;
+use super::routing::Routing;
+use super::sockets::{abort_connections, list_listeners};
 
-struct State {
-    route_manager: RouteManager,
-    local_addresses: HashSet<Ipv4Addr>,
-    routed_hosts: HashSet<Ipv4Addr>,
-    /// `None` until the node has an address. No route is installed before then.
-    source: Option<Source>,
-}
+/// systemd-resolved lists its upstream servers in the second file.
+const RESOLVER_PATHS: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
 
-/// What all routes share.
-#[derive(Clone, Copy)]
-struct Source {
-    address: Ipv4Addr,
-    /// Alternates, so that the routes for a new address are added before the old ones are deleted.
-    metric: u32,
+pub struct Interface {
+    routing: Routing,
+    firewall: Firewall,
+    wireguard_port: u16,
+    controllers: BTreeSet<Ipv4Addr>,
+    /// What the kernel has, or `None` if that has to be read again.
+    installed: Option<Configuration>,
+    dependencies: BTreeSet<Dependency>,
+    /// The addresses in the firewall's rules, or `None` if the rules have to be installed.
+    protected_addresses: Option<BTreeSet<Ipv4Addr>>,
+    old_flows: Vec<FlowSummary>,
 }
 
 impl Interface {
-    pub fn create(name: &str, networks: &[Ipv4Net]) -> anyhow::Result<Self> {
-        let builder = DeviceBuilder::new().name(name).mtu(ceview_tunnel::DEFAULT_MTU as u16);
-        let device = builder.offload(true).build_async().with_context(|| {
-            format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN and /dev/net/tun")
-        })?;
-        let state = State {
-            route_manager: RouteManager::new()?,
-            local_addresses: HashSet::default(),
-            routed_hosts: HashSet::default(),
-            source: None,
+    pub(super) fn new(name: &str, index: u32, wireguard_port: u16) -> anyhow::Result<Self> {
+        let mut interface = Self {
+            routing: Routing::new(name, index),
+            firewall: Firewall::new(name),
+            wireguard_port,
+            controllers: BTreeSet::new(),
+            installed: None,
+            dependencies: BTreeSet::new(),
+            protected_addresses: None,
+            old_flows: Vec::new(),
         };
-        let networks = Ipv4Net::aggregate(&networks.to_vec());
-        Ok(Self { index: device.if_index()?, device, networks, state: Mutex::new(state) })
+        // An agent on a kernel without policy routing or nftables fails here, and not later.
+        let installed = interface.read_kernel_state()?;
+        interface.protect_addresses(installed.addresses)?;
+        Ok(interface)
     }
 
-    /// Adds the node's valid addresses, and makes the one in use the source of new connections.
-    pub fn set_addresses(&self, addresses: Addresses) {
-        let state = &mut *self.state.lock();
-        for address in addresses.iter() {
-            if state.local_addresses.insert(address) {
-                log_failure(
-                    "add address",
-                    address.into(),
-                    self.device.add_address_v4(address, 32u8),
-                );
-            }
+    /// Makes the next update read the kernel's state again, and exempt `controllers`.
+    pub fn invalidate(&mut self, controllers: BTreeSet<Ipv4Addr>) {
+        (self.controllers, self.installed) = (controllers, None);
+    }
+
+    /// Returns false until an update has succeeded.
+    pub fn is_current(&self) -> bool {
+        self.installed.is_some()
+    }
+
+    pub fn has_old_flows(&self) -> bool {
+        !self.old_flows.is_empty()
+    }
+
+    /// Follows the view and the flows of `node`, and gives it the interface's report.
+    pub fn update_all(&mut self, node: &mut Node, now: Instant) -> anyhow::Result<()> {
+        let ambiguous_flows;
+        (self.old_flows, ambiguous_flows) = node.partition_old_flows(now);
+        let Some(view) = node.client().view() else { return Ok(()) };
+        if !ambiguous_flows.is_empty() {
+            tracing::warn!(flows = ?ambiguous_flows, "aborting flows whose address has a new owner");
+            let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
+            abort_or_warn(|local, remote| pairs.contains(&(local, remote)));
         }
-        let previous = state.source;
-        if previous.is_some_and(|source| source.address == addresses.active()) {
-            return;
-        }
-        let source = Source {
-            address: addresses.active(),
-            metric: previous.map_or(1, |source| 3 - source.metric),
+        self.update_routes(node)?;
+        let listeners = list_listeners(view.local.addresses).inspect_err(|_| self.installed = None);
+        let report = InterfaceReport {
+            listeners: Vec::from_iter(listeners.context("cannot list sockets with sock_diag")?),
+            dependencies: self.dependencies.iter().copied().collect(),
         };
-        state.source = Some(source);
-        let hosts = state.routed_hosts.iter().map(|&address| Ipv4Net::from(address));
-        for network in self.networks.iter().copied().chain(hosts) {
-            log_failure(
-                "add route",
-                network,
-                state.route_manager.add(&self.build_route(network, source)),
-            );
-            if let Some(previous) = previous {
-                log_failure(
-                    "delete route",
-                    network,
-                    state.route_manager.delete(&self.build_route(network, previous)),
-                );
-            }
+        node.set_interface_report(report, now);
+        Ok(())
+    }
+
+    /// Follows the view of `node`, in which only peerings have changed since the last update.
+    pub fn update_routes(&mut self, node: &Node) -> anyhow::Result<()> {
+        let Some(view) = node.client().view() else { return Ok(()) };
+        let installed = match self.installed.take() {
+            Some(installed) => installed,
+            None => self.read_kernel_state()?,
+        };
+        let expected = Configuration::plan(
+            view.local.addresses,
+            node.client().get_ranges(),
+            view.peers.values().flat_map(|peer| peer.record.addresses.iter()),
+            &self.old_flows,
+            &self.dependencies,
+        );
+        self.protect_addresses(&installed.addresses | &expected.addresses)?;
+        let result = self.routing.apply_difference(&installed, &expected);
+        result.context("cannot edit addresses and routes")?;
+        self.protect_addresses(expected.addresses.clone())?;
+        if !installed.addresses.is_subset(&expected.addresses)
+            || !installed.fallbacks.is_subset(&expected.fallbacks)
+        {
+            let is_usable = |configuration: &Configuration, local, remote| {
+                configuration.addresses.contains(&local)
+                    && (configuration.is_routed(remote)
+                        || configuration.addresses.contains(&remote))
+            };
+            abort_or_warn(|local, remote| {
+                is_usable(&installed, local, remote) && !is_usable(&expected, local, remote)
+            });
         }
+        self.installed = Some(expected);
+        Ok(())
     }
 
-    /// Routes each of `addresses` into the interface, unless it has a route or is local.
-    pub fn add_routes(&self, addresses: impl IntoIterator<Item = Ipv4Addr>) {
-        let state = &mut *self.state.lock();
-        let Some(source) = state.source else { return };
-        for address in addresses {
-            if !self.networks.iter().any(|network| network.contains(&address))
-                && !state.local_addresses.contains(&address)
-                && state.routed_hosts.insert(address)
-            {
-                let result = state.route_manager.add(&self.build_route(address.into(), source));
-                log_failure("add route", address.into(), result);
-            }
+    /// Also restores the routing rule, and notices a missing firewall.
+    fn read_kernel_state(&mut self) -> anyhow::Result<Configuration> {
+        self.routing.set_rule(Some(self.wireguard_port)).context("cannot add a routing rule")?;
+        if !self.firewall.has_rules().context("cannot read the nftables rules")? {
+            self.protected_addresses = None;
         }
+        let (installed, mut dependencies) =
+            self.routing.read_state().context("cannot read routes")?;
+        let controllers = self.controllers.iter().map(|&it| (DependencyKind::Controller, it));
+        let hosts = controllers.chain(list_resolvers().map(|it| (DependencyKind::Resolver, it)));
+        dependencies.extend(hosts.map(|(kind, it)| Dependency { kind, network: it.into() }));
+        dependencies.retain(|dependency| !dependency.network.addr().is_loopback());
+        self.dependencies = dependencies;
+        Ok(installed)
     }
 
-    /// Returns the local addresses and routed hosts that are not in `valid_addresses`.
-    pub fn list_other_addresses(&self, valid_addresses: &HashSet<Ipv4Addr>) -> Vec<Ipv4Addr> {
-        let state = self.state.lock();
-        let addresses = state.local_addresses.iter().chain(&state.routed_hosts).copied();
-        addresses.filter(|address| !valid_addresses.contains(address)).collect()
-    }
-
-    /// Removes each of `addresses` as a local address and as a routed host.
-    pub fn remove_addresses(&self, addresses: impl Iterator<Item = Ipv4Addr>) {
-        let state = &mut *self.state.lock();
-        let Some(source) = state.source else { return };
-        for address in addresses.filter(|&address| address != source.address) {
-            if state.local_addresses.remove(&address) {
-                log_failure(
-                    "remove address",
-                    address.into(),
-                    self.device.remove_address(address.into()),
-                );
-            }
-            if state.routed_hosts.remove(&address) {
-                let result = state.route_manager.delete(&self.build_route(address.into(), source));
-                log_failure("delete route", address.into(), result);
-            }
+    fn protect_addresses(&mut self, addresses: BTreeSet<Ipv4Addr>) -> anyhow::Result<()> {
+        if self.protected_addresses.as_ref() != Some(&addresses) {
+            let result = self.firewall.install_table(&addresses, self.wireguard_port);
+            result.context("cannot install the nftables rules")?;
+            self.protected_addresses = Some(addresses);
         }
-    }
-
-    fn build_route(&self, network: Ipv4Net, source: Source) -> Route {
-        let route = Route::new(network.network().into(), network.prefix_len());
-        route
-            .with_if_index(self.index)
-            .with_pref_source(source.address.into())
-            .with_metric(source.metric)
+        Ok(())
     }
 }
 
-fn log_failure(operation: &str, network: Ipv4Net, result: io::Result<()>) {
-    if let Err(error) = result {
-        tracing::warn!(%network, %error, "cannot {operation} on the --tun interface");
+/// A kernel without `CONFIG_INET_DIAG_DESTROY` lets the connections time out instead.
+fn abort_or_warn(is_dead: impl Fn(Ipv4Addr, Ipv4Addr) -> bool) {
+    if let Err(error) = abort_connections(is_dead) {
+        tracing::warn!(%error, "cannot abort the connections on a removed address");
     }
+}
+
+fn list_resolvers() -> impl Iterator<Item = Ipv4Addr> {
+    let files = RESOLVER_PATHS.into_iter().flat_map(std::fs::read);
+    let servers = files.flat_map(|it| resolv_conf::Config::parse_with_errors(&it).0.nameservers);
+    servers.filter_map(|server| match server {
+        ScopedIp::V4(address) => Some(address),
+        ScopedIp::V6(..) => None,
+    })
 }

@@ -1,134 +1,133 @@
 //! A kernel interface on the node's packet port, for programs that need ordinary sockets.
 //!
-//! The packets pass through the same filter and address translation as those of the userspace
-//! stack, so the kernel's connections also outlive a renumber (R16).
+//! The interface outlives the agent, with its addresses, routes and firewall rules. Services can
+//! therefore bind its address at any time, and overlay packets never take another route (R27).
 
+mod firewall;
 mod interface;
+mod netlink;
 mod packets;
+mod plan;
+mod routing;
+mod sockets;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use anyhow::Context;
+use nix::sys::socket::SockProtocol;
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+use tun_rs::DeviceBuilder;
 
-pub(super) use self::interface::Interface;
-use self::packets::{PacketWriters, read_packets, read_source};
-use crate::{NodeHandle, PacketPort, PortEvent};
+pub(crate) use self::interface::Interface;
+use crate::routes::NetlinkMonitor;
+use crate::{NodeHandle, PacketPort};
 
-/// How often the routes are compared with the node's peers.
-const ROUTE_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
-/// How often to look for retired addresses that no socket uses any more.
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
+pub const DEFAULT_INTERFACE_NAME: &str = "ceview0";
 
-/// Moves packets, and keeps the interface's addresses and routes current, until the node stops.
-pub(super) async fn run_interface(node: NodeHandle, interface: Arc<Interface>) {
+/// How often flows and listeners are scanned while a renumber or a retired address needs them.
+const BUSY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// Lets one refresh cover a burst of the kernel's notifications.
+const NOTIFICATION_DELAY: Duration = Duration::from_millis(50);
+const CONTROLLER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+const ROUTE_GROUPS: libc::c_int =
+    libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV4_RULE;
+const FIREWALL_GROUPS: libc::c_int = 1 << (libc::NFNLGRP_NFTABLES - 1);
+
+/// Creates the interface `name`, or takes over that of an earlier run. The returned future serves
+/// it until the node stops, and stops the node if the interface is lost.
+pub(super) async fn start_interface(
+    node: NodeHandle,
+    name: &str,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let builder = DeviceBuilder::new().name(name).mtu(ceview_tunnel::DEFAULT_MTU as u16);
+    let device = builder.offload(true).build_async().with_context(|| {
+        format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN and /dev/net/tun")
+    })?;
+    let interface = Interface::new(name, device.if_index()?, node.listen_address().port())
+        .context("--tun needs Linux 4.17 or later, with policy routing and nftables")?;
+    device.persist()?;
     let PacketPort { sender, receiver } = node.open_packet_port().await;
-    let reader = AbortOnDropHandle::new(tokio::spawn(read_packets(interface.clone(), sender)));
-    tokio::select! {
-        Ok(Err(error)) = reader => {
-            tracing::error!(%error, "cannot read from the --tun interface");
-        }
-        () = write_packets(&node, &interface, receiver) => {}
-        () = maintain_routes(&node, &interface) => {}
-    }
-}
-
-async fn write_packets(
-    node: &NodeHandle,
-    interface: &Arc<Interface>,
-    mut receiver: tokio::sync::mpsc::Receiver<PortEvent>,
-) {
-    let mut state = node.watch_state();
-    state.mark_changed();
-    let mut writers = PacketWriters::new(interface.clone());
-    loop {
-        // The kernel must have a new address before the first packet to it.
-        let batch = tokio::select! {
-            biased;
-            Ok(()) = state.changed() => {
-                let addresses = state.borrow().addresses;
-                addresses.into_iter().for_each(|addresses| interface.set_addresses(addresses));
-                continue;
-            }
-            event = receiver.recv() => match event {
-                Some(PortEvent::Packets(batch)) => batch,
-                // The data plane also sends the kernel a reset or an ICMP error, without the reason.
-                Some(PortEvent::Refused(flow)) => {
-                    tracing::info!(target = %flow.remote, reason = %flow.reason, "flow refused");
-                    continue;
-                }
-                None => return,
-            },
+    node.attach_interface(interface).await;
+    Ok(async move {
+        let device = Arc::new(device);
+        let reader = tokio::spawn(packets::read_packets(device.clone(), sender));
+        let error = tokio::select! {
+            Ok(Err(error)) = AbortOnDropHandle::new(reader) => error,
+            () = packets::write_packets(device, receiver) => return,
+            Err(error) = maintain_interface(&node) => error,
         };
-        // Replies need a route.
-        let mut sources: Vec<_> = batch.iter().filter_map(read_source).collect();
-        sources.dedup();
-        interface.add_routes(sources);
-        writers.write_batch(batch).await;
-    }
-}
-
-async fn maintain_routes(node: &NodeHandle, interface: &Interface) {
-    let mut cleanup_at = tokio::time::Instant::now();
-    loop {
-        let list_addresses = |view: &ceview_model::NodeView| -> HashSet<Ipv4Addr> {
-            let records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
-            records.flat_map(|record| record.addresses.iter()).collect()
-        };
-        if let Some(mut addresses) = node.read_view(list_addresses).await {
-            interface.add_routes(addresses.iter().copied());
-            let candidates = interface.list_other_addresses(&addresses);
-            if !candidates.is_empty()
-                && cleanup_at <= tokio::time::Instant::now()
-                && let Ok(Ok(socket_addresses)) =
-                    tokio::task::spawn_blocking(list_socket_addresses).await
-            {
-                cleanup_at = tokio::time::Instant::now() + CLEANUP_INTERVAL;
-                addresses.extend(socket_addresses);
-                interface.remove_addresses(
-                    candidates.into_iter().filter(|address| !addresses.contains(address)),
-                );
-            }
-        }
-        tokio::time::sleep(ROUTE_UPDATE_INTERVAL).await;
-    }
-}
-
-/// Returns the IPv4 addresses at either end of any socket in this network namespace.
-fn list_socket_addresses() -> io::Result<Vec<Ipv4Addr>> {
-    let mut addresses = Vec::new();
-    for table in ["tcp", "udp", "tcp6", "udp6"] {
-        match std::fs::read_to_string(format!("/proc/self/net/{table}")) {
-            Ok(text) => addresses.extend(parse_socket_table(&text)),
-            // The kernel has no IPv6.
-            Err(error) if error.kind() == io::ErrorKind::NotFound && table.ends_with('6') => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(addresses)
-}
-
-/// Each end is `ADDRESS:PORT` in hexadecimal, whose last word is the IPv4 address in memory order.
-fn parse_socket_table(text: &str) -> impl Iterator<Item = Ipv4Addr> {
-    text.lines().flat_map(|line| line.split_whitespace().skip(1).take(2)).filter_map(|end| {
-        let (address, _port) = end.split_once(':')?;
-        let word = u32::from_str_radix(address.get(address.len().checked_sub(8)?..)?, 16).ok()?;
-        Some(word.to_ne_bytes().into())
+        node.stop_with_error(crate::AgentError::Interface(error.to_string())).await;
     })
 }
 
-#[cfg(all(test, target_endian = "little"))]
-mod tests {
-    #[test]
-    fn parse_socket_table_reads_both_ends_and_mapped_addresses() {
-        let text = "  sl  local_address rem_address   st\n\
-                    0: 01000A0A:0016 02004064:D431 01 00000000:00000000\n\
-                    1: 0000000000000000FFFF000003000A0A:0050 00000000000000000000000000000000:0000 0A";
-        let actual: Vec<_> =
-            super::parse_socket_table(text).map(|address| address.to_string()).collect();
-        assert_eq!(actual, ["10.10.0.1", "100.64.0.2", "10.10.0.3", "0.0.0.0"]);
+/// Deletes what an agent with `--tun name` has left in the kernel.
+pub fn remove_interface(name: &str) -> anyhow::Result<()> {
+    routing::delete_interface(name)
+        .and_then(|()| firewall::Firewall::new(name).delete_table())
+        .with_context(|| format!("cannot remove interface {name:?}, which needs CAP_NET_ADMIN"))
+}
+
+/// Has the node compare the kernel's state with its plan after each change of either.
+async fn maintain_interface(node: &NodeHandle) -> io::Result<()> {
+    let routes = NetlinkMonitor::open(SockProtocol::NetlinkRoute, ROUTE_GROUPS)?;
+    let firewall = NetlinkMonitor::open(SockProtocol::NetlinkNetFilter, FIREWALL_GROUPS)?;
+    let ((sender, mut controllers), mut state) =
+        (watch::channel(BTreeSet::new()), node.watch_state());
+    let mut resolver = std::pin::pin!(resolve_controllers(node, sender));
+    loop {
+        let addresses = controllers.borrow_and_update().clone();
+        let is_busy = node.refresh_interface(addresses).await;
+        let wait_for_notification = async {
+            tokio::select! {
+                result = routes.wait_for_change() => result?,
+                result = firewall.wait_for_change() => result?,
+            }
+            sleep(NOTIFICATION_DELAY).await;
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            result = wait_for_notification => result?,
+            () = sleep(if is_busy { BUSY_REFRESH_INTERVAL } else { IDLE_REFRESH_INTERVAL }) => {}
+            Ok(()) = state.changed() => {}
+            Ok(()) = controllers.changed() => {}
+            () = &mut resolver => return Ok(()),
+        }
+    }
+}
+
+/// Publishes the controllers' addresses until the node stops. It looks a known name up again only
+/// around a loss of the connection, because a metered link pays for each query.
+async fn resolve_controllers(node: &NodeHandle, sender: watch::Sender<BTreeSet<Ipv4Addr>>) {
+    let mut addresses_by_name = BTreeMap::<String, Vec<Ipv4Addr>>::new();
+    let read_cluster = |node: &ceview_node::Node| {
+        (node.client().cluster().clone(), node.client().is_established())
+    };
+    let mut was_connected = false;
+    while let Some((cluster, is_connected)) = node.read_node(read_cluster).await {
+        let is_stable = std::mem::replace(&mut was_connected, is_connected) && is_connected;
+        addresses_by_name.retain(|name, _| cluster.controllers.contains(name));
+        for name in &cluster.controllers {
+            if is_stable && addresses_by_name.contains_key(name) {
+                continue;
+            }
+            let known = addresses_by_name.entry(name.clone()).or_default();
+            if let Ok(addresses) = tokio::net::lookup_host(name).await {
+                *known = Vec::from_iter(addresses.filter_map(|address| match address {
+                    SocketAddr::V4(address) => Some(*address.ip()),
+                    SocketAddr::V6(_) => None,
+                }));
+            }
+        }
+        let addresses = BTreeSet::from_iter(addresses_by_name.values().flatten().copied());
+        sender.send_if_modified(|known| std::mem::replace(known, addresses) != *known);
+        sleep(CONTROLLER_CHECK_INTERVAL).await;
     }
 }

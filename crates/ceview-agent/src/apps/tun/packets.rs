@@ -10,10 +10,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tun_rs::{GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
+use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
 
-use super::Interface;
-use crate::{PacketBatch, PacketSender};
+use crate::log_limit::log_limited;
+use crate::{PacketBatch, PacketSender, PortEvent};
 
 /// Holds one offloaded super-packet.
 const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
@@ -24,11 +24,8 @@ const WRITER_COUNT: usize = 16;
 const WRITER_QUEUE_LENGTH: usize = 16;
 
 /// Returns when the node has stopped.
-pub(super) async fn read_packets(
-    interface: Arc<Interface>,
-    sender: PacketSender,
-) -> io::Result<()> {
-    let (device, mut raw_buffer) = (&interface.device, vec![0; BUFFER_CAPACITY]);
+pub(super) async fn read_packets(device: Arc<AsyncDevice>, sender: PacketSender) -> io::Result<()> {
+    let mut raw_buffer = vec![0; BUFFER_CAPACITY];
     let mut packets = vec![vec![0; ceview_tunnel::DEFAULT_MTU]; IDEAL_BATCH_SIZE];
     let mut lengths = [0; IDEAL_BATCH_SIZE];
     loop {
@@ -52,16 +49,30 @@ pub(super) async fn read_packets(
     }
 }
 
+/// Returns when the node has stopped.
+pub(super) async fn write_packets(device: Arc<AsyncDevice>, mut events: mpsc::Receiver<PortEvent>) {
+    let mut writers = PacketWriters::new(device);
+    while let Some(event) = events.recv().await {
+        match event {
+            PortEvent::Packets(batch) => writers.write_batch(batch).await,
+            // The data plane also sends the kernel a reset or an ICMP error, without the reason.
+            PortEvent::Refused(flow) => {
+                log_limited!(info, target = %flow.remote, reason = %flow.reason, "flow refused");
+            }
+        }
+    }
+}
+
 /// Starts each writer with its first packet. Dropping it stops them.
-pub(super) struct PacketWriters {
-    interface: Arc<Interface>,
+struct PacketWriters {
+    device: Arc<AsyncDevice>,
     queues: [Option<mpsc::Sender<Arc<PacketBatch>>>; WRITER_COUNT],
     tasks: JoinSet<()>,
 }
 
 impl PacketWriters {
-    pub fn new(interface: Arc<Interface>) -> Self {
-        Self { interface, queues: Default::default(), tasks: JoinSet::new() }
+    pub fn new(device: Arc<AsyncDevice>) -> Self {
+        Self { device, queues: Default::default(), tasks: JoinSet::new() }
     }
 
     /// Gives `batch` to each writer that has packets in it, and waits while a queue is full.
@@ -71,7 +82,7 @@ impl PacketWriters {
         for index in (0..WRITER_COUNT).filter(|&index| has_packets[index]) {
             let queue = self.queues[index].get_or_insert_with(|| {
                 let (sender, receiver) = mpsc::channel(WRITER_QUEUE_LENGTH);
-                self.tasks.spawn(run_writer(self.interface.clone(), index, receiver));
+                self.tasks.spawn(run_writer(self.device.clone(), index, receiver));
                 sender
             });
             // A writer ends only with the runtime.
@@ -80,7 +91,7 @@ impl PacketWriters {
     }
 }
 
-pub(super) fn read_source(packet: &[u8]) -> Option<Ipv4Addr> {
+fn read_source(packet: &[u8]) -> Option<Ipv4Addr> {
     packet.get(IPV4_SOURCE_OFFSET..)?.first_chunk().copied().map(Ipv4Addr::from_octets)
 }
 
@@ -89,7 +100,7 @@ fn select_writer(packet: &[u8]) -> usize {
 }
 
 async fn run_writer(
-    interface: Arc<Interface>,
+    device: Arc<AsyncDevice>,
     index: usize,
     mut batches: mpsc::Receiver<Arc<PacketBatch>>,
 ) {
@@ -98,7 +109,7 @@ async fn run_writer(
         let packets: Vec<_> = batch.iter().filter(|it| select_writer(it) == index).collect();
         for packets in packets.chunks(IDEAL_BATCH_SIZE) {
             let buffers = fill_buffers(&mut buffers, packets);
-            let write = interface.device.send_multiple(&mut gro_table, buffers, VIRTIO_NET_HDR_LEN);
+            let write = device.send_multiple(&mut gro_table, buffers, VIRTIO_NET_HDR_LEN);
             if let Err(error) = write.await {
                 tracing::debug!(%error, "cannot write to the --tun interface");
             }

@@ -1,0 +1,169 @@
+//! Decides which addresses and routes the kernel interface has (R14, R24, R27). It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+
+use ceview_model::{Addresses, Dependency, DependencyKind, FlowSummary};
+use ipnet::Ipv4Net;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Into the interface. New connections get `source` as their local address.
+    Tunnel { source: Ipv4Addr },
+    /// By the machine's own routes.
+    Underlay,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Configuration {
+    pub addresses: BTreeSet<Ipv4Addr>,
+    pub routes: BTreeMap<Ipv4Net, Target>,
+    /// These networks are unreachable while the interface is down or gone.
+    pub fallbacks: BTreeSet<Ipv4Net>,
+}
+
+impl Configuration {
+    /// `flows` keep their addresses, and `dependencies` stay outside the tunnel.
+    pub fn plan(
+        own: Addresses,
+        ranges: &[Ipv4Net],
+        peer_addresses: impl Iterator<Item = Ipv4Addr>,
+        flows: &[FlowSummary],
+        dependencies: &BTreeSet<Dependency>,
+    ) -> Self {
+        let mut plan = Self { addresses: own.iter().collect(), ..Self::default() };
+        for &range in ranges.iter().filter(|range| own.iter().any(|it| range.contains(&it))) {
+            // The old range is reached from the old address, also after the switch.
+            let is_old_range = range.contains(&own.original()) && !range.contains(&own.active());
+            let source = if is_old_range { own.original() } else { own.active() };
+            plan.routes.insert(range, Target::Tunnel { source });
+        }
+        let range_routes = plan.clone();
+        // A subnet that lies inside a range stays reachable, and one that contains it does not.
+        let is_exception = |&&Dependency { kind, network }: &&Dependency| {
+            kind != DependencyKind::Route
+                && range_routes.routes.keys().any(|&it| it != network && it.contains(&network))
+        };
+        let exceptions = Vec::from_iter(dependencies.iter().filter(is_exception));
+        plan.routes.extend(exceptions.iter().map(|it| (it.network, Target::Underlay)));
+        if !exceptions.is_empty() {
+            for address in peer_addresses {
+                if let Some(Target::Tunnel { source }) = range_routes.find_target(address) {
+                    plan.route_host(address, source, dependencies);
+                }
+            }
+        }
+        for flow in flows {
+            plan.addresses.insert(flow.local);
+            plan.route_host(flow.remote, flow.local, dependencies);
+        }
+        let tunnel_routes = plan.routes.iter().filter(|&(_, &target)| target != Target::Underlay);
+        plan.fallbacks = tunnel_routes.map(|(&network, _)| network).collect();
+        plan
+    }
+
+    /// Returns whether packets for `address` enter the interface.
+    pub fn is_routed(&self, address: Ipv4Addr) -> bool {
+        matches!(self.find_target(address), Some(Target::Tunnel { .. }))
+    }
+
+    /// Only a controller takes precedence over a peer, because the node cannot recover without one.
+    fn route_host(
+        &mut self,
+        address: Ipv4Addr,
+        source: Ipv4Addr,
+        dependencies: &BTreeSet<Dependency>,
+    ) {
+        let controller = Dependency { kind: DependencyKind::Controller, network: address.into() };
+        if !self.is_routed(address) && !dependencies.contains(&controller) {
+            self.routes.insert(address.into(), Target::Tunnel { source });
+        }
+    }
+
+    /// Returns the target of the longest prefix that contains `address`.
+    fn find_target(&self, address: Ipv4Addr) -> Option<Target> {
+        let mut prefixes = std::iter::successors(Some(Ipv4Net::from(address)), Ipv4Net::supernet);
+        prefixes.find_map(|prefix| self.routes.get(&prefix).copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::{NodeId, UDP};
+
+    use super::*;
+
+    const OLD: Ipv4Addr = Ipv4Addr::new(10, 10, 0, 1);
+    const NEW: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
+    const FROM_OLD: Option<Target> = Some(Target::Tunnel { source: OLD });
+    const FROM_NEW: Option<Target> = Some(Target::Tunnel { source: NEW });
+
+    fn build_plan(
+        own: Addresses,
+        flows: &[FlowSummary],
+        dependencies: &[(DependencyKind, &str)],
+    ) -> Configuration {
+        let ranges = ["10.10.0.0/16", "100.64.0.0/10"].map(|text| text.parse().unwrap());
+        let peers = ["100.64.5.2", "100.64.5.3"].map(|text| text.parse().unwrap());
+        let parse = |&(kind, text): &(_, &str)| Dependency { kind, network: text.parse().unwrap() };
+        let dependencies = dependencies.iter().map(parse).collect();
+        Configuration::plan(own, &ranges, peers.into_iter(), flows, &dependencies)
+    }
+
+    fn assert_targets(plan: &Configuration, test_cases: &[(&str, Option<Target>)]) {
+        for &(address, expected) in test_cases {
+            assert_eq!(plan.find_target(address.parse().unwrap()), expected, "address={address}");
+        }
+    }
+
+    #[test]
+    fn each_step_selects_its_source_for_each_range() {
+        let (old, new) = (OLD, NEW);
+        for (own, to_old, to_new) in [
+            (Addresses::Single(old), FROM_OLD, None),
+            (Addresses::Accepting { old, new }, FROM_OLD, FROM_OLD),
+            (Addresses::Switched { old, new }, FROM_OLD, FROM_NEW),
+            (Addresses::Reverting { old, new }, FROM_OLD, FROM_OLD),
+            (Addresses::Single(new), None, FROM_NEW),
+        ] {
+            let plan = build_plan(own, &[], &[]);
+            assert_targets(&plan, &[("10.10.9.9", to_old), ("100.64.9.9", to_new)]);
+        }
+    }
+
+    #[test]
+    fn a_flow_keeps_only_its_own_retired_addresses() {
+        let (local, remote) = (OLD, Ipv4Addr::new(10, 10, 5, 2));
+        let flow = FlowSummary {
+            is_inbound: true,
+            peer: NodeId(1),
+            protocol: UDP,
+            port: 514,
+            local,
+            remote,
+        };
+        let plan = build_plan(Addresses::Single(NEW), &[flow], &[]);
+        assert_eq!(plan.addresses, [OLD, NEW].into());
+        assert_targets(&plan, &[("10.10.5.2", FROM_OLD), ("10.10.5.3", None)]);
+        assert!(plan.fallbacks.contains(&remote.into()));
+    }
+
+    #[test]
+    fn dependencies_inside_the_range_stay_outside_the_tunnel() {
+        let dependencies = [
+            (DependencyKind::Controller, "100.64.5.3/32"),
+            (DependencyKind::Resolver, "100.100.0.53/32"),
+            (DependencyKind::Subnet, "100.64.5.0/24"),
+            (DependencyKind::Subnet, "100.0.0.0/8"),
+            (DependencyKind::Route, "100.64.6.0/24"),
+        ];
+        let test_cases = [
+            ("100.64.5.2", FROM_NEW),
+            ("100.64.5.3", Some(Target::Underlay)),
+            ("100.64.5.4", Some(Target::Underlay)),
+            ("100.100.0.53", Some(Target::Underlay)),
+            ("100.64.6.1", FROM_NEW),
+        ];
+        assert_targets(&build_plan(Addresses::Single(NEW), &[], &dependencies), &test_cases);
+    }
+}

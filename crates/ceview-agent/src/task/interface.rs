@@ -1,0 +1,57 @@
+//! The task's side of the kernel interface.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use ceview_model::{Addresses, ViewChange};
+use ceview_node::{ClientEvent, Now};
+use smol_str::format_smolstr;
+
+use super::NodeTask;
+
+impl NodeTask {
+    /// Runs before the task answers a lookup, delivers a packet or reports on behalf of `event`.
+    pub(super) fn prepare_interface(&mut self, event: &ClientEvent, now: Now) {
+        match event {
+            ClientEvent::Applied { change, .. } if !change.previous_records.is_empty() => {
+                self.update_interface(Some(change), now)
+            }
+            ClientEvent::SnapshotApplied(_) | ClientEvent::RangesChanged => {
+                self.update_interface(None, now)
+            }
+            _ => {}
+        }
+    }
+
+    /// Follows `change`, or everything if that is `None`.
+    pub(super) fn update_interface(&mut self, change: Option<&ViewChange>, now: Now) {
+        let (Some(interface), Some(view)) = (&mut self.interface, self.node.client().view()) else {
+            return;
+        };
+        let result = match change {
+            Some(change) if interface.is_current() && !change.has_renumber_step(view) => {
+                if change.previous_records.values().all(Option::is_some) {
+                    return;
+                }
+                interface.update_routes(&self.node)
+            }
+            _ => interface.update_all(&mut self.node, now.instant),
+        };
+        let error = result.err().map(|error| format_smolstr!("--tun: {error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != self.interface_error) {
+            self.log_problem(error);
+        }
+        self.interface_error = error;
+    }
+
+    /// See [`crate::NodeHandle::refresh_interface`].
+    pub(super) fn refresh_interface(&mut self, controllers: BTreeSet<Ipv4Addr>, now: Now) -> bool {
+        if let Some(interface) = &mut self.interface {
+            interface.invalidate(controllers);
+        }
+        self.update_interface(None, now);
+        self.interface_error.is_some()
+            || self.interface.as_ref().is_some_and(|interface| interface.has_old_flows())
+            || !matches!(self.published.addresses, None | Some(Addresses::Single(_)))
+    }
+}
