@@ -110,7 +110,9 @@ impl Members {
     /// forwards only once it is ahead of every acknowledgement of its predecessor.
     pub fn replace_instance(&mut self, node_id: NodeId, instance: InstanceId, now: ClusterTime) {
         let node = &mut self.nodes[node_id];
-        freeze_current_instance(node, now);
+        if !node.instances.accepts(instance) {
+            freeze_current_instance(node, now);
+        }
         node.instances.current = instance;
     }
 

@@ -136,7 +136,7 @@ impl Mesh {
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
         if !common.version.ignores_lost_history() {
             common.members.start_recovery(generation, now);
-            self.rotations.discard_offers();
+            self.rotations.renew_key_requests(generation);
         }
         common.publish(Draft::default(), observer);
     }

@@ -34,10 +34,10 @@ impl Mesh {
     /// Makes `instance` the current one of `node_id`, which is resyncing.
     pub(super) fn set_instance(&mut self, node_id: NodeId, instance: InstanceId) {
         let (node, now) = (&self.common.members[node_id], self.now());
-        if node.instances.accepts(instance) {
+        if self.common.version.lacks_instances() {
             return;
         }
-        if node.is_leased(now) {
+        if !node.instances.accepts(instance) && node.is_leased(now) {
             let predicate = format!(
                 "may have a duplicate: it moved to another data directory or machine without a \
                  clean shutdown; changes wait for the earlier one until its lease ends, or until \

@@ -164,10 +164,12 @@ impl Rotations {
         self.draft_record_keys(draft, node_id, common);
     }
 
-    /// Asks again for the keys that no view names yet. A node erases those in a new epoch (R21).
-    pub fn discard_offers(&mut self) {
-        for node_id in Vec::from_iter(self.open.values().flat_map(|it| iter_ids(&it.offered))) {
-            if let &KeyPhase::Offered { rotation, request, .. } = self.keys.get_phase(node_id) {
+    /// Asks again, as `request`, for the keys that no view names yet. A node erases those in a new
+    /// epoch (R21), so no earlier offer may count.
+    pub fn renew_key_requests(&mut self, request: Generation) {
+        for rotation in Vec::from_iter(self.iter_ids()) {
+            let open = &self.open[&rotation];
+            for node_id in iter_ids(&(&open.generating | &open.offered)) {
                 self.set_phase(node_id, KeyPhase::Generating { rotation, request });
             }
         }

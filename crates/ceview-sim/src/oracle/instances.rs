@@ -45,7 +45,7 @@ impl Instances {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Restore {
     /// That of the first entry after the restore. A view of an earlier one may be lost.
-    pub epoch: Option<u64>,
+    epoch: Option<u64>,
     /// The members of the backup. No controller can account for other nodes or instances.
     known: BTreeMap<NodeId, InstanceId>,
     /// A change that has completed since the restore.
@@ -57,6 +57,14 @@ impl Restore {
         let members = mesh.iter_nodes().filter(|node| node.is_member());
         let known = members.map(|node| (node.id(), mesh.get_instance(node))).collect();
         Self { epoch: None, known, completed: None }
+    }
+
+    /// A node that had never connected by the backup is known as its first instance after it.
+    pub fn follow_mesh(&mut self, mesh: &Mesh) {
+        self.epoch.get_or_insert(mesh.head().epoch);
+        for (&node_id, known) in self.known.iter_mut().filter(|it| *it.1 == InstanceId::UNKNOWN) {
+            *known = mesh.get_node(node_id).map_or(*known, |node| mesh.get_instance(node));
+        }
     }
 
     pub fn is_lost(&self, node: &RunningNode) -> bool {

@@ -130,7 +130,7 @@ impl Oracle {
         self.follow_changes(mesh)?;
         self.follow_members(mesh, last_change);
         self.instances.follow_mesh(mesh);
-        self.restore.epoch.get_or_insert(mesh.head().epoch);
+        self.restore.follow_mesh(mesh);
         Ok(reply)
     }
 
