@@ -8,6 +8,7 @@ export interface Page<T> {
 
 export interface Overview {
   version: string;
+  unix_ms: number;
   range: string | null;
   epoch: number;
   generation: number;
@@ -16,6 +17,7 @@ export interface Overview {
   peering_count: number;
   node_counts: Record<string, number>;
   lagging_node_count: number;
+  failing_node_count: number;
   open_changes: Change[];
 }
 
@@ -38,6 +40,7 @@ export interface Change {
   state: string;
   actor: string;
   description: string;
+  message: string | null;
   audience_count: number;
   is_aborting: boolean;
   saved_unix_ms: number;
@@ -52,6 +55,8 @@ export interface ChangeDetail extends Change {
   stragglers: Stragglers;
   open_flows: { source: string; destination: string; services: string[]; until_unix_ms: number }[];
   open_flow_count: number;
+  cut_off_nodes: string[];
+  cut_off_count: number;
 }
 
 export interface Step {
@@ -79,6 +84,8 @@ export interface MeshNode {
   name: string;
   state: string;
   addresses: string[];
+  old_address: string | null;
+  agent_version: string | null;
   public_keys: string[];
   tags: string[];
   user: string | null;
@@ -92,6 +99,7 @@ export interface NodeDetail extends MeshNode {
   offline_since_unix_ms: number | null;
   lease_expires_unix_ms: number | null;
   cut_off_unix_ms: number | null;
+  cut_off_by: number | null;
   keys_created_unix_ms: number | null;
   awaited_by: number[];
   endpoints: string[];
@@ -102,14 +110,52 @@ export interface NodeDetail extends MeshNode {
 
 export interface PolicyVersion {
   id: number;
-  change: Change | null;
+  state: string;
+  actor: string;
+  description: string;
+  message: string | null;
+  saved_unix_ms: number;
 }
 
 export interface PolicyDiff {
   from: number;
   to: number;
   text_diff: string;
-  flows: { opened: FlowChange[]; closed: FlowChange[]; opened_count: number; closed_count: number };
+  flows: FlowDiff;
+}
+
+export interface FlowDiff {
+  opened: FlowChange[];
+  closed: FlowChange[];
+  opened_count: number;
+  closed_count: number;
+  is_incomplete: boolean;
+}
+
+export interface Outcome {
+  preview: { impact: Impact | null; flows: FlowDiff | null };
+  warnings: string[];
+}
+
+export type Coverage = Record<
+  "unheard_nodes" | "partial_nodes",
+  { names: string[]; total_count: number }
+>;
+
+export interface Impact extends Coverage {
+  group_count: number;
+  groups: {
+    rule: string;
+    service: string;
+    open_count: number;
+    recent_count: number;
+    last_used_unix_ms: number;
+    examples: { source: string; destination: string }[];
+  }[];
+}
+
+export interface PolicyUsage extends Coverage {
+  rules: { line: number; text: string; last_used_unix_ms: number | null; open_count: number }[];
 }
 
 export interface FlowChange {

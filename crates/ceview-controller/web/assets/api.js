@@ -1,7 +1,10 @@
 // Reads the operator API with the token of this tab.
 
+import { getUnixMs, setControllerTime } from "./format.js";
+
 const TOKEN_KEY = "ceview-token";
 const REQUEST_TIMEOUT_MS = 15_000;
+const MAJORITY_TIMEOUT_MS = 1500;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, help: string | null}} problem */
@@ -11,8 +14,8 @@ export class ApiError extends Error {
   }
 }
 
-/** Whether reads skip the majority check, because it failed at the start of this refresh. */
-let isStale = false;
+/** @type {Promise<boolean> | null} The check that `confirmMajority` has in flight. */
+let majorityCheck = null;
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -36,41 +39,73 @@ export function formatQuery(parameters) {
 
 /**
  * @param {string} path
- * @param {AbortSignal} signal
+ * @param {RequestInit} [options]
  */
-async function sendRequest(path, signal) {
+async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  const response = await fetch(`/v1/${path}`, { headers, signal, cache: "no-store" });
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(`/v1/${path}`, { headers, signal, cache: "no-store", ...options });
+  setControllerTime(response.headers.get("date"));
   if (!response.ok) throw new ApiError(await response.json());
   return response;
 }
 
 /**
+ * Reads the controller's own state, which is current if `confirmMajority` has just succeeded.
  * @template T
  * @param {string} path
  * @param {Record<string, string | number | boolean | null>} [parameters]
  * @returns {Promise<T>}
  */
 export async function fetchJson(path, parameters = {}) {
-  const query = formatQuery({ ...parameters, stale: isStale || null });
-  const response = await sendRequest(path + query, AbortSignal.timeout(REQUEST_TIMEOUT_MS));
-  return response.json();
+  return (await sendRequest(path + formatQuery({ ...parameters, stale: true }))).json();
 }
 
 /**
- * Starts a refresh. Without a majority, this and the following reads use the local state.
- * @returns {Promise<{overview: import("../types.d.ts").Overview, isStale: boolean}>}
+ * Makes a dry run, which changes nothing and which any token may make.
+ * @param {string} path
+ * @param {object} body
+ * @returns {Promise<import("../types.d.ts").Outcome>}
  */
-export async function fetchOverview() {
-  try {
-    const response = await sendRequest("overview", AbortSignal.timeout(REQUEST_TIMEOUT_MS));
-    isStale = false;
-    return { overview: await response.json(), isStale };
-  } catch (error) {
-    if (!(error instanceof ApiError && error.code === "unavailable")) throw error;
-    isStale = true;
-    return { overview: await fetchJson("overview"), isStale };
-  }
+export async function fetchPreview(path, body) {
+  const options = { method: "POST", body: JSON.stringify(body) };
+  return (await sendRequest(`${path}?dry_run=true&force=true`, options)).json();
+}
+
+/**
+ * Returns whether the controller has every saved change. Without a majority it answers only after
+ * seconds, so the result is `false` from the timeout until that request has ended.
+ */
+export function confirmMajority() {
+  majorityCheck ??= new Promise((resolve) => {
+    setTimeout(() => resolve(false), MAJORITY_TIMEOUT_MS);
+    Promise.allSettled([sendRequest("settings")]).then(([{ status }]) => {
+      majorityCheck = null;
+      resolve(status === "fulfilled");
+    });
+  });
+  return majorityCheck;
+}
+
+/**
+ * Returns a function that repeats a costly request only for another key, or after `lifetimeMs`.
+ * A refusal is a result too, so that a screen can show it beside its other content.
+ * @template T
+ * @param {number} lifetimeMs
+ * @returns {(key: string, request: () => Promise<T>) => Promise<{result: T | ApiError, unixMs: number}>}
+ */
+export function createCache(lifetimeMs) {
+  /** @type {{key: string, result: T | ApiError, unixMs: number} | null} */
+  let cached = null;
+  return async (key, request) => {
+    if (cached?.key === key && getUnixMs() - cached.unixMs < lifetimeMs) return cached;
+    const result = await request().catch((error) => {
+      if (error instanceof ApiError && !["unauthenticated", "unavailable"].includes(error.code))
+        return error;
+      throw error;
+    });
+    return (cached = { key, result, unixMs: getUnixMs() });
+  };
 }
 
 /**
@@ -79,7 +114,7 @@ export async function fetchOverview() {
  * @param {() => void} onEvent
  */
 export async function watchEvents(signal, onEvent) {
-  const response = await sendRequest("events/stream", signal);
+  const response = await sendRequest("events/stream", { signal });
   const reader = response.body?.getReader();
   while (reader && !(await reader.read()).done) onEvent();
 }

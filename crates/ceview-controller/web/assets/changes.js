@@ -3,6 +3,7 @@
 import { fetchJson } from "./api.js";
 import {
   PAGE_SIZE,
+  getListLimit,
   renderCard,
   renderChangeBadge,
   renderChangeLink,
@@ -12,6 +13,7 @@ import {
   renderTable,
   renderTime,
 } from "./components.js";
+import { createElement } from "./dom.js";
 import { formatCount, formatDuration, formatLabel, formatTimestamp } from "./format.js";
 import { renderProgress } from "./progress.js";
 
@@ -21,7 +23,9 @@ import { renderProgress } from "./progress.js";
 export async function renderChanges(parameters) {
   const id = parameters.get("id");
   if (id !== null) {
-    return renderDetail(await fetchJson(`changes/${Number(id)}`, { limit: PAGE_SIZE }));
+    return renderDetail(
+      await fetchJson(`changes/${Number(id)}`, { limit: getListLimit(parameters) }),
+    );
   }
   /** @type {Page<Change>} */
   const page = await fetchJson("changes", { limit: PAGE_SIZE, after: parameters.get("after") });
@@ -43,9 +47,9 @@ function formatTimeSinceSaved(change, unixMs) {
 export function renderChangeTable(changes) {
   const rows = changes.map((change) => [
     renderChangeLink(change.id),
-    formatLabel(change.kind),
-    change.description,
     renderChangeBadge(change),
+    formatLabel(change.kind),
+    [change.description, change.message && createElement("div.muted", change.message)],
     change.actor,
     renderTime(change.saved_unix_ms),
     formatCount(change.audience_count),
@@ -53,9 +57,9 @@ export function renderChangeTable(changes) {
   ]);
   const headings = [
     "ID",
+    "State",
     "Kind",
     "Description",
-    "State",
     "By",
     "Saved",
     ">Nodes",
@@ -67,6 +71,7 @@ export function renderChangeTable(changes) {
 /** @param {ChangeDetail} change */
 function renderDetail(change) {
   const fields = renderFields([
+    ["Message", change.message],
     ["Saved", formatTimestamp(change.saved_unix_ms)],
     ["Enforced after", formatTimeSinceSaved(change, change.enforced_unix_ms)],
     ["Ended after", formatTimeSinceSaved(change, change.ended_unix_ms)],
@@ -80,5 +85,5 @@ function renderDetail(change) {
       change.kind === "policy" && renderLink("Show the diff", "policy", { id: change.id }),
     ],
   ]);
-  return [renderProgress(change, PAGE_SIZE), renderCard("Details", fields)];
+  return [renderProgress(change, Infinity), renderCard("Details", fields)];
 }

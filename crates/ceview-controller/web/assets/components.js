@@ -111,3 +111,23 @@ export function renderPager(page, screen, parameters) {
     page.next !== null && renderLink("Next page", screen, { ...current, after: page.next }),
   ]);
 }
+
+/** @param {URLSearchParams} parameters */
+export function getListLimit(parameters) {
+  return Number(parameters.get("limit")) || PAGE_SIZE;
+}
+
+/**
+ * Says that a list is cut, and links to the screen that shows all of it.
+ * @param {number} shownCount
+ * @param {number} totalCount
+ * @param {string} screen
+ * @param {Record<string, string | number>} parameters
+ */
+export function renderOmissions(shownCount, totalCount, screen, parameters) {
+  if (shownCount >= totalCount) return null;
+  return createElement("div.pager", [
+    createElement("span.muted", `${formatCount(shownCount)} of ${formatCount(totalCount)}`),
+    renderLink("Show all", screen, { ...parameters, limit: totalCount }),
+  ]);
+}

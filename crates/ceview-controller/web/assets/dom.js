@@ -4,6 +4,11 @@
 
 const SVG_TAGS = new Set(["svg", "circle"]);
 
+/** @param {string} id */
+export function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
 /**
  * @param {string} selector A tag name, optionally followed by classes: `span.badge.live`.
  * @param {Content} [content]

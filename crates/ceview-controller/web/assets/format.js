@@ -11,6 +11,18 @@ const UNITS_MS = [
 /** An operator can set a deadline beyond the range of `Date`. */
 const MAX_UNIX_MS = Date.UTC(9999, 11, 31, 23, 59, 59);
 
+/** The controller's time when `performance.now()` was 0. The browser's own clock may be wrong. */
+let originUnixMs = performance.timeOrigin;
+
+/** @param {string | null} dateHeader It is rounded down to a second. */
+export function setControllerTime(dateHeader) {
+  if (dateHeader) originUnixMs = Date.parse(dateHeader) + 500 - performance.now();
+}
+
+export function getUnixMs() {
+  return originUnixMs + performance.now();
+}
+
 /** @param {number} count */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
@@ -32,7 +44,7 @@ export function formatDuration(durationMs) {
 
 /** @param {number} unixMs */
 export function formatRelativeTime(unixMs) {
-  const offsetMs = unixMs - Date.now();
+  const offsetMs = unixMs - getUnixMs();
   if (Math.abs(offsetMs) < 2000) return "just now";
   return offsetMs < 0 ? `${formatDuration(-offsetMs)} ago` : `in ${formatDuration(offsetMs)}`;
 }

@@ -1,34 +1,46 @@
 // Sign-in, routing, and the refresh of the current screen.
 
-import { ApiError, fetchOverview, formatQuery, hasToken, setToken, watchEvents } from "./api.js";
+import {
+  ApiError,
+  confirmMajority,
+  fetchJson,
+  formatQuery,
+  hasToken,
+  setToken,
+  watchEvents,
+} from "./api.js";
 import { renderAudit } from "./audit.js";
 import { renderChanges } from "./changes.js";
-import { renderBadge } from "./components.js";
-import { patchChildren } from "./dom.js";
+import { hasData, setControllers, setDataTime, showConnection } from "./connection.js";
+import { getElement, patchChildren } from "./dom.js";
+import { renderImpact, setDraft } from "./impact.js";
 import { renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
 import { renderPolicy } from "./policy.js";
+import { renderUsage } from "./usage.js";
 
-/** @import { View } from "../types.d.ts" */
+/** @import { Overview, View } from "../types.d.ts" */
 
 /** @type {Map<string, View>} */
 const VIEWS = new Map([
   ["#changes", renderChanges],
   ["#nodes", renderNodes],
   ["#policy", renderPolicy],
+  ["#impact", renderImpact],
+  ["#usage", renderUsage],
   ["#audit", renderAudit],
 ]);
 
 // Acknowledgements and heartbeats are not events, so the page also refreshes on a timer.
 const OPEN_CHANGE_INTERVAL_MS = 1000;
-const IDLE_INTERVAL_MS = 5000;
+const IDLE_INTERVAL_MS = 2000;
+/** A refresh that takes longer is reported, again after each such interval. */
+const SILENCE_TIMEOUT_MS = 3000;
 /** The pause after each refresh, which bounds the load that a burst of events causes. */
 const MIN_INTERVAL_MS = 500;
 const SEARCH_DELAY_MS = 150;
-const STALE_MESSAGE = "This controller cannot reach a majority, so its data may be out of date.";
+const STALE_MESSAGE = "This controller cannot reach a majority in time.";
 
-/** @param {string} id */
-const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
@@ -49,15 +61,6 @@ function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
-/**
- * @param {"live" | "stale" | "disconnected"} state
- * @param {string | null} message
- */
-function showConnection(state, message) {
-  patchChildren(getElement("connection"), renderBadge(state));
-  patchChildren(getElement("banner"), message);
-}
-
 /** @param {unknown} error */
 function showError(error) {
   if (!(error instanceof ApiError)) {
@@ -65,6 +68,12 @@ function showError(error) {
   } else if (error.code === "unauthenticated") {
     signOut();
     showConnection("disconnected", error.message);
+  } else if (error.code === "unavailable" && !hasData()) {
+    signOut();
+    showConnection(
+      "stale",
+      "This controller does not know the token, and cannot reach a majority to check it.",
+    );
   } else {
     patchChildren(getElement("content"), null);
     showConnection(error.code === "unavailable" ? "stale" : "live", error.message);
@@ -77,17 +86,29 @@ function showError(error) {
  */
 async function refreshScreen(signal) {
   const { screen, parameters } = parseRoute();
+  const silenceTimer = setInterval(() => {
+    if (!signal.aborted) showConnection("disconnected", "The controller has not answered yet.");
+  }, SILENCE_TIMEOUT_MS);
   try {
-    const { overview, isStale } = await fetchOverview();
+    const isStale = !(await confirmMajority());
+    /** @type {Overview} */
+    const overview = await fetchJson("overview");
+    if (!hasData()) {
+      setDataTime(overview.unix_ms);
+      fetchJson("controllers").then(setControllers, () => {});
+    }
     const content = await (VIEWS.get(screen) ?? renderOverview)(parameters, overview);
     if (!signal.aborted) {
       patchChildren(getElement("content"), content);
+      setDataTime(overview.unix_ms);
       showConnection(isStale ? "stale" : "live", isStale ? STALE_MESSAGE : null);
     }
     return overview.open_changes.length > 0 ? OPEN_CHANGE_INTERVAL_MS : IDLE_INTERVAL_MS;
   } catch (error) {
     if (!signal.aborted) showError(error);
     return OPEN_CHANGE_INTERVAL_MS;
+  } finally {
+    clearInterval(silenceTimer);
   }
 }
 
@@ -117,8 +138,12 @@ function openScreen() {
   getElement("sign-in").hidden = hasToken();
   getElement("navigation").hidden = !hasToken();
   const { screen, parameters } = parseRoute();
+  getElement("draft").hidden = !hasToken() || screen !== "#impact";
   for (const link of getElement("navigation").querySelectorAll("a")) {
     link.setAttribute("aria-current", String(link.hash === screen));
+    const subject = parameters.get("name") ?? (parameters.has("id") && `#${parameters.get("id")}`);
+    if (link.hash === screen)
+      document.title = [subject, link.text, "Ceview"].filter(Boolean).join(" · ");
   }
   if (document.activeElement !== searchInput) searchInput.value = parameters.get("search") ?? "";
   if (!hasToken()) tokenInput.focus();
@@ -127,6 +152,7 @@ function openScreen() {
 
 function signOut() {
   setToken(null);
+  setDataTime(null);
   patchChildren(getElement("content"), null);
   patchChildren(getElement("banner"), null);
   openScreen();
@@ -134,8 +160,7 @@ function signOut() {
 
 function searchNodes() {
   const { screen, parameters } = parseRoute();
-  const filters = { state: parameters.get("state"), tag: parameters.get("tag") };
-  const hash = `#nodes${formatQuery({ search: searchInput.value.trim(), ...filters })}`;
+  const hash = `#nodes${formatQuery({ search: searchInput.value.trim() })}`;
   if (screen === "#nodes" && !parameters.has("name")) location.replace(hash);
   else location.assign(hash);
 }
@@ -144,6 +169,13 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(tokenInput.value.trim());
   tokenInput.value = "";
+  openScreen();
+});
+getElement("draft").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setDraft(/** @type {HTMLTextAreaElement} */ (getElement("draft-text")).value);
+  history.replaceState(null, "", "#impact");
+  patchChildren(getElement("content"), null);
   openScreen();
 });
 getElement("sign-out").addEventListener("click", signOut);

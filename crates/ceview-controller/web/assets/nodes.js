@@ -1,8 +1,9 @@
 // Node search, and one node in detail.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, formatQuery } from "./api.js";
 import {
   PAGE_SIZE,
+  getListLimit,
   renderBadge,
   renderCard,
   renderChangeLink,
@@ -10,6 +11,7 @@ import {
   renderLink,
   renderNodeLink,
   renderNote,
+  renderOmissions,
   renderPager,
   renderTable,
   renderTime,
@@ -19,28 +21,44 @@ import { formatCount, formatLabel, formatQuantity } from "./format.js";
 
 /** @import { MeshNode, NodeDetail, Page, View } from "../types.d.ts" */
 
+export const HEALTH_FILTERS = {
+  failing: { failing: "true" },
+  lagging: { state: "live", min_lag: 1 },
+};
+
 /** @type {View} */
 export async function renderNodes(parameters, overview) {
   const name = parameters.get("name");
-  if (name) return renderDetail(await fetchJson(`nodes/${encodeURIComponent(name)}`));
+  if (name)
+    return renderDetail(
+      await fetchJson(`nodes/${encodeURIComponent(name)}`, { limit: getListLimit(parameters) }),
+    );
 
-  const [search, tag, state, after] = ["search", "tag", "state", "after"].map((key) =>
-    parameters.get(key),
-  );
+  const [search, tag, state, failing, min_lag, after] = [
+    "search",
+    "tag",
+    "state",
+    "failing",
+    "min_lag",
+    "after",
+  ].map((key) => parameters.get(key));
+  const selection = { state, failing, min_lag };
   /** @type {Page<MeshNode>} */
-  const page = await fetchJson("nodes", { search, tag, state, after, limit: PAGE_SIZE });
-  const filters = [null, ...Object.keys(overview.node_counts)].map((option) =>
+  const page = await fetchJson("nodes", { search, tag, ...selection, after, limit: PAGE_SIZE });
+  const states = Object.keys(overview.node_counts).map((key) => [key, { state: key }]);
+  const options = { all: {}, ...Object.fromEntries(states), ...HEALTH_FILTERS };
+  const filters = Object.entries(options).map(([label, option]) =>
     renderLink(
-      formatLabel(option ?? "all"),
+      formatLabel(label),
       "nodes",
-      { search, tag, state: option },
-      { "aria-current": String(option === state) },
+      { search, tag, ...option },
+      { "aria-current": String(formatQuery(option) === formatQuery(selection)) },
     ),
   );
   const rows = page.items.map((node) => [
     [renderNodeLink(node.name), node.error && createElement("div.error", node.error)],
     renderBadge(node.state),
-    renderValues(node.addresses),
+    renderAddresses(node),
     node.tags.length > 0 ? renderTags(node.tags) : node.user,
     formatCount(node.generation),
     formatCount(node.lag),
@@ -66,6 +84,17 @@ function renderValues(values) {
   ]);
 }
 
+/** @param {MeshNode} node */
+function renderAddresses({ addresses, old_address }) {
+  return addresses.map((address, index) => {
+    const label = `${address === old_address ? "old" : "new"}${index === 0 ? ", in use" : ""}`;
+    return createElement("div", [
+      createElement("code", address),
+      old_address && createElement("span.muted", ` ${label}`),
+    ]);
+  });
+}
+
 /** @param {string[]} tags */
 function renderTags(tags) {
   return tags.map((tag) => renderLink(tag, "nodes", { tag }, { class: "tag" }));
@@ -76,16 +105,23 @@ function renderDetail(node) {
   const fields = renderFields([
     ["Error", node.error && createElement("span.error", node.error)],
     ["Cut off because", node.cut_off_reason],
-    ["Addresses", renderValues(node.addresses)],
+    ["Addresses", renderAddresses(node)],
     ["Public keys", renderValues(node.public_keys)],
     ["Keys created", renderTime(node.keys_created_unix_ms)],
     ["Tags", renderTags(node.tags)],
+    ["Agent", node.agent_version],
     ["User", node.user],
     ["Generation", `${formatCount(node.generation)}, with ${formatCount(node.lag)} unacknowledged`],
     ["Awaited by", node.awaited_by.map((id) => [renderChangeLink(id), " "])],
     ["Went offline", renderTime(node.offline_since_unix_ms)],
     ["Lease expires", renderTime(node.lease_expires_unix_ms)],
-    ["Cut off unless renewed", renderTime(node.cut_off_unix_ms)],
+    [
+      "Cut off unless it responds",
+      node.cut_off_unix_ms !== null && [
+        renderTime(node.cut_off_unix_ms),
+        node.cut_off_by !== null && [", by the deadline of ", renderChangeLink(node.cut_off_by)],
+      ],
+    ],
     ["Endpoints", renderValues(node.endpoints)],
     ["Relay", node.relay],
   ]);
@@ -95,6 +131,9 @@ function renderDetail(node) {
       : renderNote("This node has no peerings.");
   return [
     renderCard([node.name, renderBadge(node.state)], fields),
-    renderCard("Peers", peers, `${node.peers.length} of ${formatCount(node.peer_count)}`),
+    renderCard("Peers", [
+      peers,
+      renderOmissions(node.peers.length, node.peer_count, "nodes", { name: node.name }),
+    ]),
   ];
 }

@@ -5,6 +5,7 @@ import { renderChangeTable } from "./changes.js";
 import { renderBadge, renderCard, renderLink, renderNote } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
+import { HEALTH_FILTERS } from "./nodes.js";
 import { renderProgress } from "./progress.js";
 
 /** @import { Change, ChangeDetail, ClusterStatus, Overview, Page, View } from "../types.d.ts" */
@@ -47,10 +48,22 @@ function renderTotals(overview) {
     createElement("strong", value),
   ];
   const { live, offline, cut_off } = overview.node_counts;
+  /** @type {(label: string, count: number, tone: string, filter: Record<string, string | number>) => Element} */
+  const renderProblem = (label, count, tone, filter) => {
+    const total = count > 0 ? ` of ${formatCount(live + offline + cut_off)}` : "";
+    return renderLink(
+      renderTotal(label, formatCount(count) + total),
+      "nodes",
+      filter,
+      count > 0 ? { "data-tone": tone } : {},
+    );
+  };
   return createElement("section.card.totals", [
     renderLink(renderTotal("Live nodes", formatCount(live)), "nodes", { state: "live" }),
-    renderLink(renderTotal("Offline", formatCount(offline)), "nodes", { state: "offline" }),
-    renderLink(renderTotal("Cut off", formatCount(cut_off)), "nodes", { state: "cut_off" }),
+    renderProblem("Offline", offline, "warning", { state: "offline" }),
+    renderProblem("Cut off", cut_off, "danger", { state: "cut_off" }),
+    renderProblem("Failing", overview.failing_node_count, "danger", HEALTH_FILTERS.failing),
+    renderProblem("Lagging", overview.lagging_node_count, "warning", HEALTH_FILTERS.lagging),
     renderLink(renderTotal("Rules", formatCount(overview.rule_count)), "policy"),
     createElement("div", renderTotal("Peerings", formatCount(overview.peering_count))),
     createElement("div", renderTotal("Generation", formatCount(overview.generation))),

@@ -6,6 +6,7 @@ import {
   renderChangeBadge,
   renderLink,
   renderNodeLink,
+  renderOmissions,
   renderTable,
   renderTime,
 } from "./components.js";
@@ -30,11 +31,18 @@ export function renderProgress(change, tagLimit) {
     renderTime(change.saved_unix_ms),
     change.deadline_unix_ms !== null && [" · deadline ", renderTime(change.deadline_unix_ms)],
   ];
+  /** @type {(shown: unknown[], totalCount: number) => Element | null} */
+  const renderRest = (shown, totalCount) =>
+    renderOmissions(shown.length, totalCount, "changes", { id: change.id });
   const content = [
     renderPipeline(change.steps),
     renderCause(change),
     renderStragglers(change.stragglers, tagLimit),
+    renderRest(change.stragglers.nodes, change.stragglers.total_count),
     renderOpenFlows(change),
+    renderRest(change.open_flows, change.open_flow_count),
+    renderCutOffNodes(change),
+    renderRest(change.cut_off_nodes, change.cut_off_count),
   ];
   return renderCard(title, content, aside);
 }
@@ -107,5 +115,17 @@ function renderOpenFlows({ open_flows, open_flow_count }) {
   return [
     createElement("p.cause", [createElement("b", summary), ": neither end has acknowledged."]),
     renderTable(["Source", "Destination", "Services", "Closes"], rows, ""),
+  ];
+}
+
+/** @param {ChangeDetail} change */
+function renderCutOffNodes({ cut_off_nodes, cut_off_count }) {
+  if (cut_off_count === 0) return null;
+  return [
+    createElement(
+      "p.cause",
+      createElement("b", `The deadline cut off ${formatQuantity(cut_off_count, "node")}`),
+    ),
+    createElement("div.peers", cut_off_nodes.map(renderNodeLink)),
   ];
 }

@@ -28,7 +28,7 @@ export class Cluster {
     await this.runCommand("lab", "up", "--dir", this.labDirectory, "--nodes", "0");
     this.lab = JSON.parse(await readFile(join(this.labDirectory, "lab.json"), "utf8"));
     const { controllers } = await this.readJson("controller", "status");
-    this.url = `https://${controllers[0].api_address}/`;
+    this.address = controllers[0].api_address;
   }
 
   async stop() {
@@ -47,14 +47,14 @@ export class Cluster {
     return JSON.parse(await this.runCommand(...args, "--json"));
   }
 
-  async applyPolicy(text) {
+  async applyPolicy(text, options = ["--wait", "complete"]) {
     const path = join(this.directory, "policy.hujson");
     await writeFile(path, text);
-    return this.readJson("policy", "apply", path, "--wait", "complete");
+    return this.readJson("policy", "apply", path, ...options);
   }
 
   /** Starts or restarts `nodeCount` nodes, and returns when they are live. */
-  async startAgent(name, nodeCount, tag) {
+  async startAgent(name, nodeCount, tag, ...options) {
     const token = await this.runCommand("token", "create", "--tag", tag, "--reusable");
     const args = [
       "agent",
@@ -65,7 +65,7 @@ export class Cluster {
       "--name",
       name,
     ];
-    args.push("--nodes", nodeCount, "--listen", "127.0.0.1:0");
+    args.push("--nodes", nodeCount, "--listen", "127.0.0.1:0", ...options);
     this.#agents.set(name, spawn(BINARY, args, { stdio: "ignore" }));
     await this.waitForNodes(tag, "live", nodeCount);
   }
@@ -74,6 +74,12 @@ export class Cluster {
     const agent = this.#agents.get(name);
     this.#agents.delete(name);
     if (agent.kill("SIGKILL")) await once(agent, "exit");
+  }
+
+  /** Makes every write of the agent fail, as on a full disk, or succeed again. */
+  async setDiskFull(name, isFull) {
+    const args = [`--pid=${this.#agents.get(name).pid}`, `--fsize=${isFull ? 0 : "unlimited"}:`];
+    await promisify(execFile)("prlimit", args);
   }
 
   waitForNodes(tag, state, nodeCount) {

@@ -1,14 +1,13 @@
 // Prints the time from a full page load until each screen shows its data.
 //
-// usage: CEVIEW_OPERATOR_TOKEN=... node tests/measure.js https://HOST:PORT/
+// usage: CEVIEW_CONFIG=FILE CEVIEW_OPERATOR_TOKEN=... node tests/measure.js HOST:PORT
 
 import { launchBrowser, signIn } from "./browser.js";
 
 const SCREENS = ["overview", "changes", "nodes", "nodes?search=17", "policy", "audit"];
 const RUN_COUNT = 5;
 
-const url = process.argv[2];
-const { browser, page } = await launchBrowser();
+const { browser, page, url } = await launchBrowser(process.env.CEVIEW_CONFIG, process.argv[2]);
 try {
   await page.goto(url);
   await signIn(page, process.env.CEVIEW_OPERATOR_TOKEN);

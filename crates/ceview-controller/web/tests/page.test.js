@@ -3,6 +3,8 @@
 // CEVIEW_BINARY names the binary. If CEVIEW_SCREENSHOTS names a directory, it gets screenshots.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -22,7 +24,7 @@ const MARKUP = '<img src="x" onerror="alert(1)">';
 
 const cluster = new Cluster();
 const pageErrors = [];
-let browser, page, token;
+let browser, page, url, token;
 
 function formatPolicy(port, comment) {
   return `{
@@ -52,7 +54,8 @@ before(async () => {
   );
   await cluster.applyPolicy(formatPolicy(443, "Scanners use the warehouse servers."));
   token = await cluster.runCommand("token", "create", "--operator", "viewer", "--read-only");
-  ({ browser, page } = await launchBrowser());
+  ({ browser, page, url } = await launchBrowser(cluster.lab.config, cluster.address));
+  await page.addInitScript(() => (Date.now = () => 0));
   page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => pageErrors.push(error.message));
   await page.exposeFunction("reportViolation", (directive) => pageErrors.push(directive));
@@ -78,7 +81,7 @@ test("the latest deadline has a timestamp", () => {
 });
 
 test("a wrong token shows an error and no data", async () => {
-  const response = await page.goto(cluster.url);
+  const response = await page.goto(url);
   assert.match(response.headers()["content-security-policy"], /^default-src 'none'/);
   await signIn(page, "wrong");
   await waitForText("token", page.getByRole("alert"));
@@ -106,6 +109,26 @@ test("nodes can be searched, paged and inspected", async () => {
   await page.getByRole("link", { name: "truck-south-3" }).click();
   await waitForText("server-1", findCard("Peers"));
   await saveScreenshot("node");
+  assert.equal(await page.title(), "truck-south-3 · Nodes · Ceview");
+  await waitForText(/Keys created(just now|\d+ s ago)/);
+});
+
+test("a new search drops the filters", async () => {
+  await page.goto(`${url}#nodes?tag=tag:server&state=offline`);
+  await page.getByLabel("Search nodes").fill("truck-north");
+  await waitForText("17 nodes matching");
+});
+
+test("a failing node stands out on the overview, and has a filter", async () => {
+  await cluster.setDiskFull("server", true);
+  await cluster.applyPolicy(formatPolicy(444, ""), ["--wait", "saved"]);
+  await openScreen("Overview");
+  await waitForText("Lagging8 of 164", page.locator("[data-tone=warning]"));
+  await page.locator("[data-tone=danger]").getByText("8 of 164").click();
+  await waitForText("8 nodes");
+  await cluster.setDiskFull("server", false);
+  await cluster.applyPolicy(formatPolicy(443, "Scanners use the warehouse servers."));
+  await waitForText("No node matches.");
 });
 
 test("a new policy appears with its diff, and markup stays text", async () => {
@@ -134,6 +157,13 @@ test("open changes show their steps and stragglers until they complete", async (
   });
   assert.equal(await rotation.locator("circle").count(), 164);
   await saveScreenshot("rotation");
+  await waitForText("3 of 26", rotation);
+  await rotation.getByText("Show all").click();
+  await waitUntil(
+    "every straggler is listed",
+    async () => (await page.getByRole("link", { name: /^truck-/ }).count()) === 26,
+  );
+  await openScreen("Overview");
 
   await cluster.runCommand("renumber", "100.64.0.0/10", "--manual-retire");
   await waitForText("Waiting for 26 nodes", findCard("Renumber #"));
@@ -148,6 +178,92 @@ test("open changes show their steps and stragglers until they complete", async (
   await waitForText("No change is open.");
 });
 
+test("a staged renumber shows its next command, and each node's two addresses", async () => {
+  const { id } = await cluster.readJson("renumber", "10.20.0.0/16", "--staged", "--wait", "saved");
+  await waitForText(`change advance ${id}`, findCard("Renumber #"));
+  await cluster.runCommand("change", "advance", id, "--tag", "tag:server");
+  await saveScreenshot("staged");
+  await page.goto(`${url}#nodes?name=server-1`);
+  await waitForText(/10\.20\.[\d.]+ new, in use100\.64\.[\d.]+ old/);
+  await page.goto(`${url}#nodes?name=scanner-1`);
+  await waitForText(/100\.64\.[\d.]+ old, in use10\.20\.[\d.]+ new/);
+  await cluster.runCommand("change", "abort", id, "--wait", "aborted");
+});
+
+test("a dry run names the connection that a policy would end, and usage the unused rule", async () => {
+  const [service, reservation] = [createServer(), createServer()].map((it) =>
+    it.listen(0, "127.0.0.1").unref(),
+  );
+  await once(reservation, "listening");
+  const { port } = reservation.address();
+  reservation.close();
+  await cluster.startAgent(
+    "dock",
+    1,
+    "tag:dock",
+    `--expose=tcp:7=127.0.0.1:${service.address().port}`,
+  );
+  await cluster.startAgent(
+    "forklift",
+    1,
+    "tag:forklift",
+    `--forward=tcp:127.0.0.1:${port}=dock-1:7`,
+  );
+  const grants = ["tcp:7", "tcp:9"].map((ip) => ({
+    src: ["tag:forklift"],
+    dst: ["tag:dock"],
+    ip: [ip],
+  }));
+  await cluster.applyPolicy(JSON.stringify({ grants }, null, 1));
+  const client = connect(port, "127.0.0.1");
+  for (const socket of [client, ...(await once(service, "connection"))])
+    socket.on("error", () => {}).unref();
+
+  await openScreen("Impact");
+  await page.getByLabel("Policy to check").fill("{");
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await findCard("Refused").waitFor();
+  await page.getByLabel("Policy to check").fill('{"grants": []}');
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await waitForText("forklift-1 → dock-1", findCard("Connections that this policy would end"));
+  await saveScreenshot("impact");
+  await openScreen("Usage");
+  await waitForText("1 of 2 rules unused");
+  await saveScreenshot("usage");
+});
+
+test("a queued or aborted policy does not look like the one in force", async () => {
+  for (const name of ["dock", "forklift"]) await cluster.killAgent(name);
+  const removal = await cluster.applyPolicy(formatPolicy(443, ""), ["--wait", "running"]);
+  const allowAll = JSON.stringify({ grants: [{ src: ["*"], dst: ["*"], ip: ["*"] }] });
+  const { id } = await cluster.applyPolicy(allowAll, [
+    "--no-overlap",
+    "--wait=saved",
+    "-m",
+    "Ticket 12",
+  ]);
+  await openScreen("Policy");
+  await waitForText("In force", findCard(`Policy #${removal.id}`));
+  await page.getByRole("link", { name: `#${id}` }).click();
+  await waitForText("Queued", findCard(`Policy #${id}`));
+  await cluster.runCommand("change", "abort", id);
+  await waitForText("Aborted", findCard(`Policy #${id}`));
+  await waitForText("Ticket 12");
+  await findCard("Flows that it would open").waitFor();
+  await saveScreenshot("aborted");
+
+  await cluster.runCommand("change", "set-deadline", removal.id, "1s");
+  await page.goto(`${url}#changes?id=${removal.id}`);
+  await waitForText("The deadline cut off 2 nodes");
+});
+
+test("a retag shows the flows that it opened", async () => {
+  await cluster.runCommand("node", "tag", "truck-south-1", "--add", "scanner");
+  await openScreen("Policy");
+  await waitForText("The text is unchanged.");
+  await waitForText("tcp:443", findCard("Flows opened"));
+});
+
 test("the audit log lists the renumber", async () => {
   await openScreen("Audit log");
   await waitForText("100.64.0.0/10", findCard("Audit log"));
@@ -159,8 +275,22 @@ test("the page fits a phone", async () => {
   await openScreen("Overview");
   await waitForText("Recent changes");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  const { x, width } = await findCard("Recent changes").locator(".badge").first().boundingBox();
+  assert.ok(x + width <= 390, `the state ends at x=${x + width}`);
   await saveScreenshot("phone");
   await page.setViewportSize({ width: 1280, height: 720 });
+});
+
+test("a paused controller's data is marked as old, with links to the others", async () => {
+  const { pid } = cluster.lab.controllers[0];
+  process.kill(pid, "SIGSTOP");
+  try {
+    await waitForText(/has not answered yet. The data is from \d+ s ago/, page.getByRole("alert"));
+    assert.equal(await page.getByRole("alert").getByRole("link").count(), 3);
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitForText("Live", page.getByRole("status"));
 });
 
 test("without a majority the page shows local data and says so", async () => {
@@ -174,6 +304,11 @@ test("signing out removes the token and the data", async () => {
   await page.getByRole("button", { name: "Sign out" }).click();
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
   assert.equal(await page.locator("main").textContent(), "");
+});
+
+test("without a majority a wrong token gets an explanation", async () => {
+  await signIn(page, "wrong");
+  await waitForText("does not know the token", page.getByRole("alert"));
 });
 
 test("no script failed or violated the content security policy", () => {

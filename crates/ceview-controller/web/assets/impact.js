@@ -1,0 +1,71 @@
+// The dry run of a policy or a rollback, with the connections in use that it would end.
+
+import { ApiError, createCache, fetchPreview } from "./api.js";
+import { renderCard, renderNodeLink, renderNote, renderTable, renderTime } from "./components.js";
+import { renderFlowDiff } from "./diff.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+import { renderCoverage } from "./usage.js";
+
+/** @import { Impact, Outcome, View } from "../types.d.ts" */
+
+/** @type {ReturnType<typeof createCache<Outcome>>} */
+const fetchCachedPreview = createCache(300_000);
+let draft = { text: "", sequence: 0 };
+
+/** @param {string} text */
+export function setDraft(text) {
+  draft = { text, sequence: draft.sequence + 1 };
+}
+
+/** @type {View} */
+export async function renderImpact(parameters, overview) {
+  const rollbackId = parameters.get("rollback");
+  if (rollbackId === null && draft.text === "") {
+    return createElement(
+      "section.card",
+      renderNote("Paste a policy to see which connections it would end. Nothing is applied."),
+    );
+  }
+  const { result, unixMs } = await fetchCachedPreview(
+    `${rollbackId}/${draft.sequence}/${overview.policy_id}`,
+    () =>
+      rollbackId === null
+        ? fetchPreview("policy", { text: draft.text })
+        : fetchPreview("policy/rollback", { id: Number(rollbackId) }),
+  );
+  if (result instanceof ApiError)
+    return renderCard("Refused", createElement("pre.note.error", result.message));
+  const { impact, flows } = result.preview;
+  const subject = rollbackId === null ? "this policy" : `a rollback to #${rollbackId}`;
+  return [
+    result.warnings.map((warning) => createElement("p.card.cause", warning)),
+    renderCard(
+      `Connections that ${subject} would end`,
+      impact ? renderConnections(impact) : renderNote("The nodes were not asked."),
+      ["checked ", renderTime(unixMs)],
+    ),
+    flows && renderFlowDiff(flows, false),
+  ];
+}
+
+/** @param {Impact} impact */
+function renderConnections(impact) {
+  const rows = impact.groups.map((group) => [
+    createElement("code", group.rule),
+    createElement("code", group.service),
+    formatCount(group.open_count),
+    formatCount(group.recent_count),
+    renderTime(group.last_used_unix_ms),
+    group.examples.map(({ source, destination }) =>
+      createElement("div", [renderNodeLink(source), " → ", renderNodeLink(destination)]),
+    ),
+  ]);
+  const headings = ["Rule", "Service", ">Open", ">Other pairs in 24 h", "Last used", "Examples"];
+  const omittedCount = impact.group_count - rows.length;
+  return [
+    renderCoverage(impact),
+    renderTable(headings, rows, "None that is open, or that a node remembers from the last 24 h."),
+    omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
+  ];
+}

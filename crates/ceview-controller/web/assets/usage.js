@@ -1,0 +1,67 @@
+// When each rule was last used.
+
+import { ApiError, createCache, fetchJson } from "./api.js";
+import {
+  getListLimit,
+  renderCard,
+  renderNodeLink,
+  renderNote,
+  renderOmissions,
+  renderTable,
+  renderTime,
+} from "./components.js";
+import { createElement } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+
+/** @import { Coverage, PolicyUsage, View } from "../types.d.ts" */
+
+const MAX_EXAMPLE_COUNT = 5;
+
+/** @type {ReturnType<typeof createCache<PolicyUsage>>} */
+const fetchCachedUsage = createCache(300_000);
+
+/** @type {View} */
+export async function renderUsage(parameters, overview) {
+  const { result: usage, unixMs } = await fetchCachedUsage(
+    `${overview.epoch}/${overview.policy_id}`,
+    () => fetchJson("policy/usage"),
+  );
+  if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));
+  const rules = usage.rules.toSorted(
+    (a, b) => (a.last_used_unix_ms ?? 0) - (b.last_used_unix_ms ?? 0),
+  );
+  const rows = rules
+    .slice(0, getListLimit(parameters))
+    .map((rule) => [
+      formatCount(rule.line),
+      renderTime(rule.last_used_unix_ms) ?? "Unused",
+      formatCount(rule.open_count),
+      createElement("code", rule.text),
+    ]);
+  const unusedCount = rules.filter((rule) => rule.last_used_unix_ms === null).length;
+  return renderCard(
+    `${formatCount(unusedCount)} of ${formatQuantity(rules.length, "rule")} unused`,
+    [
+      renderCoverage(usage),
+      renderTable([">Line", "Last used", ">Open", "Rule"], rows, "The policy has no rules."),
+      renderOmissions(rows.length, rules.length, "usage", {}),
+    ],
+    ["checked ", renderTime(unixMs)],
+  );
+}
+
+/** @param {Coverage} coverage */
+export function renderCoverage({ unheard_nodes, partial_nodes }) {
+  /** @type {(nodes: Coverage["unheard_nodes"], predicate: string) => Element | false} */
+  const renderGroup = ({ names, total_count }, predicate) =>
+    total_count > 0 &&
+    createElement("p.cause", [
+      createElement("b", `${formatQuantity(total_count, "node")} ${predicate}`),
+      ", such as",
+      names.slice(0, MAX_EXAMPLE_COUNT).map((name) => [" ", renderNodeLink(name)]),
+    ]);
+  return [
+    renderGroup(unheard_nodes, "did not report"),
+    renderGroup(partial_nodes, "reported a shorter period"),
+  ];
+}
