@@ -50,3 +50,14 @@ the second executable segment. No ARM build was measured.
 | a second executable for the agent | two files to install and upgrade together, or `ceview agent` stays large |
 | packed relative relocations, which would save most of 0.8 MB | needs glibc 2.36 at run time, and the binary needs only 2.34 |
 | a list of hot functions from a profile | thousands of generated lines that go stale with each release |
+
+## The script was deleted
+
+The 12 MB target counted pages of the binary, which are shared and which the kernel can drop. No user gained from
+it, so the linker script and the codegen settings are gone. The budget is now 4 MB of anonymous memory.
+
+| way to keep huge pages out of an agent | result |
+|---|---|
+| execute the binary again with `MIMALLOC_ALLOW_THP=0` | Worked, at the price of a second start that fails if the binary was just replaced |
+| `prctl` at the start of the command | 7.4 MB anonymous: the allocator has faulted three huge pages before `main` |
+| the allocator's `no_thp` feature | Chosen. A host of thousands of nodes opts in through the environment, as the lab's hosts do |

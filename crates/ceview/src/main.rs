@@ -2,7 +2,6 @@
 
 mod commands;
 mod exit;
-mod huge_pages;
 mod logging;
 mod operator;
 mod options;

@@ -61,6 +61,7 @@ impl Hosts {
         let spawn_host = async |index| {
             let log_path = options.get_log_directory().join(format!("host-{index}.log"));
             let mut command = process::build_child_command(&process::build_argv(["lab", "host"])?);
+            command.env("MIMALLOC_ALLOW_THP", "2");
             if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
                 let thread_count = core_count
                     .div_ceil(host_count)

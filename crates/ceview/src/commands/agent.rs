@@ -56,9 +56,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .with_help("run those nodes in agents of their own")
             .into());
     }
-    if node_count == 1 {
-        crate::huge_pages::disable_huge_pages();
-    }
     raise_file_limit(node_count)?;
     ceview_agent::run_agent(AgentOptions {
         nodes: build_configs(&arguments),

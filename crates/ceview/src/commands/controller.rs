@@ -114,7 +114,6 @@ fn run_controller(data_directory: &Path, node_thread_count: Option<NonZeroUsize>
         let message = format!("{data_directory:?} holds no controller");
         return Err(Failure::failed(message).with_help(help).into());
     }
-    crate::huge_pages::disable_huge_pages();
     ceview_controller::run_controller(data_directory, node_thread_count)
 }
 

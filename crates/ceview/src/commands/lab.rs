@@ -132,7 +132,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             print_result(options.json, &arguments.expand()?.summarize(), ToString::to_string)
         }
         Command::Run(arguments) => run_scenario(*arguments, options),
-        Command::Host => block_on(ceview_lab::serve_host()),
+        Command::Host => {
+            // The allocator of the parent process disabled them, and a child inherits that.
+            let _ = rustix::thread::disable_transparent_huge_pages(false);
+            block_on(ceview_lab::serve_host())
+        }
     }
 }
 
