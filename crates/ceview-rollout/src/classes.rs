@@ -5,10 +5,13 @@ mod relations;
 
 use ceview_model::{NodeId, Rule, Selector, Subject};
 use foldhash::HashMap;
+use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub(crate) use self::relations::{Relations, ServiceSets, SetIds};
+use crate::membership::Members;
+use crate::node_map::iter_ids;
 
 /// The indexes of the selectors that match a node, and its user if a rule compares users.
 type Signature = (SmallVec<[u32; 6]>, Option<SmolStr>);
@@ -67,38 +70,39 @@ impl<'a> Classifier<'a> {
         })
     }
 
-    /// Lists the `node_ids` of each class. `subjects` are those nodes, in the same order.
-    pub fn group_by_class(
-        &mut self,
-        node_ids: Vec<NodeId>,
-        subjects: &[Subject<'_>],
-    ) -> Vec<Vec<NodeId>> {
-        let classes = self.classify_all(subjects);
-        let mut members = vec![Vec::new(); self.signatures.len()];
-        for (node_id, class) in node_ids.into_iter().zip(classes) {
-            members[class as usize].push(node_id);
+    /// Lists those of the active `nodes` in each class, for a classifier that has no class yet.
+    pub fn group_by_class(&mut self, nodes: RoaringBitmap, members: &Members) -> Vec<Vec<NodeId>> {
+        let parts = self.partition_by_selectors(&nodes, members);
+        let mut groups: Vec<Vec<NodeId>> = Vec::new();
+        let mut add_part = |part: &[NodeId]| {
+            let class = self.classify(members[part[0]].record.as_subject()) as usize;
+            groups.resize_with(groups.len().max(class + 1), Vec::new);
+            groups[class].extend(part);
+        };
+        match parts {
+            Some(parts) => parts.iter().for_each(|part| add_part(&Vec::from_iter(iter_ids(part)))),
+            None => iter_ids(&nodes).for_each(|node_id| add_part(&[node_id])),
         }
-        members
+        groups
     }
 
-    /// Returns what [`Self::classify`] returns for each of `subjects`, in order.
-    fn classify_all(&mut self, subjects: &[Subject<'_>]) -> Vec<u32> {
+    /// Splits `nodes` into classes with set operations, in order of their first nodes. Returns
+    /// `None` where classifying each node costs less.
+    fn partition_by_selectors(
+        &self,
+        nodes: &RoaringBitmap,
+        members: &Members,
+    ) -> Option<Vec<RoaringBitmap>> {
         if self.selectors.len() > Self::MAX_LINEAR_SELECTOR_COUNT || self.compares_users {
-            return subjects.iter().map(|&subject| self.classify(subject)).collect();
+            return None;
         }
-        // The subjects are not in the CPU's caches. A short loop for each selector lets their
-        // loads overlap.
-        let mut masks = vec![0_u16; subjects.len()];
-        for (bit, selector) in self.selectors.iter().enumerate() {
-            for (mask, &subject) in masks.iter_mut().zip(subjects) {
-                *mask |= u16::from(selector.matches(subject)) << bit;
-            }
+        let mut parts = Vec::from_iter(Some(nodes.clone()).filter(|nodes| !nodes.is_empty()));
+        for selected in self.selectors.iter().map(|selector| members.select_active(selector)) {
+            let halves = parts.iter().flat_map(|part| [part & &selected, part - &selected]);
+            parts = halves.filter(|half| !half.is_empty()).collect();
         }
-        let mut classes = vec![None; 1 << self.selectors.len()];
-        let get_class = |(mask, &subject): (u16, _)| {
-            *classes[usize::from(mask)].get_or_insert_with(|| self.classify(subject))
-        };
-        masks.into_iter().zip(subjects).map(get_class).collect()
+        parts.sort_by_key(RoaringBitmap::min);
+        Some(parts)
     }
 
     /// Iterates over the selectors that match the nodes of `class`.

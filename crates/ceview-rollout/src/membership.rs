@@ -4,13 +4,16 @@ mod instances;
 mod leases;
 mod node;
 mod presence;
+mod tag_index;
 
 use std::collections::BTreeMap;
 use std::ops::Index;
 use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
-use ceview_model::{Addresses, Endpoints, Generation, Keys, NodeId, Operation, WireguardKey};
+use ceview_model::{
+    Addresses, Endpoints, Generation, Keys, NodeId, NodeRecord, Operation, Selector, WireguardKey,
+};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -19,6 +22,7 @@ use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
 use self::presence::ReplicaPresence;
+use self::tag_index::TagIndex;
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
 use crate::{
@@ -39,6 +43,7 @@ pub(crate) struct Members {
     endpoints_version: u64,
     /// The nodes that are not removed.
     by_name: imbl::OrdMap<SmolStr, NodeId>,
+    by_tag: TagIndex,
     /// The nodes for which [`Node::is_active`] holds.
     active: RoaringBitmap,
     /// The nodes for which [`Node::is_reachable`] holds.
@@ -57,8 +62,18 @@ impl Members {
         by_name: imbl::OrdMap<SmolStr, NodeId>,
         reachable: RoaringBitmap,
     ) -> Self {
+        let by_tag = TagIndex::new(nodes.values().map(|node| &node.record));
         let active = nodes.values().filter(|it| it.is_active()).map(|it| it.id().0).collect();
-        Self { nodes, replicas, endpoints_version, by_name, active, reachable, ..Self::default() }
+        Self {
+            nodes,
+            replicas,
+            endpoints_version,
+            by_name,
+            by_tag,
+            active,
+            reachable,
+            ..Self::default()
+        }
     }
 
     /// Returns `None` also for a removed node that has been deleted.
@@ -104,6 +119,21 @@ impl Members {
         &self.active
     }
 
+    /// Returns the active nodes that `selector` matches.
+    pub fn select_active(&self, selector: &Selector) -> RoaringBitmap {
+        match selector {
+            Selector::Any => self.active.clone(),
+            Selector::Tag(tag) => {
+                self.by_tag.get(tag).map(|it| it & &self.active).unwrap_or_default()
+            }
+            _ => {
+                let is_selected =
+                    |node: &Node| node.is_active() && selector.matches(node.record.as_subject());
+                self.list_ids(is_selected).into_iter().map(|node_id| node_id.0).collect()
+            }
+        }
+    }
+
     pub fn reachable(&self) -> &RoaringBitmap {
         &self.reachable
     }
@@ -115,6 +145,7 @@ impl Members {
     pub fn insert(&mut self, node: Node) {
         assert_eq!(node.id(), self.get_next_id(), "node IDs must be dense");
         self.by_name.insert(node.name().clone(), node.id());
+        self.by_tag.insert(&node.record);
         self.nodes.insert(node.id(), node);
     }
 
@@ -126,19 +157,22 @@ impl Members {
 
     pub fn delete(&mut self, node_id: NodeId) {
         assert!(self.is_deletable(node_id), "node_id={node_id} must not be deleted");
+        self.by_tag.remove(&self.nodes[node_id].record);
         self.nodes.remove(node_id);
     }
 
     pub fn edit_record(&mut self, operation: &Operation) {
         let node_id = operation.get_node_id().expect("a record edit names its node");
-        let name = self.nodes[node_id].name();
-        if let Operation::SetIdentity(_, identity) = operation
-            && identity.name != *name
-        {
-            self.by_name.remove(name);
-            self.by_name.insert(identity.name.clone(), node_id);
+        let record = &mut self.nodes[node_id].record;
+        if let Operation::SetIdentity(_, identity) = operation {
+            if identity.name != record.identity.name {
+                self.by_name.remove(&record.identity.name);
+                self.by_name.insert(identity.name.clone(), node_id);
+            }
+            self.by_tag.remove(record);
+            self.by_tag.insert(&NodeRecord { identity: identity.clone(), ..*record });
         }
-        operation.edit_record(&mut self.nodes[node_id].record);
+        operation.edit_record(record);
     }
 
     /// Enrolls the reserved node `node_id`. It has no peer yet, so its record needs no generation.
@@ -268,6 +302,8 @@ impl Members {
             );
         }
         ensure!(self.by_name.len() == self.iter().count(), "by_name has a deleted node");
+        let by_tag = TagIndex::new(self.iter_all().map(|node| &node.record));
+        ensure!(self.by_tag == by_tag, "by_tag differs from the records");
         let active_count = self.iter().filter(|node| node.is_active()).count() as u64;
         ensure!(self.active.len() == active_count, "active has a deleted node");
         ensure!(self.reachable.is_subset(&self.active), "reachable has an inactive node");

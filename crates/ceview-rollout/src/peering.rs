@@ -18,6 +18,8 @@ use crate::{ClusterTime, Gate, InvariantError, Node};
 
 /// One end's half of a peering.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+// With the peer's ID, this makes 16 bytes and not 24.
+#[repr(C, packed(4))]
 pub(crate) struct Peering {
     pub created: Generation,
     /// This end has reported the peering idle.

@@ -41,6 +41,9 @@ pub(crate) struct Rotation {
     /// The nodes that have to finish an earlier rotation or a resync before they generate keys.
     #[serde(with = "ceview_model::encoding::added")]
     queued: RoaringBitmap,
+    /// The nodes owe this rotation to an earlier one, which did not wait for them.
+    #[serde(with = "ceview_model::encoding::added")]
+    is_owed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +168,7 @@ impl Rotations {
             switch_waves: Vec::new(),
             retire_waves: Vec::new(),
             queued: RoaringBitmap::new(),
+            is_owed: false,
         };
         self.open.insert(id, rotation);
         for &node_id in &node_ids {
@@ -186,9 +190,20 @@ impl Rotations {
         draft
     }
 
+    pub fn mark_owed(&mut self, id: ChangeId) {
+        self.get_rotation_mut(id).is_owed = true;
+    }
+
     /// Skips the nodes that have not reported new keys. The others finish their rotation,
     /// because peers may already be using those keys.
     pub fn draft_abort(&mut self, id: ChangeId) -> Result<Draft, Refusal> {
+        if self.open[&id].is_owed {
+            let message =
+                format!("change {id} replaces keys that an earlier rotation has superseded");
+            return Err(Refusal::conflict(message).with_help(format!(
+                "`ceview change set-deadline {id} DURATION` gives their peers more time"
+            )));
+        }
         let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
         if std::mem::take(&mut self.get_rotation_mut(id).queued).is_empty() && skipped.is_empty() {
             let message = format!("every node of change {id} already has its new keys");

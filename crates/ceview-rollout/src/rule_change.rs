@@ -12,8 +12,8 @@ use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleSet, Subject};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::drafts::draft_reclassified_rules;
-use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
+pub(crate) use self::drafts::draft_readdressed_rules;
+use self::drafts::{changes_relations, draft_reclassified_rules, draft_retags, draft_rule_edits};
 pub(crate) use self::rule_edits::list_holders;
 use crate::common::Common;
 use crate::generations::Draft;
@@ -91,7 +91,7 @@ impl RuleChanges {
         let mut draft = Draft::default();
         let identities = draft_retags(&mut draft, &queued.retags, common);
         let delta = previous_rules.diff(rules);
-        draft_rule_edits(&mut draft, &delta, common, |node_id| identities.contains_key(&node_id));
+        draft_rule_edits(&mut draft, &delta, common, identities.keys().copied());
         if !identities.is_empty() {
             let subjects = identities.iter().map(|(&node_id, &identity)| {
                 let previous = common.members[node_id].record.as_subject();

@@ -44,19 +44,22 @@ impl ConnectionTask {
     }
 
     /// Serves the node until the connection ends, and then reports it offline unless it returns.
-    pub async fn run(mut self, server: &Server, permit: OwnedSemaphorePermit) {
+    pub async fn run(mut self: Box<Self>, server: &Server, permit: OwnedSemaphorePermit) {
         let node_id = self.connection.node_id();
         let Err(reason) = self.exchange_messages(server).await;
         tracing::debug!(%node_id, %reason, "closed a node connection");
-        let Self { connection, stream, mailbox, .. } = self;
-        drop((stream, permit));
+        let (timer, mailbox) = {
+            let Self { connection, mailbox, .. } = *{ self };
+            (connection.close(Instant::now()), mailbox)
+        };
+        drop(permit);
         mailbox.close(MailboxClosed::Disconnected);
 
         // A node that reconnects in a loop must not leave a task behind each time.
         tokio::select! {
             biased;
             () = mailbox.wait_until_superseded() => {}
-            Ok(()) = wait_until_offline(server, connection.close(Instant::now())) => {
+            Ok(()) = wait_until_offline(server, timer) => {
                 server.committer.queue_report(node_id, Report::Offline).await;
             }
         }

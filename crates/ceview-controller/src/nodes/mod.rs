@@ -135,7 +135,10 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
             } else if server.committer.get_health() == Health::Stalled {
                 return;
             }
-            let admitted = Box::pin(handshake::admit_node(&server, socket, handshake_permit)).await;
+            // A future reserves space for each place that an unboxed connection moves through.
+            let admitted = Box::pin(handshake::admit_node(&server, socket, handshake_permit))
+                .await
+                .map(Box::new);
             match admitted {
                 Ok(connection) => connection.run(&server, connection_permit).await,
                 Err(error) => tracing::debug!(%address, %error, "did not admit a node"),

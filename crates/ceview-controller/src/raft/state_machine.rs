@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use ceview_rollout::{Entry, Mesh, Reply};
@@ -12,7 +12,7 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
 use super::types::{
@@ -63,6 +63,9 @@ struct Inner {
     /// Locked while `state` and `cluster` change.
     backlog: Mutex<Backlog>,
     snapshot_file: SnapshotFile,
+    /// The queue of the one thread that applies entries. Threads of a pool would each keep a part
+    /// of the freed state in their own heaps.
+    apply_jobs: mpsc::Sender<Box<dyn FnOnce() + Send>>,
 }
 
 impl StateMachine {
@@ -72,7 +75,16 @@ impl StateMachine {
         snapshot_file: SnapshotFile,
     ) -> Self {
         let cluster = watch::Sender::new(cluster);
-        Self(Arc::new(Inner { state, cluster, backlog: Mutex::default(), snapshot_file }))
+        let (apply_jobs, jobs) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let thread = std::thread::Builder::new().name("apply".into());
+        thread.spawn(move || jobs.iter().for_each(|job| job())).expect("a thread can be started");
+        Self(Arc::new(Inner {
+            state,
+            cluster,
+            backlog: Mutex::default(),
+            snapshot_file,
+            apply_jobs,
+        }))
     }
 
     pub fn get_shared_state(&self) -> &Arc<SharedState> {
@@ -199,7 +211,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
         let entries: Vec<_> = entries.try_collect().await?;
-        self.run_blocking(|machine| {
+        let (machine, (sender, result)) = (self.clone(), oneshot::channel());
+        let apply_entries = move || {
             for (entry, responder) in entries {
                 let reply = machine.apply_entry(entry)?;
                 if let Some(responder) = responder {
@@ -207,8 +220,10 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 }
             }
             Ok(())
-        })
-        .await
+        };
+        // A job that cannot be queued drops `sender`.
+        let _ = self.0.apply_jobs.send(Box::new(move || drop(sender.send(apply_entries()))));
+        result.await.map_err(io::Error::other)?
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {

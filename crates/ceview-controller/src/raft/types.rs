@@ -110,7 +110,7 @@ pub fn encode_command(command: Command, version: FormatVersion) -> Result<Bytes,
     let is_upgrade = matches!(&command, Command::Operate(request) if request.action == Action::UpgradeToVersion3);
     match previous_release::select_encoding(version) {
         Encoding::V1 if !is_upgrade => previous_release::encode_command(command),
-        _ => Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into()),
+        _ => Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into_boxed_slice().into()),
     }
 }
 

@@ -9,7 +9,7 @@ use ipnet::Ipv4Net;
 use crate::events::format_quantity;
 use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
-use crate::rule_change::draft_reclassified_rules;
+use crate::rule_change::draft_readdressed_rules;
 use crate::{
     AddressPlan, ChangeKind, Hold, Mesh, NodeSelection, Observer, PolicyEdit, PolicyVersion,
     Refusal, RenumberRequest, Request,
@@ -204,12 +204,10 @@ impl Mesh {
                 let address = renumber.get_retargeted_addresses(&node.record).target();
                 (node.id(), previous, Subject { address, ..previous })
             });
-            let delta = previous_rules.diff(rules);
-            draft_reclassified_rules(
+            draft_readdressed_rules(
                 &mut draft,
                 self.common.version,
                 [&previous_rules, rules],
-                &delta,
                 subjects,
             );
             self.prepeering.clear(self.now());

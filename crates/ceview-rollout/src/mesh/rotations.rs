@@ -86,6 +86,7 @@ impl Mesh {
                 Some(Duration::ZERO),
             );
             self.start_rotation(id, node_ids, observer);
+            self.rotations.mark_owed(id);
         }
     }
 

@@ -71,14 +71,20 @@ impl Rotations {
             return None;
         }
         self.get_rotation_mut(id).switch_waves.push(generation);
-        let mut draft = Draft::default();
+        let (mut draft, mut confirmers) = (Draft::default(), Vec::new());
         for node_id in iter_ids(&nodes) {
             let peers = common.peerings.get(node_id).keys();
             let peers = peers.filter(|_| !Gate::PeersConfirmed.is_removed());
             let owner = (!Gate::OwnerConfirmed.is_removed()).then_some(&node_id);
-            let confirmers = peers.chain(owner).map(|id| id.0);
+            confirmers.extend(
+                peers
+                    .chain(owner)
+                    .map(|id| id.0)
+                    .filter(|&id| common.members.active().contains(id)),
+            );
+            confirmers.sort_unstable();
             let unconfirmed =
-                confirmers.filter(|&id| common.members.active().contains(id)).collect();
+                RoaringBitmap::from_sorted_iter(confirmers.drain(..)).expect("peers are distinct");
             let switch = KeySwitch { generation, switched_at: now, unconfirmed };
             let new_keys = self.get_new_keys(node_id);
             self.set_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch });

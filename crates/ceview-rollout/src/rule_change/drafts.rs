@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet};
+use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Selector};
+use roaring::RoaringBitmap;
 
 use super::merged_edits;
 use super::rule_edits::{self, Reclassified};
@@ -36,28 +37,26 @@ pub(super) fn draft_retags<'a>(
     identities
 }
 
-/// Sends each active node, unless it `is_retagged`, the part of `delta` that involves it.
+/// Sends each active node, unless it is in `retagged`, the part of `delta` that involves it.
 pub(super) fn draft_rule_edits(
     draft: &mut Draft,
     delta: &RuleDelta,
     common: &Common,
-    is_retagged: impl Fn(NodeId) -> bool,
+    retagged: impl Iterator<Item = NodeId>,
 ) {
     if delta.is_empty() {
         return;
     }
-    let nodes = common.members.iter().filter(|node| node.is_active() && !is_retagged(node.id()));
-    let (node_ids, subjects): (Vec<_>, Vec<_>) =
-        nodes.map(|node| (node.id(), node.record.as_subject())).unzip();
+    let nodes = common.members.active() - RoaringBitmap::from_iter(retagged.map(|id| id.0));
     match common.version.has_unbounded_rule_changes() {
-        true => merged_edits::draft_rule_edits(draft, delta, node_ids, &subjects),
-        false => rule_edits::draft_rule_edits(draft, delta, node_ids, &subjects),
+        true => merged_edits::draft_rule_edits(draft, delta, nodes, &common.members),
+        false => rule_edits::draft_rule_edits(draft, delta, nodes, &common.members),
     }
 }
 
 /// Sends new rules to `nodes`, whose own attributes change as `delta` leads from the first of
 /// `rule_sets` to the second.
-pub(crate) fn draft_reclassified_rules<'a>(
+pub(super) fn draft_reclassified_rules<'a>(
     draft: &mut Draft,
     version: FormatVersion,
     rule_sets: [&RuleSet; 2],
@@ -68,6 +67,26 @@ pub(crate) fn draft_reclassified_rules<'a>(
         true => merged_edits::draft_reclassified_rules(draft, rule_sets, nodes),
         false => rule_edits::draft_reclassified_rules(draft, rule_sets, delta, nodes),
     }
+}
+
+/// Like [`draft_reclassified_rules`], for `nodes` of which only the addresses change.
+pub(crate) fn draft_readdressed_rules<'a>(
+    draft: &mut Draft,
+    version: FormatVersion,
+    rule_sets: [&RuleSet; 2],
+    nodes: impl Iterator<Item = Reclassified<'a>>,
+) {
+    // Few rules name addresses, and fewer selectors make each node cheaper to classify.
+    let is_affected = |rule: &&Rule| {
+        let mut selectors = [&rule.source, &rule.destination].into_iter();
+        selectors.any(|it| matches!(it, Selector::Network(_)))
+            || version.has_unbounded_rule_changes()
+    };
+    let [previous, rules] =
+        rule_sets.map(|it| RuleSet::from_iter(it.as_slice().iter().filter(is_affected).cloned()));
+    let delta = rule_sets[0].diff(rule_sets[1]);
+    let affected = if delta == previous.diff(&rules) { [&previous, &rules] } else { rule_sets };
+    draft_reclassified_rules(draft, version, affected, &delta, nodes);
 }
 
 /// Returns whether `delta` relates or separates a pair of groups, rather than editing services.

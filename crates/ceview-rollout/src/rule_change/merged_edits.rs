@@ -4,21 +4,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{NodeId, Operation, Rule, RuleDelta, RuleSet, Selector, Subject};
+use ceview_model::{NodeId, Operation, Rule, RuleDelta, RuleSet, Selector};
 use foldhash::HashMap;
+use roaring::RoaringBitmap;
 
 use super::rule_edits::Reclassified;
 use crate::classes::Classifier;
 use crate::generations::Draft;
+use crate::membership::Members;
 
 pub(super) fn draft_rule_edits(
     draft: &mut Draft,
     delta: &RuleDelta,
-    node_ids: Vec<NodeId>,
-    subjects: &[Subject<'_>],
+    nodes: RoaringBitmap,
+    members: &Members,
 ) {
     let mut classifier = Classifier::new(delta.removed.iter().chain(&delta.added));
-    let members = classifier.group_by_class(node_ids, subjects);
+    let members = classifier.group_by_class(nodes, members);
     let (removed, added) = (RuleIndex::new(&delta.removed), RuleIndex::new(&delta.added));
     for (class, node_ids) in (0..).zip(members) {
         let [removed, added] =

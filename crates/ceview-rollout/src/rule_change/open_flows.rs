@@ -126,7 +126,7 @@ fn list_lagging_pairs(
     let mut pairs = Vec::new();
     for (source, _) in (0..).map(NodeId).zip(&is_lagging).filter(|(_, is_lagging)| **is_lagging) {
         for (&destination, peering) in common.peerings.get(source).iter() {
-            if is_lagging[destination.0 as usize] && peering.created < generation {
+            if is_lagging[destination.0 as usize] && { peering.created } < generation {
                 pairs.push([source, destination]);
             }
         }

@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use ceview_model::{NodeId, Operation, Rule, RuleDelta, RuleSet, Selector, Subject};
 use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 
 use crate::classes::Classifier;
 use crate::generations::Draft;
+use crate::membership::Members;
 
 /// A node with more pairs of a lost and a kept selector has all of its rules replaced.
 const MAX_SELECTOR_PAIR_COUNT: usize = 64;
@@ -41,17 +43,17 @@ enum EditKey<'a> {
     Gained(&'a Selector),
 }
 
-/// Sends each of `node_ids`, whose `subjects` do not change, the part of `delta` that involves it.
+/// Sends each of `nodes`, whose attributes do not change, the part of `delta` that involves it.
 pub(super) fn draft_rule_edits(
     draft: &mut Draft,
     delta: &RuleDelta,
-    node_ids: Vec<NodeId>,
-    subjects: &[Subject<'_>],
+    nodes: RoaringBitmap,
+    members: &Members,
 ) {
     let ends = delta.removed.iter().flat_map(|rule| [&rule.source, &rule.destination]);
     let mut classifier =
         Classifier::from_selectors(ends.chain(delta.added.iter().flat_map(list_holders)));
-    let mut classes = Vec::from_iter((0..).zip(classifier.group_by_class(node_ids, subjects)));
+    let mut classes = Vec::from_iter((0..).zip(classifier.group_by_class(nodes, members)));
     sort_covering_first(&mut classes, &classifier, &delta.removed);
     let groups = classes.into_iter().map(|(class, node_ids)| {
         (classifier.iter_selectors(class).map(EditKey::Kept).collect(), node_ids)
