@@ -7,7 +7,7 @@ use ceview_model::ChangeId;
 use ceview_model::control::Rejection;
 use ceview_node::StopReason;
 use ceview_rollout::{ChangeState, CutOffReason, NodeState, Settings};
-use ceview_sim::simulation::{Flow, Simulation};
+use ceview_sim::simulation::{AddressFamily, Flow, Simulation};
 use ceview_sim::{Grant, Operation, RuleChange, Selector, Slot};
 
 const SCANNER: Slot = 0;
@@ -24,7 +24,12 @@ const HOUR: Duration = Duration::from_secs(3600);
 /// Starts three nodes that may all reach each other. The scanner and the gateway send to both ports
 /// of the server, and the server sends to the gateway.
 fn start_mesh() -> Result<Simulation> {
+    start_mesh_with(|_| {})
+}
+
+fn start_mesh_with(configure: impl FnOnce(&mut Simulation)) -> Result<Simulation> {
     let mut simulation = Simulation::new(1, 3, &Settings::default())?;
+    configure(&mut simulation);
     let flows = [
         (SCANNER, SERVER, 1),
         (SCANNER, SERVER, 2),
@@ -187,6 +192,20 @@ fn node_without_controllers_keeps_traffic_while_peers_switch() -> Result<()> {
         simulation.converge(20 * SECOND)?;
         (0..simulation.flows.len()).for_each(|index| assert_has_no_gap(&simulation, index));
     }
+    Ok(())
+}
+
+#[test]
+fn relayed_traffic_over_tls_and_between_families_has_no_gap_in_any_transition() -> Result<()> {
+    let mut simulation = start_mesh_with(|simulation| {
+        simulation.machines[GATEWAY].attachment.is_udp_blocked = true;
+        simulation.machines[SCANNER].attachment.family = AddressFamily::Ipv6;
+    })?;
+    simulation.run_for(10 * SECOND)?;
+    start_transitions(&mut simulation, None)?;
+    simulation.run_for(5 * MINUTE)?;
+    simulation.converge(MINUTE)?;
+    (0..simulation.flows.len()).for_each(|index| assert_has_no_gap(&simulation, index));
     Ok(())
 }
 

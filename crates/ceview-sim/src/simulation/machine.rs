@@ -10,6 +10,7 @@ use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
 };
+use ceview_tunnel::relay::Hop;
 use ceview_tunnel::{Entropy, Event, Output, PrivateKey};
 use rand::RngExt;
 
@@ -235,7 +236,11 @@ impl Machine {
         let datagrams = self.inbox.extract_if(.., |datagram| datagram.due_ms <= now_ms);
         let Some(Process { node, .. }) = &mut self.process else { return datagrams.for_each(drop) };
         for datagram in datagrams {
-            node.handle_datagram(datagram.source, &datagram.bytes, now, &mut self.output);
+            let (bytes, output) = (&datagram.bytes, &mut self.output);
+            match datagram.source {
+                Hop::Udp(source) => node.handle_datagram(source, bytes, now, output),
+                Hop::Tls(relay) => node.handle_stream_frame(relay, bytes, now, output),
+            }
         }
         if node.poll_timeout(now).is_some_and(|deadline| deadline <= now.instant) {
             node.handle_timeout(now, &mut self.output);

@@ -1,9 +1,9 @@
 //! Virtual time, randomness, and datagrams in transit.
 
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use ceview_tunnel::relay::Hop;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -52,8 +52,9 @@ impl Environment {
     }
 }
 
+/// A UDP datagram, or a relay frame over TLS.
 pub(super) struct Datagram {
-    pub source: SocketAddr,
+    pub source: Hop,
     pub due_ms: u64,
     pub bytes: Vec<u8>,
 }

@@ -1,13 +1,15 @@
-//! Carries datagrams between machines and relays.
+//! Carries datagrams and TLS frames between machines and relays.
 
 use std::net::SocketAddr;
 
-use anyhow::{Result, bail, ensure};
-use ceview_tunnel::Transmit;
+use anyhow::{Result, bail};
+use ceview_tunnel::relay::Hop;
+use ceview_tunnel::{Output, StreamCommand, Transmit};
 
 use super::Simulation;
 use super::network::Datagram;
 use super::underlay::list_controller_addresses;
+use crate::Slot;
 
 impl Simulation {
     pub(super) fn advance_replicas(&mut self) -> Result<()> {
@@ -18,12 +20,44 @@ impl Simulation {
                 continue;
             }
             replica.advance(&mut self.environment, &mut self.cluster, &self.machines)?;
-            for transmit in replica.advance_relay(&self.environment).iter_transmits() {
+            let output = replica.advance_relay(&self.environment);
+            self.route_frames_to_machines(index, &output);
+            for transmit in output.iter_transmits() {
                 let source = self.replicas[index].get_source_address(transmit.destination);
                 self.route_transmit(source, transmit)?;
             }
         }
         Ok(())
+    }
+
+    /// A connection has the machine's public address, and is open whenever tunnel traffic passes.
+    pub(super) fn route_frames_to_relays(&mut self, slot: Slot, output: &Output) {
+        let (machine, due_ms) = (&self.machines[slot], self.environment.now_ms + 1);
+        let source = Hop::Tls(machine.attachment.get_public_address(slot));
+        for (relay, frame) in
+            iter_frames(output).filter(|_| due_ms > machine.tunnel_egress_blocked_until_ms)
+        {
+            let mut replicas = self.replicas.iter_mut().enumerate();
+            if let Some((_, replica)) =
+                replicas.find(|it| list_controller_addresses(it.0).contains(&relay))
+            {
+                replica.inbox.push(Datagram { source, due_ms, bytes: frame.into() });
+            }
+        }
+    }
+
+    fn route_frames_to_machines(&mut self, replica_index: usize, output: &Output) {
+        let due_ms = self.environment.now_ms + 1;
+        for (address, frame) in iter_frames(output) {
+            let source = Hop::Tls(self.replicas[replica_index].get_source_address(address));
+            let mut machines = self.machines.iter_mut();
+            if let Some(machine) =
+                machines.find(|it| it.attachment.get_public_address(it.slot) == address)
+                && due_ms > machine.tunnel_ingress_blocked_until_ms.max(machine.paused_until_ms)
+            {
+                machine.inbox.push(Datagram { source, due_ms, bytes: frame.into() });
+            }
+        }
     }
 
     pub(super) fn route_transmit(
@@ -33,10 +67,9 @@ impl Simulation {
     ) -> Result<()> {
         let (environment, destination) = (&mut self.environment, transmit.destination);
         let now_ms = environment.now_ms;
-        ensure!(
-            source.is_ipv4() == destination.is_ipv4(),
-            "{source} has no route to {destination}"
-        );
+        if source.is_ipv4() != destination.is_ipv4() {
+            return Ok(());
+        }
         let mut relays = self.replicas.iter_mut().enumerate();
         let inbox = if let Some((_, replica)) =
             relays.find(|it| list_controller_addresses(it.0).contains(&destination))
@@ -73,7 +106,7 @@ impl Simulation {
                 if is_lost { 0 } else { 1 + usize::from(environment.sample_bool(loss_rate)) };
             for _ in 0..copy_count {
                 arrivals.push(Datagram {
-                    source,
+                    source: Hop::Udp(source),
                     due_ms: environment.draw_due_time(),
                     bytes: bytes.to_vec(),
                 });
@@ -82,4 +115,11 @@ impl Simulation {
         inbox.into_iter().for_each(|inbox| inbox.append(&mut arrivals));
         Ok(())
     }
+}
+
+fn iter_frames(output: &Output) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+    output.iter_stream_commands().filter_map(|command| match command {
+        StreamCommand::Send(remote, frame) => Some((remote, frame)),
+        StreamCommand::Close(_) => None,
+    })
 }

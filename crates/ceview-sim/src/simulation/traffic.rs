@@ -159,12 +159,15 @@ impl Simulation {
             let mut output = std::mem::take(&mut self.machines[slot].output);
             for transmit in output.iter_transmits() {
                 let (machine, now_ms) = (&mut self.machines[slot], self.environment.now_ms);
-                if now_ms >= machine.tunnel_egress_blocked_until_ms {
+                if now_ms >= machine.tunnel_egress_blocked_until_ms
+                    && !machine.attachment.is_udp_blocked
+                {
                     machine.attachment.record_sent(transmit.destination, now_ms);
                     let source = machine.attachment.get_public_address(slot);
                     self.route_transmit(source, transmit)?;
                 }
             }
+            self.route_frames_to_relays(slot, &output);
             for packet in output.iter_packets() {
                 self.handle_delivery(slot, packet)?;
             }

@@ -61,6 +61,7 @@ pub struct Attachment {
     pub family: AddressFamily,
     /// Only addresses to which the machine has recently sent can reach it.
     pub is_behind_nat: bool,
+    pub is_udp_blocked: bool,
     /// Limits the control connection towards the machine.
     pub downlink_bytes_per_second: Option<u64>,
     /// What the machine measures to each controller.
@@ -92,6 +93,7 @@ impl Attachment {
 
     pub(super) fn is_reachable_from(&self, source: SocketAddr, now_ms: u64) -> bool {
         let sent_ms = self.mappings.get(&source);
-        !self.is_behind_nat || sent_ms.is_some_and(|it| now_ms < it + MAPPING_LIFETIME_MS)
+        !self.is_udp_blocked
+            && (!self.is_behind_nat || sent_ms.is_some_and(|it| now_ms < it + MAPPING_LIFETIME_MS))
     }
 }

@@ -46,7 +46,7 @@ impl Replica {
         let (mut output, now) = (Output::default(), environment.get_instant());
         let mut directory = Directory { mesh: &self.mesh, notices: &mut self.notices };
         for datagram in self.inbox.extract_if(.., |it| it.due_ms <= environment.now_ms) {
-            self.relay.handle_datagram(
+            self.relay.handle_frame(
                 &mut directory,
                 datagram.source,
                 &datagram.bytes,
