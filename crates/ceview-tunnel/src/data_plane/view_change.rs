@@ -81,7 +81,7 @@ impl DataPlane {
     }
 
     pub(super) fn handle_local_keys_change(&mut self, context: &Context<'_>) {
-        self.transport.relays.handle_keys_change();
+        self.transport.relays.handle_keys_change(&context.view.local.keys);
         self.announce_local_change(match context.view.local.is_cut_off {
             true => LocalChange::ForwardingStopped,
             false => LocalChange::Keys,

@@ -210,6 +210,19 @@ fn traffic_over_tls_survives_its_relay_and_its_connection() {
 }
 
 #[test]
+fn relayed_traffic_does_not_wait_for_the_arithmetic_of_a_rotation() {
+    let mut network = create_network([Uplink::NoUdp, Uplink::Ipv4], true);
+    network.echo_for(seconds(3));
+    let busy_until = network.now + seconds(5);
+    network.nodes.iter_mut().for_each(|node| node.busy_until = busy_until);
+    for index in [0, 1] {
+        let [accept, switch, _] = network.generate_key(index);
+        [accept, switch].into_iter().for_each(|operation| network.broadcast(operation));
+    }
+    assert_eq!(network.echo_for(seconds(10)).lost_count, 0);
+}
+
+#[test]
 fn a_lossy_link_and_an_offline_peer_cause_no_move_to_tls() {
     let mut network = create_network([Uplink::Nat, Uplink::Ipv4], false);
     (network.delay, network.loss_rate, network[1].is_reachable) = (millis(150), 0.03, false);

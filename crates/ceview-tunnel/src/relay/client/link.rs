@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::NodeId;
+use ceview_model::{Keys, NodeId, WireguardKey};
 
 use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
 use super::table::RelayAddresses;
@@ -29,13 +29,12 @@ const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_WAITING_COUNT: usize = 64;
 const WAITING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A node that never sends a frame never derives the key.
-enum KeyState {
-    Absent,
+/// Whether the frame key has to be derived. A node that never sends a frame never does that.
+#[derive(PartialEq, Eq)]
+enum Derivation {
+    Deferred,
     Needed,
-    /// The node has no private key, or the relay's public key is invalid.
-    Unavailable,
-    Ready(FrameKey),
+    Done,
 }
 
 pub(super) struct Link {
@@ -43,7 +42,9 @@ pub(super) struct Link {
     binding: Option<Binding>,
     /// Frames wait until a query has confirmed or replaced the binding.
     is_binding_stale: bool,
-    key: KeyState,
+    /// The frame key, and the node's WireGuard key from which it is derived.
+    key: Option<(FrameKey, WireguardKey)>,
+    derivation: Derivation,
     /// Spaces the queries after refusals that a new binding did not cure.
     last_refusal_at: Option<Instant>,
     /// Payloads that wait for the binding and the key, with their destinations and deadlines.
@@ -62,7 +63,8 @@ impl Link {
             selector: RouteSelector::new(addresses, route, now),
             binding: None,
             is_binding_stale: true,
-            key: KeyState::Absent,
+            key: None,
+            derivation: Derivation::Deferred,
             last_refusal_at: None,
             waiting: VecDeque::new(),
             last_sent_at: None,
@@ -137,23 +139,30 @@ impl Link {
     }
 
     pub fn request_key(&mut self) {
-        if !self.is_binding_stale && matches!(self.key, KeyState::Absent) {
-            self.key = KeyState::Needed;
+        if !self.is_binding_stale && self.derivation == Derivation::Deferred {
+            self.derivation = Derivation::Needed;
         }
     }
 
-    pub fn forget_key(&mut self) {
-        self.key = KeyState::Absent;
+    /// Keeps the frame key in use until its successor is derived, because in a rotation that
+    /// arithmetic can wait behind many handshakes.
+    pub fn handle_keys_change(&mut self, keys: &Keys) {
+        self.key.take_if(|(_, origin)| !keys.contains(*origin));
+        if self.key.as_ref().is_none_or(|(_, origin)| *origin != keys.active()) {
+            self.derivation = Derivation::Deferred;
+        }
     }
 
     pub fn has_key_work(&self) -> bool {
-        matches!(self.key, KeyState::Needed)
+        self.derivation == Derivation::Needed
     }
 
+    /// Leaves no key if the node has no private key, or the relay's public key is invalid.
     pub fn derive_key(&mut self, private_key: Option<&PrivateKey>) {
-        let keys = private_key.zip(self.binding);
-        let key = keys.and_then(|(key, binding)| FrameKey::derive(key, binding.relay_key));
-        self.key = key.map_or(KeyState::Unavailable, KeyState::Ready);
+        self.key = private_key.zip(self.binding).and_then(|(key, binding)| {
+            Some((FrameKey::derive(key, binding.relay_key)?, key.public_key()))
+        });
+        self.derivation = Derivation::Done;
     }
 
     /// Announces a payload. Returns false if it will wait, and the link then needs a poll.
@@ -201,7 +210,7 @@ impl Link {
                     self.last_refusal_at = None;
                 }
                 if previous.is_some_and(|previous| previous.relay_key != binding.relay_key) {
-                    self.forget_key();
+                    (self.key, self.derivation) = (None, Derivation::Deferred);
                 }
                 if std::mem::take(&mut self.is_binding_stale) || previous != Some(binding) {
                     (self.last_sent_at, self.last_used_at) = (None, now);
@@ -236,7 +245,7 @@ impl Link {
         }
         let generate_nonce = || generate_nonce(nonce_key, clock, context.now);
         self.selector.poll(context.output, deadline, options, generate_nonce);
-        if keepalive_interval.is_some() || !self.waiting.is_empty() {
+        if keepalive_interval.is_some() || self.key.is_some() || !self.waiting.is_empty() {
             self.request_key();
         }
         if self.get_credentials().is_none() {
@@ -276,10 +285,7 @@ impl Link {
     }
 
     fn get_credentials(&self) -> Option<(&FrameKey, SocketAddr)> {
-        match &self.key {
-            KeyState::Ready(key) => Some((key, self.get_public_address()?)),
-            _ => None,
-        }
+        Some((&self.key.as_ref()?.0, self.get_public_address()?))
     }
 }
 

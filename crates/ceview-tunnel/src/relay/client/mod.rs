@@ -9,7 +9,7 @@ mod table;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, NodeId, Peer};
+use ceview_model::{Endpoints, Keys, NodeId, Peer};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -275,8 +275,8 @@ impl RelayClient {
     }
 
     /// Must be called when the node's keys or its private keys have changed.
-    pub fn handle_keys_change(&mut self) {
-        self.links.iter_mut().for_each(Link::forget_key);
+    pub fn handle_keys_change(&mut self, keys: &Keys) {
+        self.links.iter_mut().for_each(|link| link.handle_keys_change(keys));
         self.needs_poll = !self.links.is_empty();
     }
 
