@@ -43,6 +43,10 @@ fn list_reports() -> Vec<Report> {
     ]
 }
 
+fn get_released_settings() -> Settings {
+    Settings { is_overlapping: false, ..Settings::default() }
+}
+
 fn list_actions() -> Vec<Action> {
     let (range, address) = ("100.64.0.0/10".parse().unwrap(), Ipv4Addr::new(100, 64, 0, 9));
     let (deadline, id) = (Some(Duration::from_secs(60)), ChangeId(2));
@@ -98,8 +102,11 @@ fn list_actions() -> Vec<Action> {
         }),
         Action::ImportInventory(vec![Reservation { identity, address: Some(address) }]),
         Action::RevokeToken("0123456789ab".into()),
-        Action::SetSettings(Settings { is_overlapping: false, ..Settings::default() }),
-        Action::ReplaceSettings { expected: Box::default(), settings: Box::default() },
+        Action::SetSettings(get_released_settings()),
+        Action::ReplaceSettings {
+            expected: get_released_settings().into(),
+            settings: get_released_settings().into(),
+        },
         Action::Refuse(Refusal::conflict("message").with_help("help")),
         Action::Audit("request to download a backup".into()),
     ]
