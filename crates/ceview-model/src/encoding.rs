@@ -25,6 +25,8 @@ pub enum Error {
     UnknownMessage { name: &'static str, index: u32 },
     #[error("{name} has no variant with index={index} in the reader's release")]
     UnknownVariant { name: &'static str, index: u32 },
+    #[error("the input ends in the middle of a value")]
+    Truncated,
     #[error("{0}")]
     Invalid(Box<str>),
 }

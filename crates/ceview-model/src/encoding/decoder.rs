@@ -20,6 +20,7 @@ impl<'de> Decoder<'de> {
         self.remainder
     }
 
+    #[inline]
     fn read_primitive<T: Deserialize<'de>>(&mut self) -> Result<T, Error> {
         let value;
         (value, self.remainder) =
@@ -35,9 +36,10 @@ impl<'de> Decoder<'de> {
         }
         let size = self.read_primitive::<usize>()?.wrapping_sub(1);
         let field = self.remainder.split_off(..size);
-        field.map(Some).ok_or_else(|| Error::from_cause("an added field is truncated"))
+        field.map(Some).ok_or(Error::Truncated)
     }
 
+    #[inline]
     fn read_struct<V: Visitor<'de>>(
         &mut self,
         field_count: usize,
@@ -55,6 +57,7 @@ impl<'de> Decoder<'de> {
 
 macro_rules! deserialize_primitives {
     ($($method:ident => $visit:ident),* $(,)?) => {$(
+        #[inline]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
             visitor.$visit(self.read_primitive()?)
         }
@@ -69,7 +72,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         deserialize_str => visit_borrowed_str, deserialize_string => visit_borrowed_str,
         deserialize_bytes => visit_borrowed_bytes, deserialize_byte_buf => visit_borrowed_bytes,
         deserialize_i8 => visit_i8, deserialize_i16 => visit_i16, deserialize_i32 => visit_i32,
-        deserialize_u8 => visit_u8, deserialize_u16 => visit_u16, deserialize_u32 => visit_u32,
+        deserialize_u16 => visit_u16, deserialize_u32 => visit_u32,
         deserialize_i64 => visit_i64, deserialize_i128 => visit_i128, deserialize_f32 => visit_f32,
         deserialize_u64 => visit_u64, deserialize_u128 => visit_u128, deserialize_f64 => visit_f64,
     }
@@ -82,6 +85,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
         Err(Error::from_cause("the encoding is not self-describing"))
+    }
+
+    /// Keys and hashes are arrays, which serde reads a byte at a time.
+    #[inline]
+    fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_u8(*self.remainder.split_off_first().ok_or(Error::Truncated)?)
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -99,6 +108,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         visitor.visit_unit()
     }
 
+    #[inline]
     fn deserialize_newtype_struct<V>(self, name: &str, visitor: V) -> Result<V::Value, Error>
     where
         V: Visitor<'de>,
@@ -113,6 +123,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
         is_exact.then_some(value).ok_or_else(|| Error::from_cause("an added field is too long"))
     }
 
+    #[inline]
     fn deserialize_tuple<V>(self, remaining_count: usize, visitor: V) -> Result<V::Value, Error>
     where
         V: Visitor<'de>,
@@ -171,6 +182,7 @@ struct Elements<'a, 'de> {
 impl<'de> de::SeqAccess<'de> for Elements<'_, 'de> {
     type Error = Error;
 
+    #[inline]
     fn next_element_seed<T>(&mut self, seed: T) -> Result<Option<T::Value>, Error>
     where
         T: DeserializeSeed<'de>,

@@ -14,6 +14,7 @@ pub struct Encoder<'a, W> {
 }
 
 impl<W: Extend<u8>> Encoder<'_, W> {
+    #[inline]
     fn write_primitive(&mut self, value: impl Serialize) -> Result<(), Error> {
         postcard::to_extend(&value, &mut *self.sink).map(drop).map_err(Error::from_cause)
     }
@@ -44,6 +45,7 @@ impl<W: Extend<u8>> Encoder<'_, W> {
 
 macro_rules! serialize_primitives {
     ($($method:ident($primitive:ty)),* $(,)?) => {$(
+        #[inline]
         fn $method(self, value: $primitive) -> Result<(), Error> {
             self.write_primitive(value)
         }
@@ -89,6 +91,7 @@ impl<W: Extend<u8>> Serializer for &mut Encoder<'_, W> {
         Ok(())
     }
 
+    #[inline]
     fn serialize_newtype_struct<T: Serialize + ?Sized>(
         self,
         name: &'static str,
@@ -158,7 +161,8 @@ macro_rules! implement_collections {
             type Ok = ();
             type Error = Error;
 
-            $(fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+            $(#[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
                 value.serialize(&mut **self)
             })*
 
@@ -183,6 +187,7 @@ macro_rules! implement_structs {
             type Ok = ();
             type Error = Error;
 
+            #[inline]
             fn serialize_field<T>(&mut self, _: &str, value: &T) -> Result<(), Error>
             where
                 T: Serialize + ?Sized,
