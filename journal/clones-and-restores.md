@@ -1,0 +1,55 @@
+# Cloned disks and restored backups
+
+## Problem
+
+Gates counted acknowledgements by node. A copy of a disk acknowledged for an original that was out of reach,
+and a change was `complete` while the original forwarded. Two running copies displaced each other every second.
+After a restore, gates knew only the backup's rules and peerings, so deny-all was `complete` at once while a
+flow from the lost history passed. Both are a process that may forward under a view that no acknowledgement describes.
+
+## What identifies an instance
+
+| option | result |
+|---|---|
+| A random ID for each run, and the predecessor's ID from the disk | A copy has the predecessor's ID too |
+| The boot ID and the directory | Certain, but each power cycle of a truck would leave an earlier instance for a day. It is the fallback on a machine without a hardware identifier |
+| `/etc/machine-id` | It is on the disk that was copied |
+| The path, in place of the inode | Two containers with copies of one volume have the same path |
+| A hardware identifier, and the directory's inode and creation time | Chosen. The directory's lock admits one process, so a run needs no ID of its own |
+
+A wrong "different" costs time, and a wrong "same" costs a promise, so each doubt resolves to different. A copy
+of a virtual machine that keeps its MAC address is the remaining wrong "same".
+
+## What a second instance gets
+
+Refusing it until the first one's lease ends needs no new state. But a card that is moved into a spare gateway
+would then be stranded for a day. So it resyncs, and the first instance's acknowledged generation and lease end
+are frozen and counted by the gates that count leases. A single frozen record, with the oldest generation and the
+latest end, would never expire on a machine whose ID changes at each boot, so a node has up to four.
+
+Rotations and renumbers do not wait for an earlier instance, as they do not wait for a node that is cut off: peers
+send to one endpoint, so only one copy can have working tunnels. The simulation showed that they waited
+anyway, through a dropped peering that the earlier instance kept alive, and that the change named two healthy
+nodes as its stragglers.
+
+## After a restore
+
+Holding only removals between pairs of unsynced nodes would complete more changes. But the lost history can
+also have other keys, addresses and tags, and R21 promises nothing less than "no change". The gate is one set of
+nodes. Changes still start and become `enforced`.
+
+A node that rotated after the backup proves descent from the backup's key with a chain of signatures. Sending
+the chain only after a rejection would save about 100 bytes for each rotation in each `Hello`, and cost a second
+handshake for every node just after a restore. The chain is always sent, and verified only for an unknown key. A
+controller accepts it only until the node has acknowledged the new epoch, so a key that was abandoned cannot come
+back later.
+
+Key pairs were found by the generation of their request, which a restore reuses. They now carry the epoch,
+and a node erases unnamed pairs of an earlier one. In 1 of 12,000 seeds an offer committed after the new epoch had
+started, and peers switched to a key that its owner had erased. A new epoch now repeats every open request.
+
+## Evidence
+
+The model check has a counterexample without each of the gates `EarlierInstance`, `FirstInstance` and `LostHistory`.
+The simulation used to suspend every invariant after a restore, and to accept any node being locked out. It now
+restores in about a third of its runs, among other faults, and exempts only the nodes that have not resynced.
