@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ceview_model::{RuleSet, TCP};
-use ceview_policy::{Inventory, Policy, diff_flows, read_inventory, rewrite_networks};
+use ceview_policy::{Inventory, Policy, diff_flows, read_inventory};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -86,7 +86,9 @@ fn measure_compilation(inventory: &Inventory) {
         });
     }
     let text = format_policy(list_site_grants(20_000, 1000), "");
-    report_duration("rewrite 20000 grants", || rewrite_networks(&text, Ok).unwrap());
+    report_duration("rewrite 20000 grants", || {
+        Policy::parse(&text).unwrap().rewrite_networks(Ok).unwrap()
+    });
     let policy = Policy::parse(&text).unwrap();
     report_duration("explain in 20000 grants", || {
         policy.explain(subjects[1], subjects[0], TCP, 22)

@@ -34,7 +34,6 @@ pub use limits::{
 };
 pub use names::{find_similar, validate_name, validate_tag, validate_user};
 pub use policy::{CheckReport, Explanation, Policy, PolicyEntry, RuleMatch};
-pub use rewrite::rewrite_networks;
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};
 pub use text_patch::{Splice, TextPatch};

@@ -5,14 +5,6 @@ use ipnet::Ipv4Net;
 use crate::address::Literal;
 use crate::error::{Diagnostic, Diagnostics, PolicyErrors};
 
-/// Parses `text`, and rewrites it with [`Policy::rewrite_networks`](crate::Policy::rewrite_networks).
-pub fn rewrite_networks(
-    text: &str,
-    translate: impl FnMut(Ipv4Net) -> Result<Ipv4Net, String>,
-) -> Result<String, PolicyErrors> {
-    Ok(crate::Policy::parse(text)?.rewrite_networks(translate)?.unwrap_or_else(|| text.into()))
-}
-
 /// Replaces each of `literals` in `text` by its translation. Returns `None` if none changes.
 pub fn rewrite_literals(
     text: &str,

@@ -2,7 +2,7 @@
 
 use ceview_model::{TCP, UDP};
 use ceview_policy::{
-    Explanation, MAX_POLICY_BYTES, Policy, parse_probe, read_inventory, rewrite_networks,
+    Explanation, MAX_POLICY_BYTES, Policy, PolicyErrors, parse_probe, read_inventory,
     translate_as_previous_release,
 };
 use ipnet::Ipv4Net;
@@ -164,7 +164,7 @@ const IP_SETS: &str = r#"{
 fn ip_sets_add_and_remove_in_order_and_follow_a_renumber() {
     let expected = ["10.10.0.2/32 10.10.0.0/31 tcp:80", "10.10.0.2/32 10.10.0.3/32 tcp:80"];
     assert_eq!(list_rules(IP_SETS), expected);
-    let translated = rewrite_networks(IP_SETS, translate_network).unwrap();
+    let translated = rewrite_text(IP_SETS).unwrap();
     assert_eq!(list_rules(&translated), expected.map(|rule| rule.replace("10.10.", "100.64.")));
     for (entry, expected) in [
         ("ipset:office", "\"ipset:office\" includes itself"),
@@ -274,11 +274,15 @@ fn translate_network(network: Ipv4Net) -> Result<Ipv4Net, String> {
     }
 }
 
+fn rewrite_text(text: &str) -> Result<String, PolicyErrors> {
+    Ok(Policy::parse(text)?.rewrite_networks(translate_network)?.unwrap_or(text.into()))
+}
+
 #[test]
 fn rewrite_changes_only_literals() {
     let text = format!("// was 10.10.0.0/16\r\n{POLICY}");
     let expected = format!("// was 10.10.0.0/16\r\n{}", POLICY.replace("10.10.", "100.64."));
-    assert_eq!(rewrite_networks(&text, translate_network).unwrap(), expected);
+    assert_eq!(rewrite_text(&text).unwrap(), expected);
 }
 
 #[test]
@@ -296,7 +300,7 @@ fn rewrite_keeps_the_form_of_each_literal() {
         ("100.0.0.0/8:1", Err("line 1, column 54: 100.0.0.0/8 overlaps the new range")),
     ];
     for (target, expected) in test_cases {
-        match (rewrite_networks(&format_acl(target), translate_network), expected) {
+        match (rewrite_text(&format_acl(target)), expected) {
             (Ok(actual), Ok(expected)) => assert_eq!(actual, format_acl(expected)),
             (Err(error), Err(expected)) => assert!(error.to_string().contains(expected), "{error}"),
             (actual, _) => panic!("target={target}: {actual:?}"),

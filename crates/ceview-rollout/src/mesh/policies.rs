@@ -77,29 +77,34 @@ impl Mesh {
         text: &str,
         retags: &[Identity],
     ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
-        self.compile_translated_policy(&self.translate_for_saving(text)?, retags)
+        match Policy::parse(text) {
+            Ok(policy) => self.check_policy(self.translate_for_saving(policy)?, retags),
+            Err(errors) => {
+                let identities = self.list_future_identities(retags)?;
+                let result = Policy::parse_and_check(text, || self.list_subjects(&identities));
+                Err(to_invalid(result.err().unwrap_or(errors)))
+            }
+        }
     }
 
-    /// Compiles `text`, whose literals name the addresses that rules match now.
-    pub(super) fn compile_translated_policy(
+    /// Runs the tests of `policy`, whose literals name the addresses that rules match now.
+    pub(super) fn check_policy(
         &self,
-        text: &Arc<str>,
+        policy: Policy,
         retags: &[Identity],
     ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
         let identities = self.list_future_identities(retags)?;
-        let policy = Policy::parse_and_check(text, || self.list_subjects(&identities))
-            .map_err(to_invalid)?;
+        if policy.needs_subjects() {
+            policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
+        }
         let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current().address_version;
-        let rules = Arc::new(policy.into_rules());
-        Ok((CompiledPolicy { text: text.clone(), rules, address_version }, warnings))
+        let (text, rules) = (policy.text().into(), Arc::new(policy.into_rules()));
+        Ok((CompiledPolicy { text, rules, address_version }, warnings))
     }
 
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
-    fn translate_for_saving(&self, text: &str) -> Result<Arc<str>, Refusal> {
-        if self.policies.current().address_version == 0 || !ceview_policy::may_have_literals(text) {
-            return Ok(text.into());
-        }
+    fn translate_for_saving(&self, policy: Policy) -> Result<Policy, Refusal> {
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
         let translate = |network: Ipv4Net| match self.addresses.translate_retired(network)? {
             successor if successor != network => {
@@ -109,13 +114,16 @@ impl Mesh {
         };
         let describe_error = |errors| {
             let translate = |network| self.addresses.translate_retired(network);
-            match ceview_policy::rewrite_networks(text, translate) {
-                Ok(translated) if translated != text => to_invalid(errors)
+            match policy.rewrite_networks(translate) {
+                Ok(Some(translated)) => to_invalid(errors)
                     .with_help(format!("apply the translated policy:\n{translated}")),
                 _ => to_invalid(errors),
             }
         };
-        ceview_policy::rewrite_networks(text, translate).map(Arc::from).map_err(describe_error)
+        match policy.rewrite_networks(translate).map_err(describe_error)? {
+            Some(text) => Policy::parse(&text).map_err(to_invalid),
+            None => Ok(policy),
+        }
     }
 
     pub(super) fn resolve_retags(

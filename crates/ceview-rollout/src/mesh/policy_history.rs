@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity, NodeId, Selector, Subject};
-use ceview_policy::Policy;
+use ceview_policy::{Policy, PolicyErrors};
 
 use crate::policy_store::{INITIAL_POLICY_TEXT, TextId};
 use crate::{
@@ -87,7 +87,7 @@ impl Mesh {
         let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
         let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
         self.iter_rule_changes_after(last_read_id)
-            .take_while(|entry| !(entry.version.actor == actor && entry.version.edits_text()))
+            .take_while(|entry| !(entry.version.actor == actor && entry.version.is_text_from_actor))
             .filter(|&VersionEntry { version, .. }| {
                 let mut retagged = self.policies.iter_retagged(version);
                 version.actor != actor
@@ -123,7 +123,7 @@ impl Mesh {
             .map(|entry| self.check_reversible(entry, &snapshot.text))
             .transpose()
             .map_err(refuse)?;
-        let text = follow_renumbers(&snapshot).map_err(refuse)?;
+        let policy = follow_renumbers(&snapshot).map_err(|errors| refuse(errors.to_string()))?;
         let queued = self.list_future_identities(&[])?;
         let retags = self.iter_nodes().filter_map(|node| {
             let then = snapshot.get_subject(node).identity;
@@ -132,7 +132,7 @@ impl Mesh {
             is_changed.then(|| Identity { name: node.name().clone(), ..then.clone() })
         });
         let retags: Vec<_> = retags.collect();
-        let (policy, warnings) = self.compile_translated_policy(&text, &retags)?;
+        let (policy, warnings) = self.check_policy(policy, &retags)?;
 
         // A rule that is in force already gives no node anything new.
         let added = self.get_saved_policy().1.rules.diff(&policy.rules).added;
@@ -205,17 +205,14 @@ impl Mesh {
     }
 }
 
-/// Returns the text of `snapshot` as the renumbers since would have rewritten it.
-fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Arc<str>, String> {
-    if snapshot.plans.is_empty() {
-        return Ok(snapshot.text.clone());
-    }
+/// Returns the policy of `snapshot` as the renumbers since would have rewritten it.
+fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Policy, PolicyErrors> {
     let mut translations = foldhash::HashMap::default();
     let translate = |network| {
         let follow =
             || snapshot.plans.iter().try_fold(network, |it, plan| plan.translate_exactly(it));
         translations.entry(network).or_insert_with(follow).clone()
     };
-    let text = Policy::parse(&snapshot.text).and_then(|policy| policy.rewrite_networks(translate));
-    Ok(text.map_err(|errors| errors.to_string())?.map_or(snapshot.text.clone(), Arc::from))
+    let policy = Policy::parse(&snapshot.text)?;
+    policy.rewrite_networks(translate)?.map_or(Ok(policy), |text| Policy::parse(&text))
 }

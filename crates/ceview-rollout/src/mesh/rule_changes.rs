@@ -57,6 +57,7 @@ impl Mesh {
         }
         let version = Arc::new(PolicyVersion {
             message: origin.message.clone(),
+            is_text_from_actor: rules.is_some() && request.restored_id.is_none(),
             ..PolicyVersion::new(id, ChangeKind::Policy, actor, &description, &self.common)
         });
         let (retags, is_overlapping) = (retags.into(), request.is_overlapping);

@@ -36,6 +36,9 @@ pub struct PolicyVersion {
     pub(crate) next_node_id: NodeId,
     /// Release 0.1.0 saved the change, and kept no record of the tags or addresses that it replaced.
     pub(crate) is_irreversible: bool,
+    /// The actor supplied the text and so has seen it, unlike in a retag or a rollback.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) is_text_from_actor: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +90,7 @@ impl PolicyVersion {
             plan: None,
             next_node_id: common.members.get_next_id(),
             is_irreversible: false,
+            is_text_from_actor: false,
         }
     }
 

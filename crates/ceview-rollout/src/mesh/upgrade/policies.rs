@@ -154,6 +154,7 @@ impl Mesh {
         let Change { id, kind, ref actor, ref description, saved_unix_ms, .. } = *change;
         PolicyVersion {
             saved_unix_ms,
+            is_text_from_actor: description.starts_with("apply a policy"),
             ..PolicyVersion::new(id, kind, actor, description, &self.common)
         }
     }
