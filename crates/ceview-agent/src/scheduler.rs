@@ -29,7 +29,8 @@ pub type Events = u16;
 
 pub trait Task: Send {
     /// Handles a bounded amount of the work behind `events`. Returns `false` if the task has ended.
-    fn run_turn(&mut self, events: Events) -> bool;
+    /// The task has waited for a worker since `queued_at`.
+    fn run_turn(&mut self, events: Events, queued_at: Instant) -> bool;
 
     /// Returns for how many consecutive turns the task stays at the front of a queue.
     fn get_weight(&self) -> u16;
@@ -188,7 +189,7 @@ impl Slot {
             due.position = Position::Absent;
             due.turn_count += 1;
             drop(state);
-            let is_running = task.run_turn(events);
+            let is_running = task.run_turn(events, queued_at);
             state = self.state.lock();
             if !is_running || state.is_closed {
                 return drop(state);

@@ -74,8 +74,8 @@ struct RunningNode {
 }
 
 impl Task for RunningNode {
-    fn run_turn(&mut self, events: Events) -> bool {
-        self.task.run_turn(events);
+    fn run_turn(&mut self, events: Events, queued_at: Instant) -> bool {
+        self.task.run_turn(events, queued_at);
         self.task.exit.take().map(|result| self.result.set(result)).is_none()
     }
 
@@ -173,11 +173,14 @@ impl NodeTask {
     }
 
     /// Handles a bounded amount of work from each source in `events`.
-    fn run_turn(&mut self, events: Events) {
+    fn run_turn(&mut self, events: Events, queued_at: Instant) {
         BUFFERS.with_borrow_mut(|(output, receive_buffer)| {
             let turn =
                 &mut TurnContext { now: read_now(), output, replies: PacketBatch::default() };
             let is_timer_due = Source::Timer.is_in(events) && self.poll_timer();
+            if Source::Socket.is_in(events) || Source::Commands.is_in(events) || is_timer_due {
+                self.node.set_scheduling_delay(turn.now.instant - queued_at);
+            }
             if Source::Store.is_in(events) {
                 self.poll_write_result(turn.now);
             }

@@ -163,6 +163,11 @@ impl Node {
         });
     }
 
+    /// See [`DataPlane::set_scheduling_delay`].
+    pub fn set_scheduling_delay(&mut self, delay: Duration) {
+        self.data_plane.iter_mut().for_each(|plane| plane.set_scheduling_delay(delay));
+    }
+
     /// See [`DataPlane::handle_batch`].
     pub fn handle_batch(&mut self, batch: &DecryptedBatch, now: Now, output: &mut Output) {
         self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));

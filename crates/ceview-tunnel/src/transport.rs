@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, Peer};
 use ceview_wireguard::{CookieIssuer, SessionIndex};
@@ -52,6 +52,8 @@ pub(crate) struct Transport {
     pub relays: RelayClient,
     pub reassembler: Reassembler,
     pub counters: Counters,
+    /// See [`DataPlane::set_scheduling_delay`](crate::DataPlane::set_scheduling_delay).
+    pub scheduling_delay: Duration,
     /// The peer of each session, by the index that each end chose for it.
     pub peers_by_local_index: HashMap<SessionIndex, NodeId>,
     pub peers_by_remote_index: HashMap<SessionIndex, NodeId>,
@@ -72,6 +74,7 @@ impl Transport {
             relays: RelayClient::new(random.generate_value()),
             reassembler: Reassembler::default(),
             counters: Counters::default(),
+            scheduling_delay: Duration::ZERO,
             peers_by_local_index: HashMap::default(),
             peers_by_remote_index: HashMap::with_hasher(hasher.clone()),
             peers_by_initiation: HashMap::with_hasher(hasher.clone()),

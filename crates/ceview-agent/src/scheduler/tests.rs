@@ -8,7 +8,7 @@ use super::*;
 struct TestTask<F>(u16, F);
 
 impl<F: FnMut(Events) -> bool + Send> Task for TestTask<F> {
-    fn run_turn(&mut self, events: Events) -> bool {
+    fn run_turn(&mut self, events: Events, _: Instant) -> bool {
         self.1(events)
     }
 

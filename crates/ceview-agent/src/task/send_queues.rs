@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use ceview_node::Millis;
 use ceview_tunnel::PendingTransmit;
@@ -61,7 +62,7 @@ impl Queue {
 struct SendTask(Arc<Queue>, Arc<Slot>);
 
 impl Task for SendTask {
-    fn run_turn(&mut self, events: Events) -> bool {
+    fn run_turn(&mut self, events: Events, _: Instant) -> bool {
         if (0..MAX_TRANSMITS_PER_TURN).all(|_| self.0.send_next()) {
             self.1.add_events(WorkClass::Packets, events);
         }

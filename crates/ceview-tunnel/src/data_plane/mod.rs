@@ -170,6 +170,12 @@ impl DataPlane {
         }
     }
 
+    /// Tells how long datagrams wait for a CPU on this machine. Probes and retransmissions allow for
+    /// that, because answers are probably among those datagrams, and they would add to the load.
+    pub fn set_scheduling_delay(&mut self, delay: Duration) {
+        self.transport.scheduling_delay = delay;
+    }
+
     /// Sets `peering_idle_timeout`. No peer is reported idle before the first call.
     pub fn set_idle_timeout(&mut self, timeout: Duration) {
         self.idle.set_timeout(timeout);

@@ -250,6 +250,10 @@ impl Tunnel {
         self.get_activity_end().is_some_and(|end| now < end)
     }
 
+    fn get_handshake_retry_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
+        (self.get_retry_interval() + 3 * context.transport.scheduling_delay).min(MAX_RETRY_INTERVAL)
+    }
+
     /// Returns the time before the first retransmission of a message.
     fn get_retry_interval(&self) -> Duration {
         let round_trip_time = self.round_trip_time.unwrap_or(DEFAULT_ROUND_TRIP_TIME);

@@ -234,16 +234,17 @@ impl Tunnel {
     }
 
     pub(super) fn get_min_probe_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
+        let overload_interval = (4 * context.transport.scheduling_delay).min(MAX_PROBE_INTERVAL);
         // Between two NATs only a probe finds the relay. Otherwise packets repair the path.
         if context.transport.relays.is_behind_nat() && context.peer.endpoints.relay.is_some() {
-            return Duration::ZERO;
+            return overload_interval;
         }
         let peer_count = self.local_peer_count.max(self.remote_peer_count.unwrap_or(0));
-        (PROBE_INTERVAL_PER_PEER * peer_count).min(MAX_PROBE_INTERVAL)
+        (PROBE_INTERVAL_PER_PEER * peer_count).clamp(overload_interval, MAX_PROBE_INTERVAL)
     }
 
     fn poll_confirmations(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
-        let first_interval = self.get_retry_interval();
+        let first_interval = self.get_handshake_retry_interval(context);
         for index in 0..self.sessions.len() {
             if let State::Keyed { pings } = &mut self.sessions[index].state
                 && let Some(round) = pings.take_round(deadline, first_interval, MAX_RETRY_INTERVAL)

@@ -202,7 +202,7 @@ impl Tunnel {
         }
         let max_interval =
             if goal == Goal::Upgrade { MAX_UPGRADE_INTERVAL } else { MAX_RETRY_INTERVAL };
-        let first_interval = self.get_retry_interval();
+        let first_interval = self.get_handshake_retry_interval(context);
         self.schedule.get_retries(goal).take_round(deadline, first_interval, max_interval);
         let is_path_trusted = matches!(goal, Goal::Renew | Goal::Upgrade) && retries.round == 0;
         for keys in key_pairs {
