@@ -1,72 +1,66 @@
 //! The plaintext side of a node: batches of IPv4 packets to and from an IP stack or TUN device.
 
+use std::ops::Range;
+
 use ceview_node::FlowRefusal;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 
 use crate::handle::Command;
 
-/// IP packets stored back to back, so that a batch costs two allocations and one wakeup.
+/// IP packets in one buffer, so that a batch costs two allocations and one wakeup.
 #[derive(Clone, Debug, Default)]
 pub struct PacketBatch {
     bytes: Vec<u8>,
-    end_offsets: Vec<usize>,
+    ranges: Vec<Range<usize>>,
 }
 
 impl PacketBatch {
     pub fn push(&mut self, packet: &[u8]) {
+        self.ranges.push(self.bytes.len()..self.bytes.len() + packet.len());
         self.bytes.extend_from_slice(packet);
-        self.end_offsets.push(self.bytes.len());
     }
 
     /// Appends a packet of `length` zero bytes and returns it for the caller to fill.
     pub fn push_zeroed(&mut self, length: usize) -> &mut [u8] {
         let start = self.bytes.len();
         self.bytes.resize(start + length, 0);
-        self.end_offsets.push(start + length);
+        self.ranges.push(start..start + length);
         &mut self.bytes[start..]
     }
 
     pub fn reserve(&mut self, packet_count: usize, byte_count: usize) {
-        self.end_offsets.reserve(packet_count);
+        self.ranges.reserve(packet_count);
         self.bytes.reserve(byte_count);
     }
 
     pub fn len(&self) -> usize {
-        self.end_offsets.len()
+        self.ranges.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.end_offsets.is_empty()
-    }
-
-    pub fn byte_count(&self) -> usize {
-        self.bytes.len()
+        self.ranges.is_empty()
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.end_offsets.clear();
+        self.ranges.clear();
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        let mut start = 0;
-        self.end_offsets
-            .iter()
-            .map(move |&end| &self.bytes[std::mem::replace(&mut start, end)..end])
+        self.ranges.iter().map(|range| &self.bytes[range.clone()])
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {
-        let (mut remainder, mut start) = (self.bytes.as_mut_slice(), 0);
-        self.end_offsets.iter().map_while(move |&end| {
-            remainder.split_off_mut(..end - std::mem::replace(&mut start, end))
-        })
+    pub(crate) fn from_ranges((bytes, ranges): (Vec<u8>, Vec<Range<usize>>)) -> Self {
+        Self { bytes, ranges }
     }
 }
 
 impl From<&[u8]> for PacketBatch {
     fn from(packet: &[u8]) -> Self {
-        Self { bytes: packet.to_vec(), end_offsets: vec![packet.len()] }
+        let mut batch = Self::default();
+        batch.push(packet);
+        batch
     }
 }
 

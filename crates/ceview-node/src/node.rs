@@ -169,7 +169,7 @@ impl Node {
     }
 
     /// See [`DataPlane::handle_batch`].
-    pub fn handle_batch(&mut self, batch: &DecryptedBatch, now: Now, output: &mut Output) {
+    pub fn handle_batch(&mut self, batch: DecryptedBatch, now: Now, output: &mut Output) {
         self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));
     }
 

@@ -79,6 +79,10 @@ pub struct Output {
     stream_commands: Vec<(SocketAddr, Range<usize>)>,
     packet_bytes: Arena,
     packets: Vec<Range<usize>>,
+    /// The packet in `packet_bytes` that is not output yet.
+    staged: Range<usize>,
+    /// `packet_bytes` came from a batch, and is not worth keeping for reuse.
+    has_adopted_bytes: bool,
 }
 
 impl Output {
@@ -132,6 +136,16 @@ impl Output {
     /// Iterates over the IP packets for local applications.
     pub fn iter_packets(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.packets.iter().map(|range| &self.packet_bytes.bytes[range.clone()])
+    }
+
+    /// Removes the IP packets, and returns a buffer and the range of each in it.
+    pub fn take_packets(&mut self) -> (Vec<u8>, Vec<Range<usize>>) {
+        let length = std::mem::take(&mut self.packet_bytes.length);
+        let bytes = match std::mem::take(&mut self.has_adopted_bytes) {
+            true => std::mem::take(&mut self.packet_bytes.bytes),
+            false => self.packet_bytes.bytes[..length].to_vec(),
+        };
+        (bytes, self.packets.drain(..).collect())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -223,16 +237,39 @@ impl Output {
         self.stream_commands.push((remote, 0..0));
     }
 
-    /// Returns the first `size` bytes after the last packet. Repeated calls return the same bytes,
-    /// which are not output until [`Self::commit_packet`].
-    pub(crate) fn stage_packet(&mut self, size: usize) -> &mut [u8] {
-        let range = self.packet_bytes.reserve(size);
-        &mut self.packet_bytes.bytes[range]
+    /// Takes a buffer with decrypted packets, if possible without a copy. Returns the offset to add
+    /// to their ranges for [`Self::stage_range`].
+    pub(crate) fn adopt_bytes(&mut self, bytes: Vec<u8>) -> usize {
+        let offset = self.packet_bytes.length;
+        if offset == 0 {
+            self.packet_bytes = Arena { length: bytes.len(), bytes };
+            self.has_adopted_bytes = true;
+        } else {
+            self.stage_packet(bytes.len()).copy_from_slice(&bytes);
+            self.packet_bytes.length += bytes.len();
+        }
+        offset
     }
 
-    pub(crate) fn commit_packet(&mut self, size: usize) {
+    /// Returns `size` unused bytes, which are not output until [`Self::commit_packet`].
+    pub(crate) fn stage_packet(&mut self, size: usize) -> &mut [u8] {
         let range = self.packet_bytes.reserve(size);
-        self.packet_bytes.length = range.end;
+        self.stage_range(range)
+    }
+
+    pub(crate) fn stage_range(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.staged = range;
+        self.get_staged_packet()
+    }
+
+    pub(crate) fn get_staged_packet(&mut self) -> &mut [u8] {
+        &mut self.packet_bytes.bytes[self.staged.clone()]
+    }
+
+    /// Outputs the first `size` bytes of the staged packet.
+    pub(crate) fn commit_packet(&mut self, size: usize) {
+        let range = self.staged.start..self.staged.start + size;
+        self.packet_bytes.length = self.packet_bytes.length.max(range.end);
         self.packets.push(range);
     }
 

@@ -41,7 +41,8 @@ impl NodeTask {
             self.node.reconcile(turn.now, turn.output);
             self.publish_state(turn.now);
             if turn.output.is_empty() {
-                return;
+                // It can still hold the buffer of a batch whose packets were all denied.
+                return turn.output.clear();
             }
             self.send_transmits(turn);
             let (context, cluster) =
@@ -134,9 +135,7 @@ impl NodeTask {
                 }
             }
         } else if self.port.is_some() {
-            let byte_count = turn.output.iter_packets().map(<[u8]>::len).sum();
-            batch.reserve(turn.output.iter_packets().len(), byte_count);
-            turn.output.iter_packets().for_each(|packet| batch.push(packet));
+            batch = PacketBatch::from_ranges(turn.output.take_packets());
         }
         if !batch.is_empty() {
             self.send_to_port(PortEvent::Packets(batch));

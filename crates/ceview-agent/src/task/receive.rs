@@ -59,7 +59,7 @@ impl NodeTask {
             if std::mem::take(&mut self.receive.is_paused) {
                 self.wakers.mark_ready(Source::Socket);
             }
-            self.node.handle_batch(&batch, turn.now, turn.output);
+            self.node.handle_batch(batch, turn.now, turn.output);
             self.flush_output(turn);
         }
         self.wakers.mark_ready(Source::Jobs);

@@ -82,9 +82,12 @@ impl DataPlane {
             return Ok(());
         }
         match Message::parse(bytes).ok_or(DropReason::InvalidDatagram)? {
-            Message::Transport(header) => {
-                self.handle_transport(context, path, header, TransportPayload::Encrypted(bytes))
-            }
+            Message::Transport(header) => self.handle_transport(
+                context,
+                path,
+                header,
+                TransportPayload::Encrypted(&bytes[TransportHeader::SIZE..]),
+            ),
             Message::Initiation(initiation) => self.handle_initiation(context, path, initiation),
             Message::Response(response) => self.handle_response(path, response),
             Message::CookieReply(reply) => {
@@ -145,8 +148,8 @@ impl DataPlane {
         let (state, peer) = (self.peers.get_mut(&peer_id))
             .zip(view.peers.get(&peer_id))
             .ok_or(DropReason::UnknownSession)?;
-        let packet =
-            Packet::parse(output.stage_packet(length)).ok_or(DropReason::MalformedPacket)?;
+        let packet = Packet::parse(&output.get_staged_packet()[..length])
+            .ok_or(DropReason::MalformedPacket)?;
         let filter_context =
             FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
         // The filter writes to `output` only when it denies, so a packet that passes is intact.
@@ -156,14 +159,18 @@ impl DataPlane {
                 Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
                 Err(Denial::InvalidAddress) => return Err(DropReason::InvalidAddress),
                 Err(Denial::OrphanFragment) => {
-                    let bytes = output.stage_packet(packet.length);
+                    let bytes = &output.get_staged_packet()[..packet.length];
                     let is_queued =
                         state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
                     return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
                 }
             };
         if packet.needs_translation(addresses.remote, addresses.local) {
-            packet.translate(output.stage_packet(length), addresses.remote, addresses.local);
+            packet.translate(
+                &mut output.get_staged_packet()[..length],
+                addresses.remote,
+                addresses.local,
+            );
         }
         output.commit_packet(packet.length);
         self.transport.counters.received_packet_count += 1;

@@ -1,8 +1,9 @@
 //! Decrypts transport messages, and moves traffic to the sessions that they confirm (R11).
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ceview_wireguard::{SessionIndex, TransportHeader, TransportKeys, get_datagram_size};
+use ceview_wireguard::{SessionIndex, TransportHeader, TransportKeys};
 
 use super::message::{TunnelMessage, is_ip_packet};
 use super::reachability::Arrival;
@@ -17,12 +18,11 @@ const DRAIN_TIME: Duration = Duration::from_secs(1);
 /// How long packets to a peer fail after it has said that the local node is cut off.
 const CUT_OFF_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
 
-/// A whole transport message.
-#[derive(Clone, Copy)]
+/// What follows the header of a transport message.
 pub(crate) enum TransportPayload<'a> {
     Encrypted(&'a [u8]),
-    /// These keys have authenticated the message, and decrypted it in place.
-    Decrypted(&'a TransportKeys, &'a [u8]),
+    /// These keys have authenticated the message, whose plaintext is at this range in the output.
+    Decrypted(&'a TransportKeys, Range<usize>),
 }
 
 impl TransportPayload<'_> {
@@ -33,14 +33,16 @@ impl TransportPayload<'_> {
         header: TransportHeader,
         output: &'a mut Output,
     ) -> Option<&'a [u8]> {
-        let (Self::Encrypted(datagram) | Self::Decrypted(_, datagram)) = self;
-        let buffer = output.stage_packet(datagram.len() - TransportHeader::SIZE);
-        buffer.copy_from_slice(&datagram[TransportHeader::SIZE..]);
-        let is_authentic = match self {
-            Self::Encrypted(_) => keys.decrypt_payload(header, buffer).is_some(),
-            Self::Decrypted(used_keys, _) => used_keys == keys,
-        };
-        is_authentic.then_some(&buffer[..datagram.len() - get_datagram_size(0)])
+        match self {
+            Self::Encrypted(payload) => {
+                let buffer = output.stage_packet(payload.len());
+                buffer.copy_from_slice(payload);
+                keys.decrypt_payload(header, buffer).map(|plaintext| &*plaintext)
+            }
+            Self::Decrypted(used_keys, range) => {
+                (used_keys == keys).then(|| &*output.stage_range(range))
+            }
+        }
     }
 }
 

@@ -189,9 +189,9 @@ fn decrypted_batch_meets_the_replay_window_and_the_rules_of_its_return() {
     let (first, second) = (decrypt_batch(&datagrams[..4]), decrypt_batch(&datagrams[4..]));
     let initial_count = network[0].data_plane.get_counters().received_packet_count;
 
-    network.call(0, |plane, context| plane.handle_batch(context, &first));
+    network.call(0, |plane, context| plane.handle_batch(context, first));
     network.set_rules(&[0], &[]);
-    network.call(0, |plane, context| plane.handle_batch(context, &second));
+    network.call(0, |plane, context| plane.handle_batch(context, second));
     assert_eq!(network[0].data_plane.get_counters().received_packet_count - initial_count, 2);
     assert_eq!(network[0].get_drop_count(DropReason::InvalidDatagram), 2);
     assert_eq!(network[0].get_drop_count(DropReason::IngressDenied), 2);
