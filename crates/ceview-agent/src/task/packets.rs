@@ -91,7 +91,7 @@ impl NodeTask {
         let scheduler = &self.host.scheduler;
         let is_bulk = turn.output.count_datagram_bytes() >= MIN_PARALLEL_BYTE_COUNT
             || turn.output.count_transmits() >= MIN_PARALLEL_TRANSMIT_COUNT
-            || self.receive.jobs.count_pending() > 0;
+            || self.receive.decryptions.count_pending() > 0;
         // A datagram must not overtake those in a queue.
         let is_idle = self.send_queues.as_ref().is_none_or(|queues| queues.is_idle());
         if is_idle && !(is_bulk && scheduler.is_parallel()) {

@@ -1,14 +1,21 @@
 //! The path of datagrams from the UDP socket into the data plane.
 //!
-//! 1. The node's turn reads the socket, sheds overload and looks up the keys.
-//! 2. It decrypts the datagrams itself, or for bulk traffic starts jobs that run in parallel.
-//! 3. A later turn takes the results in the order of the jobs, and filters and delivers the packets.
+//! A node handles light traffic within one turn. Bulk traffic passes through stages that overlap:
+//!
+//! 1. One job at a time reads the socket, sheds overload and fills batches.
+//! 2. The node's turn attaches the keys.
+//! 3. Jobs decrypt the batches in parallel.
+//! 4. The node's turn takes the batches in their original order, and filters and delivers them.
 
-use std::task::Poll;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use ceview_tunnel::{DatagramBatch, DecryptedBatch, LoadShedder};
+use parking_lot::Mutex;
 
-use super::{NodeTask, TurnContext};
+use super::{BUFFERS, NodeTask, TurnContext};
+use crate::platform::DatagramSocket;
 use crate::scheduler::{JobResults, WorkClass};
 use crate::udp::ReceiveBuffer;
 use crate::wakers::Source;
@@ -19,19 +26,74 @@ const MAX_RESULTS_PER_TURN: usize = 16;
 
 /// Less than this is encrypted or decrypted faster than another worker wakes.
 pub(super) const MIN_PARALLEL_BYTE_COUNT: usize = 16 << 10;
-const JOB_BYTE_COUNT: usize = 120 << 10;
+const JOB_BYTE_COUNT: usize = 250 << 10;
 /// A batch is full only after the datagram that passes `JOB_BYTE_COUNT`.
 const BATCH_CAPACITY: usize = JOB_BYTE_COUNT + 2048;
-/// With this many jobs pending, datagrams wait in the socket.
-const MAX_JOB_COUNT: usize = 24;
+/// With this many decryptions pending, datagrams wait in the socket.
+const MAX_JOB_COUNT: usize = 16;
+
+type SharedSocket = Mutex<Option<Arc<dyn DatagramSocket>>>;
 
 #[derive(Default)]
 pub(super) struct ReceiveState {
-    pub jobs: JobResults<DecryptedBatch>,
-    /// The socket is read again when a job ends.
-    is_paused: bool,
+    pub decryptions: JobResults<DecryptedBatch>,
+    /// Has one job at most.
+    reads: JobResults<Reception>,
+    /// The socket of the job in `reads`. Taking it back lets the socket close with the node.
+    shared_socket: Option<Arc<SharedSocket>>,
+    /// The socket has datagrams, and is read when a job ends.
+    is_read_due: bool,
+    shedder: Option<Box<LoadShedder>>,
+}
+
+impl Drop for ReceiveState {
+    fn drop(&mut self) {
+        self.shared_socket.iter().for_each(|socket| *socket.lock() = None);
+    }
+}
+
+/// One read of the socket.
+#[derive(Default)]
+struct Reception {
     /// `None` while the socket has no backlog.
     shedder: Option<Box<LoadShedder>>,
+    is_port_congested: bool,
+    shed_count: u64,
+    has_backlog: bool,
+    batches: Vec<DatagramBatch>,
+}
+
+impl Reception {
+    /// Iterates over the datagrams in `buffer` that the node has time for.
+    fn admit_datagrams<'a>(
+        &mut self,
+        buffer: &'a ReceiveBuffer,
+    ) -> impl Iterator<Item = (SocketAddr, &'a [u8])> {
+        let is_congested = buffer.is_congested() || self.is_port_congested;
+        self.has_backlog = buffer.is_full();
+        self.shedder =
+            (is_congested || self.has_backlog).then(|| self.shedder.take().unwrap_or_default());
+        buffer.iter_datagrams().filter(move |&(source, bytes)| {
+            let shedder = self.shedder.as_mut();
+            let is_shed = shedder.is_some_and(|it| !it.admit_datagram(source, bytes, is_congested));
+            self.shed_count += u64::from(is_shed);
+            !is_shed
+        })
+    }
+
+    fn fill_batches(&mut self, buffer: &ReceiveBuffer) {
+        let mut batches = Vec::<DatagramBatch>::new();
+        for (source, bytes) in self.admit_datagrams(buffer) {
+            let batch = match batches.last_mut() {
+                Some(batch) if batch.count_bytes() < JOB_BYTE_COUNT => batch,
+                _ => batches.push_mut(DatagramBatch::with_capacity(
+                    BATCH_CAPACITY.min(buffer.count_bytes()),
+                )),
+            };
+            batch.push_datagram(source, bytes);
+        }
+        self.batches = batches;
+    }
 }
 
 impl NodeTask {
@@ -39,15 +101,30 @@ impl NodeTask {
         self.poll_relay_streams(turn);
         let mut datagram_count = 0;
         while datagram_count < MAX_DATAGRAMS_PER_TURN {
-            self.receive.is_paused = self.receive.jobs.count_pending() >= MAX_JOB_COUNT;
+            // A datagram must not overtake those in a job.
+            let ReceiveState { reads, decryptions, is_read_due, .. } = &mut self.receive;
+            *is_read_due = reads.count_pending() + decryptions.count_pending() > 0;
+            if *is_read_due {
+                return self.start_due_read();
+            }
             let context = &mut self.wakers.get_context(Source::Socket);
-            if self.receive.is_paused || self.socket.poll_receive(context, buffer).is_pending() {
+            if self.socket.poll_receive(context, buffer).is_pending() {
                 return;
             }
-            datagram_count += self.handle_datagrams(turn, buffer);
+            let mut reception = self.start_reception();
+            if buffer.count_bytes() >= MIN_PARALLEL_BYTE_COUNT && self.host.scheduler.is_parallel()
+            {
+                reception.fill_batches(buffer);
+            } else {
+                for (source, bytes) in reception.admit_datagrams(buffer) {
+                    self.node.handle_datagram(source, bytes, turn.now, turn.output);
+                }
+            }
+            self.finish_reception(reception);
             if !buffer.is_full() {
                 return;
             }
+            datagram_count += buffer.iter_datagrams().count();
             self.flush_output(turn);
         }
         self.wakers.mark_ready(Source::Socket);
@@ -55,10 +132,12 @@ impl NodeTask {
 
     pub(super) fn take_decrypted_batches(&mut self, turn: &mut TurnContext<'_>) {
         for _ in 0..MAX_RESULTS_PER_TURN {
-            let Some(batch) = self.receive.jobs.take_result() else { return };
-            if std::mem::take(&mut self.receive.is_paused) {
-                self.wakers.mark_ready(Source::Socket);
+            if let Some(reception) = self.receive.reads.take_result() {
+                self.receive.is_read_due |= reception.has_backlog;
+                self.finish_reception(reception);
             }
+            self.start_due_read();
+            let Some(batch) = self.receive.decryptions.take_result() else { return };
             self.node.handle_batch(batch, turn.now, turn.output);
             self.flush_output(turn);
         }
@@ -76,38 +155,46 @@ impl NodeTask {
         self.wakers.mark_ready(Source::Socket);
     }
 
-    /// Returns the number of datagrams in `buffer`.
-    fn handle_datagrams(&mut self, turn: &mut TurnContext<'_>, buffer: &ReceiveBuffer) -> usize {
-        let is_congested = buffer.is_congested() || self.is_port_congested();
-        let mut shedder = self.receive.shedder.take();
-        shedder = (is_congested || buffer.is_full()).then(|| shedder.unwrap_or_default());
-        // A datagram must not overtake those in a job.
-        let is_parallel = self.receive.jobs.count_pending() > 0
-            || (buffer.count_bytes() >= MIN_PARALLEL_BYTE_COUNT
-                && self.host.scheduler.is_parallel());
-        let (mut batch, mut datagram_count) = (None, 0);
-        for (source, bytes) in buffer.iter_datagrams() {
-            datagram_count += 1;
-            if shedder.as_mut().is_some_and(|it| !it.admit_datagram(source, bytes, is_congested)) {
-                self.drops.overload += 1;
-            } else if let Some(data_plane) = self.node.data_plane().filter(|_| is_parallel) {
-                let create_batch =
-                    || DatagramBatch::with_capacity(BATCH_CAPACITY.min(buffer.count_bytes()));
-                data_plane.add_to_batch(batch.get_or_insert_with(create_batch), source, bytes);
-                self.start_decryption(batch.take_if(|it| it.count_bytes() >= JOB_BYTE_COUNT));
-            } else {
-                self.node.handle_datagram(source, bytes, turn.now, turn.output);
-            }
+    fn start_due_read(&mut self) {
+        let ReceiveState { reads, decryptions, is_read_due, .. } = &mut self.receive;
+        let can_start = reads.count_pending() == 0 && decryptions.count_pending() < MAX_JOB_COUNT;
+        if !(can_start && std::mem::take(is_read_due)) {
+            return;
         }
-        self.start_decryption(batch);
-        self.receive.shedder = shedder;
-        datagram_count
+        let share_socket = || Arc::new(Mutex::new(Some(self.socket.clone())));
+        let socket = self.receive.shared_socket.get_or_insert_with(share_socket).clone();
+        let (mut reception, socket_waker) =
+            (self.start_reception(), self.wakers.clone_waker(Source::Socket));
+        let job = move || {
+            BUFFERS.with_borrow_mut(|(_, buffer)| {
+                if let Some(socket) = &*socket.lock()
+                    && socket
+                        .poll_receive(&mut Context::from_waker(&socket_waker), buffer)
+                        .is_ready()
+                {
+                    reception.fill_batches(buffer);
+                }
+            });
+            reception
+        };
+        let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+        self.receive.reads.spawn_job(scheduler, WorkClass::Packets, waker, job);
     }
 
-    fn start_decryption(&mut self, batch: Option<DatagramBatch>) {
-        let Some(batch) = batch else { return };
-        let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
-        let job = || batch.decrypt_datagrams();
-        self.receive.jobs.spawn_job(scheduler, WorkClass::Packets, waker, job);
+    fn start_reception(&mut self) -> Reception {
+        let (shedder, is_port_congested) = (self.receive.shedder.take(), self.is_port_congested());
+        Reception { shedder, is_port_congested, ..Reception::default() }
+    }
+
+    fn finish_reception(&mut self, reception: Reception) {
+        self.receive.shedder = reception.shedder;
+        self.drops.overload += reception.shed_count;
+        let Some(data_plane) = self.node.data_plane() else { return };
+        for mut batch in reception.batches {
+            data_plane.attach_keys(&mut batch);
+            let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+            let job = || batch.decrypt_datagrams();
+            self.receive.decryptions.spawn_job(scheduler, WorkClass::Packets, waker, job);
+        }
     }
 }

@@ -13,13 +13,13 @@ use crate::DropReason;
 use crate::transport::Path;
 use crate::tunnel::TransportPayload;
 
-/// Received datagrams, each with the keys of its session if it has one.
+/// Received datagrams, which [`DataPlane::attach_keys`] prepares for decryption.
 pub struct DatagramBatch {
     /// The payloads of the `Content::Transport` entries.
     bytes: Vec<u8>,
     entries: Vec<(SocketAddr, Content)>,
     /// One for each run of datagrams on the same session.
-    keys: Vec<(SessionIndex, TransportKeys)>,
+    keys: Vec<(SessionIndex, Option<TransportKeys>)>,
 }
 
 pub struct DecryptedBatch(DatagramBatch);
@@ -31,6 +31,8 @@ enum Content {
         range: Range<usize>,
         key_index: usize,
     },
+    /// The payload of one whose session had no keys. It can have them when the batch returns.
+    Undecrypted(TransportHeader, Box<[u8]>),
     Forged,
     Other(Box<[u8]>),
 }
@@ -40,6 +42,20 @@ impl DatagramBatch {
         Self { bytes: Vec::with_capacity(byte_count), entries: Vec::new(), keys: Vec::new() }
     }
 
+    pub fn push_datagram(&mut self, source: SocketAddr, bytes: &[u8]) {
+        let Some(Message::Transport(header)) = Message::parse(bytes) else {
+            return self.entries.push((source, Content::Other(bytes.into())));
+        };
+        if self.keys.last().is_none_or(|&(index, _)| index != header.receiver_index) {
+            self.keys.push((header.receiver_index, None));
+        }
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&bytes[TransportHeader::SIZE..]);
+        let (range, key_index) = (start..self.bytes.len(), self.keys.len() - 1);
+        self.entries.push((source, Content::Transport { header, range, key_index }));
+    }
+
+    /// Returns the number of bytes to decrypt.
     pub fn count_bytes(&self) -> usize {
         self.bytes.len()
     }
@@ -47,9 +63,11 @@ impl DatagramBatch {
     pub fn decrypt_datagrams(mut self) -> DecryptedBatch {
         for (_, content) in &mut self.entries {
             let Content::Transport { header, range, key_index } = content else { continue };
-            match self.keys[*key_index].1.decrypt_payload(*header, &mut self.bytes[range.clone()]) {
-                Some(plaintext) => range.end = range.start + plaintext.len(),
-                None => *content = Content::Forged,
+            let (payload, (_, keys)) = (&mut self.bytes[range.clone()], &self.keys[*key_index]);
+            match keys.as_ref().map(|keys| keys.decrypt_payload(*header, payload)) {
+                Some(Some(plaintext)) => range.end = range.start + plaintext.len(),
+                Some(None) => *content = Content::Forged,
+                None => *content = Content::Undecrypted(*header, (*payload).into()),
             }
         }
         DecryptedBatch(self)
@@ -57,18 +75,11 @@ impl DatagramBatch {
 }
 
 impl DataPlane {
-    /// Appends a datagram to `batch`, in place of [`Self::handle_datagram`].
-    pub fn add_to_batch(&self, batch: &mut DatagramBatch, source: SocketAddr, bytes: &[u8]) {
-        let content = if let Some(Message::Transport(header)) = Message::parse(bytes)
-            && let Some(key_index) = self.add_keys_to_batch(batch, header.receiver_index)
-        {
-            let start = batch.bytes.len();
-            batch.bytes.extend_from_slice(&bytes[TransportHeader::SIZE..]);
-            Content::Transport { header, range: start..batch.bytes.len(), key_index }
-        } else {
-            Content::Other(bytes.into())
-        };
-        batch.entries.push((source, content));
+    pub fn attach_keys(&self, batch: &mut DatagramBatch) {
+        for (index, keys) in &mut batch.keys {
+            let state = self.find_session_peer(*index).ok().and_then(|id| self.peers.get(&id));
+            *keys = state.and_then(|state| state.tunnel.find_transport_keys(*index)).cloned();
+        }
     }
 
     /// Packets keep their order if the batches come back in theirs.
@@ -76,29 +87,34 @@ impl DataPlane {
         let DatagramBatch { bytes, entries, keys } = batch.0;
         let offset = context.output.adopt_bytes(bytes);
         for (source, content) in entries {
-            match content {
+            let path = Path::Direct(source);
+            let result = match content {
                 Content::Transport { header, range, key_index } => {
+                    let keys = keys[key_index].1.as_ref().expect("these keys decrypted the entry");
                     let range = offset + range.start..offset + range.end;
-                    let payload = TransportPayload::Decrypted(&keys[key_index].1, range);
-                    if let Err(reason) =
-                        self.handle_transport(context, Path::Direct(source), header, payload)
-                    {
-                        self.transport.counters.count_drop(reason);
-                    }
+                    self.handle_transport(
+                        context,
+                        path,
+                        header,
+                        TransportPayload::Decrypted(keys, range),
+                    )
                 }
-                Content::Forged => self.transport.counters.count_drop(DropReason::InvalidDatagram),
-                Content::Other(datagram) => self.handle_datagram(context, source, &datagram),
+                Content::Undecrypted(header, payload) => self.handle_transport(
+                    context,
+                    path,
+                    header,
+                    TransportPayload::Encrypted(&payload),
+                ),
+                Content::Forged => Err(DropReason::InvalidDatagram),
+                Content::Other(datagram) => {
+                    self.handle_datagram(context, source, &datagram);
+                    continue;
+                }
+            };
+            if let Err(reason) = result {
+                self.transport.counters.count_drop(reason);
             }
         }
         self.poll_relays(context);
-    }
-
-    /// Returns the index in `batch.keys` of the keys of the session `index`, if it has any.
-    fn add_keys_to_batch(&self, batch: &mut DatagramBatch, index: SessionIndex) -> Option<usize> {
-        if batch.keys.last().is_none_or(|&(last_index, _)| last_index != index) {
-            let state = self.peers.get(&self.find_session_peer(index).ok()?)?;
-            batch.keys.push((index, state.tunnel.find_transport_keys(index)?.clone()));
-        }
-        Some(batch.keys.len() - 1)
     }
 }

@@ -183,7 +183,8 @@ fn decrypted_batch_meets_the_replay_window_and_the_rules_of_its_return() {
     datagrams[2][20] ^= 1;
     let decrypt_batch = |datagrams: &[Vec<u8>]| {
         let (mut batch, source) = (DatagramBatch::with_capacity(0), network[1].socket_address);
-        datagrams.iter().for_each(|it| network[0].data_plane.add_to_batch(&mut batch, source, it));
+        datagrams.iter().for_each(|it| batch.push_datagram(source, it));
+        network[0].data_plane.attach_keys(&mut batch);
         batch.decrypt_datagrams()
     };
     let (first, second) = (decrypt_batch(&datagrams[..4]), decrypt_batch(&datagrams[4..]));

@@ -1,0 +1,170 @@
+//! A hub whose packets several workers encrypt, send and decrypt.
+
+mod support;
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use ceview_agent::hooks::{NodeEvent, Observer, PacketHandler};
+use ceview_agent::platform::{
+    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, ReceiveBuffer, Transmit,
+};
+use ceview_agent::{Host, NodeConfig, NodeHandle, PacketBatch};
+use ceview_model::control::PeerTarget;
+use futures::future::BoxFuture;
+use support::{ALLOW_ALL, Cluster, wait_until};
+
+/// Longer than any other message, and short enough for every path.
+const PACKET_SIZE: u16 = 400;
+const PAYLOAD_OFFSET: usize = 28;
+const PEER_COUNT: usize = 4;
+
+/// What the hub's observer and its socket have seen.
+#[derive(Default)]
+struct HubLog {
+    is_denying: AtomicBool,
+    late_transmit_count: AtomicU64,
+    concurrent_send_count: AtomicU64,
+    max_concurrent_send_count: AtomicU64,
+}
+
+impl Observer for HubLog {
+    fn observe(&self, event: NodeEvent<'_>) {
+        if let NodeEvent::Applied { view, .. } = event {
+            self.is_denying.store(view.rules == Default::default(), SeqCst);
+        }
+    }
+}
+
+/// Its socket is slow, so that an update always finds datagrams in the send queues.
+struct SlowPlatform(Arc<HubLog>);
+
+struct SlowSocket(Box<dyn DatagramSocket>, Arc<HubLog>);
+
+impl Platform for SlowPlatform {
+    fn bind_udp(&self, address: SocketAddr, port: u16) -> io::Result<Box<dyn DatagramSocket>> {
+        Ok(Box::new(SlowSocket(OperatingSystem.bind_udp(address, port)?, self.0.clone())))
+    }
+
+    fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
+        OperatingSystem.resolve_host(address)
+    }
+
+    fn connect_tcp(
+        &self,
+        source: Option<IpAddr>,
+        remote: SocketAddr,
+    ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
+        OperatingSystem.connect_tcp(source, remote)
+    }
+
+    fn schedule_write(&self, write: DiskWrite) -> DiskWrite {
+        write
+    }
+}
+
+impl DatagramSocket for SlowSocket {
+    fn local_address(&self) -> SocketAddr {
+        self.0.local_address()
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()> {
+        self.0.poll_receive(context, buffer)
+    }
+
+    fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
+        let Self(socket, log) = self;
+        let concurrent_count = log.concurrent_send_count.fetch_add(1, SeqCst) + 1;
+        log.max_concurrent_send_count.fetch_max(concurrent_count, SeqCst);
+        std::thread::sleep(Duration::from_nanos(20) * transmit.contents.len() as u32);
+        let refused_count = socket.send_transmit(transmit);
+        let is_late = transmit.segment_size > PACKET_SIZE.into() && log.is_denying.load(SeqCst);
+        log.late_transmit_count.fetch_add(is_late.into(), SeqCst);
+        log.concurrent_send_count.fetch_sub(1, SeqCst);
+        refused_count
+    }
+}
+
+#[derive(Default)]
+struct PeerLog {
+    newest_sequence: AtomicU64,
+    packet_count: AtomicU64,
+    reordered_count: AtomicU64,
+}
+
+impl PacketHandler for PeerLog {
+    fn handle_packet(&self, packet: &[u8], _: &mut PacketBatch) -> bool {
+        let sequence = u64::from_be_bytes(*packet[PAYLOAD_OFFSET..].first_chunk().unwrap());
+        let is_reordered = self.newest_sequence.fetch_max(sequence, SeqCst) >= sequence;
+        self.reordered_count.fetch_add(is_reordered.into(), SeqCst);
+        self.packet_count.fetch_add(1, SeqCst);
+        true
+    }
+}
+
+/// Appends a UDP packet without checksums.
+fn push_packet(batch: &mut PacketBatch, source: Ipv4Addr, destination: Ipv4Addr, sequence: u64) {
+    let ip_header = [0x4500, PACKET_SIZE, 0, 0, 0x4011, 0].map(u16::to_be_bytes);
+    let udp_header = [40_000, 7, PACKET_SIZE - 20, 0].map(u16::to_be_bytes);
+    let (ip_header, udp_header) = (ip_header.as_flattened(), udp_header.as_flattened());
+    let start =
+        [ip_header, &source.octets(), &destination.octets(), udp_header, &sequence.to_be_bytes()]
+            .concat();
+    batch.push_zeroed(PACKET_SIZE.into())[..start.len()].copy_from_slice(&start);
+}
+
+/// Alternates batches that the hub hands to other workers with ones that it would send itself.
+async fn send_packets(hub: NodeHandle, peer_name: String) {
+    let destination = hub.resolve(PeerTarget::Name(peer_name.into())).await.unwrap();
+    let (source, mut sequences) = (hub.wait_until_enrolled().await.unwrap().active(), 1..);
+    for length in [400, 1, 64, 2].into_iter().cycle() {
+        let mut batch = PacketBatch::default();
+        for sequence in sequences.by_ref().take(length) {
+            push_packet(&mut batch, source, destination, sequence);
+        }
+        if hub.get_packet_sender().send(batch).await.is_err() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn packets_keep_their_order_and_none_leaves_after_an_update_denies_it() {
+    let cluster = Cluster::start(1);
+    cluster.apply_policy(ALLOW_ALL, "complete");
+    let token: Arc<str> = cluster.create_token("tag:test").into();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_all().build().unwrap();
+    let host = runtime.block_on(async { Host::open(&cluster.get_path("host")) }).unwrap();
+    let create_config = |name: &str| NodeConfig {
+        listen: (Ipv4Addr::LOCALHOST, 0).into(),
+        ..NodeConfig::new(name, Some(token.clone()))
+    };
+    let (mut config, hub_log) = (create_config("hub"), Arc::<HubLog>::default());
+    config.platform = Arc::new(SlowPlatform(hub_log.clone()));
+    config.hooks.observer = Some(hub_log.clone());
+    let hub = runtime.block_on(host.start_node(config)).unwrap();
+    let peer_logs: [Arc<PeerLog>; PEER_COUNT] = Default::default();
+    for (index, log) in peer_logs.iter().enumerate() {
+        let name = format!("peer-{index}");
+        let mut config = create_config(&name);
+        config.hooks.packet_handler = Some(log.clone());
+        let peer = runtime.block_on(host.start_node(config)).unwrap();
+        runtime.block_on(peer.wait_until_forwarding()).unwrap();
+        runtime.spawn(send_packets(hub.clone(), name));
+    }
+
+    let count_packets = || peer_logs.iter().map(|log| log.packet_count.load(SeqCst)).min();
+    wait_until(count_packets, |&count| count > Some(20_000));
+    cluster.apply_policy("{}", "complete");
+    runtime.block_on(hub.shut_down());
+    assert!(hub_log.is_denying.load(SeqCst));
+    assert!(hub_log.max_concurrent_send_count.load(SeqCst) > 1);
+    assert_eq!(hub_log.late_transmit_count.load(SeqCst), 0);
+    assert_eq!(peer_logs.map(|log| log.reordered_count.load(SeqCst)), [0; PEER_COUNT]);
+}
