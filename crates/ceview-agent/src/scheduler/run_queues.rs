@@ -41,13 +41,13 @@ impl WorkClass {
     const fn get_guarantee(self) -> (f64, Duration) {
         const SHORT_BURST: Duration = Duration::from_micros(250);
         match self {
-            Self::Updates => (0.35, Duration::from_millis(20)),
+            Self::Updates => (0.1, Duration::from_millis(20)),
             Self::Packets => (0.1, SHORT_BURST),
             Self::Acks => (0.05, SHORT_BURST),
-            Self::Renewals => (0.07, SHORT_BURST),
-            Self::Responses => (0.3, SHORT_BURST),
-            Self::Connections => (0.02, SHORT_BURST),
-            Self::Background => (0.01, SHORT_BURST),
+            Self::Renewals => (0.05, SHORT_BURST),
+            Self::Responses => (0.15, SHORT_BURST),
+            Self::Connections => (0.01, SHORT_BURST),
+            Self::Background => (0.003, SHORT_BURST),
         }
     }
 }
@@ -154,8 +154,8 @@ mod tests {
     fn updates_go_first_until_packets_are_overdue() {
         let turns = list_turns(&[WorkClass::Updates, WorkClass::Packets], 4, 2 * MAX_PACKET_DELAY);
         let (before, after) = turns.split_at(turns.len() / 2);
-        assert_eq!(get_share(before, WorkClass::Updates), 1.0);
-        assert!(get_share(after, WorkClass::Packets) > 0.6);
+        assert!(get_share(before, WorkClass::Updates) > 0.95);
+        assert!(get_share(after, WorkClass::Packets) > 0.85);
     }
 
     #[test]
