@@ -165,6 +165,19 @@ impl Client {
         self.list("/v1/changes", filter, limit).await
     }
 
+    /// Returns once change `id` waits for no live node, such as after an advance.
+    pub async fn wait_for_live_nodes(&self, id: u64) -> Result<Change, ClientError> {
+        let mut interval = Duration::from_millis(10);
+        loop {
+            let ChangeDetail { change, stragglers, .. } = self.get_change(id, 0).await?;
+            if stragglers.live_count == 0 && change.state >= ChangeState::Enforced {
+                return Ok(change);
+            }
+            tokio::time::sleep(interval).await;
+            interval = (2 * interval).min(Duration::from_millis(200));
+        }
+    }
+
     pub async fn get_address_map(&self, id: u64) -> Result<AddressMap, ClientError> {
         self.get(&format!("/v1/changes/{id}/address-map"), &()).await
     }

@@ -4,8 +4,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use crate::{
-    DeadlineRequest, Inventory, PolicyRequest, RenameRequest, RenumberRequest, RollbackRequest,
-    RotationRequest, TagRequest,
+    DeadlineRequest, Inventory, NodeSelection, PolicyRequest, RenameRequest, RenumberRequest,
+    RollbackRequest, RotationRequest, TagRequest,
 };
 
 /// A write. Each one can be submitted or previewed.
@@ -16,6 +16,7 @@ pub enum Operation {
     Renumber(RenumberRequest),
     RotateKeys(RotationRequest),
     AbortChange(u64),
+    AdvanceRenumber(u64, NodeSelection),
     ApproveRetire(u64),
     ApproveCutOff(u64),
     SetDeadline(u64, DeadlineRequest),
@@ -39,6 +40,7 @@ impl Operation {
             Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
             Self::RotateKeys(body) => ("/v1/keys/rotate".into(), to_json(body)),
             Self::AbortChange(id) => (format!("/v1/changes/{id}/abort"), Vec::new()),
+            Self::AdvanceRenumber(id, body) => (format!("/v1/changes/{id}/advance"), to_json(body)),
             Self::ApproveRetire(id) => (format!("/v1/changes/{id}/approve-retire"), Vec::new()),
             Self::ApproveCutOff(id) => (format!("/v1/changes/{id}/approve-cut-off"), Vec::new()),
             Self::SetDeadline(id, body) => (format!("/v1/changes/{id}/deadline"), to_json(body)),

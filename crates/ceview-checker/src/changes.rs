@@ -21,6 +21,8 @@ pub(crate) struct Change<'a> {
     /// The change may wait for its operator until this time.
     pub approved_at: Timestamp,
     pub cut_off_approved_at: Timestamp,
+    /// For a staged renumber: when each node's switch was first requested, and when it was enforced.
+    pub advances: Option<BTreeMap<NodeIndex, (Timestamp, Timestamp)>>,
     /// When an abort was requested, and when it was saved.
     pub abort: Option<(Timestamp, Timestamp)>,
     pub generation: Option<u64>,
@@ -129,6 +131,8 @@ impl<'a> Changes<'a> {
         let mut requests = BTreeMap::new();
         let (mut due_times, mut held_requests) = (BTreeMap::new(), BTreeSet::new());
         let mut follow_ups = Vec::new();
+        let (mut staged_requests, mut advances) =
+            (BTreeSet::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
         for &(time, ref event) in &history.events {
             match event {
                 Event::Requested { request, action } => {
@@ -136,6 +140,13 @@ impl<'a> Changes<'a> {
                 }
                 Event::Due { request } => drop(due_times.insert(*request, time)),
                 Event::NeedsApproval { request } => drop(held_requests.insert(*request)),
+                Event::Staged { request } => drop(staged_requests.insert(*request)),
+                Event::Advanced { change, requested_at, nodes } => {
+                    let times = advances.entry(*change).or_default();
+                    for &node in nodes {
+                        times.entry(node).or_insert((*requested_at, time));
+                    }
+                }
                 Event::Replied { request, outcome } => match requests.get_mut(request) {
                     Some((_, _, Some((_, first)))) if *first == outcome => {}
                     Some((_, _, Some((_, first)))) => findings.add(Promise::P1, || {
@@ -181,6 +192,9 @@ impl<'a> Changes<'a> {
                     Timestamp::MIN
                 },
                 cut_off_approved_at: Timestamp::MAX,
+                advances: staged_requests
+                    .contains(&request)
+                    .then(|| advances.remove(&id).unwrap_or_default()),
                 abort: None,
                 generation,
                 is_overdue: false,

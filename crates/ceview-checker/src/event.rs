@@ -84,6 +84,10 @@ pub enum Event {
     OpenFlows { change: ChangeId, pairs: Option<Vec<[NodeIndex; 2]>> },
     /// Every controller is down, and a backup is about to replace them. At most one in a history.
     Restored { last_kept_change: ChangeId },
+    /// The renumber of `request` may switch a node only after an `Advanced` that names it.
+    Staged { request: RequestId },
+    /// The API says that the live ones of `nodes` have switched, as requested at `requested_at`.
+    Advanced { change: ChangeId, requested_at: Timestamp, nodes: Box<[NodeIndex]> },
 }
 
 /// The settings that bound how long a change can take.

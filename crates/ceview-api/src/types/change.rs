@@ -112,6 +112,8 @@ pub struct Hold {
 pub enum HoldKind {
     EarlierChange,
     Drain,
+    Stage,
+    Listeners,
     RetireApproval,
     CutOffApproval,
     /// Nodes may still run the history that a restore lost.
@@ -192,6 +194,9 @@ pub struct RenumberRequest {
     /// Keep the old addresses until an operator approves their retirement.
     #[serde(default)]
     pub manual_retire: bool,
+    /// Switch only the nodes that `advance` selects. It implies `manual_retire`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub staged: bool,
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,
@@ -234,14 +239,33 @@ pub struct AddressMove {
     pub new: Ipv4Addr,
 }
 
-/// A node that opened a flow to a peer's old address after that peer had switched.
+/// A reason not to retire the old addresses yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OldAddressUse {
+    pub kind: OldAddressKind,
+    /// The client of a flow, or the node that a `listener` or `unreported` entry is about.
     pub source: String,
+    /// The server of a flow. It equals `source` in the other kinds.
     pub destination: String,
+    /// The server's address if the flow dialed the old one, and otherwise that of `source`.
     #[schema(value_type = String)]
     pub old_address: Ipv4Addr,
-    /// The service of the latest such flow, such as `tcp:443`.
+    /// Such as `tcp:443`. Empty for `unreported`.
     pub service: String,
+    /// Why the node is `unreported`.
+    pub reason: Option<String>,
+    /// 0 if the node has never reported.
     pub last_reported_unix_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OldAddressKind {
+    /// A service that listens only on its node's old address.
+    Listener,
+    /// The latest flow that `source` opened to the old address after `destination` had switched.
+    NewFlow,
+    OpenFlow,
+    /// The node's flows are unknown or incomplete.
+    Unreported,
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AddressMap, ChangeKind, OpenFlow, Stragglers};
+use crate::{AddressMap, ChangeKind, Hold, OpenFlow, Stragglers};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Preview {
@@ -20,6 +20,11 @@ pub struct Preview {
     /// A unified diff from the newest saved policy. For a renumber, the rewritten literals.
     pub text_diff: Option<String>,
     pub address_map: Option<AddressMap>,
+    /// What has addresses of a renumber's new range and keeps working. Any other collision is refused.
+    #[serde(default)]
+    pub collisions: Vec<Collision>,
+    /// What a renumber would wait for besides nodes.
+    pub hold: Option<Hold>,
     /// The nodes that are not live and would keep the change from completing.
     pub stragglers: Stragglers,
     /// Removed traffic that could go on between those nodes.
@@ -47,4 +52,14 @@ pub struct FlowChange {
     pub source_count: u64,
     pub destination_count: u64,
     pub pair_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Collision {
+    /// `controller`, `resolver`, `gateway`, `endpoint`, `subnet` or `route`.
+    pub kind: String,
+    #[schema(value_type = String)]
+    pub network: ipnet::Ipv4Net,
+    /// The node that depends on it. Null for a controller.
+    pub node: Option<String>,
 }

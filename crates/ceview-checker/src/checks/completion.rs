@@ -213,13 +213,24 @@ fn measure_audience(
     for &index in audience {
         let node = history.get_node(index);
         let effect_at = find_effect_time(context, index, change);
+        let (id, name) = (change.id, node.get_name());
+        let (requested_at, enforced_at) = match change.advances.as_ref().map(|it| it.get(&index)) {
+            None => (change.requested_at, enforced_at),
+            Some(Some(&(requested_at, enforced_at))) => (requested_at, Some(enforced_at)),
+            Some(None) => (change.find_end().unwrap_or(Timestamp::MAX), None),
+        };
+        if change.advances.is_some()
+            && effect_at.is_some_and(|time| time + history.clock_error < requested_at)
+        {
+            findings
+                .add(Promise::P6, || format!("change={id} switched node={name} before its stage"));
+        }
         let is_live_until = |time| is_member_live(context, index, change.requested_at, time);
         let measured_at = effect_at.filter(|&time| is_live_until(time));
-        latencies.extend(measured_at.map(|time| time.since(change.requested_at)));
+        latencies.extend(measured_at.map(|time| time.since(requested_at)));
         let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + extension)) else {
             continue;
         };
-        let (id, name) = (change.id, node.get_name());
         match effect_at {
             None => findings
                 .add(Promise::P6, || format!("change={id} never took effect on node={name}")),

@@ -12,7 +12,6 @@ use roaring::RoaringBitmap;
 use super::context::{Api, get_unix_ms};
 use super::convert::get_node_state;
 use super::error::ApiError;
-use super::policy_queries::format_probe;
 use super::survey::{FlowUse, Scope, Survey};
 
 const PERIOD: Duration = Duration::from_hours(24);
@@ -119,7 +118,7 @@ fn build_group(rule: &Rule, port: u16, mut flows: Vec<([&Node; 2], FlowUse)>) ->
     });
     EndedConnections {
         rule: rule.to_string(),
-        service: format_probe(rule.service.protocol, port),
+        service: ceview_model::Service::format_port(rule.service.protocol, port),
         open_count: flows.iter().map(|(_, usage)| u64::from(usage.open_count)).sum(),
         recent_count: flows.iter().filter(|(_, usage)| usage.open_count == 0).count() as u64,
         pair_count: flows.len() as u64,

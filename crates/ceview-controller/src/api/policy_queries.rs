@@ -5,7 +5,7 @@ use std::time::Duration;
 use ceview_api::{
     ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, ReadQuery, RuleLocation,
 };
-use ceview_model::{ICMP, RuleSet, Service, Subject};
+use ceview_model::{RuleSet, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
 use ceview_rollout::{ChangeKind, Mesh, Node, Refusal};
 use similar::TextDiff;
@@ -103,16 +103,8 @@ fn build_explanation(mesh: &Mesh, query: &ExplainQuery) -> Result<Explanation, R
         is_allowed,
         source: source.name().to_string(),
         destination: destination.name().to_string(),
-        service: format_probe(protocol, port),
+        service: Service::format_port(protocol, port),
         rules: rules.into_iter().map(to_location).collect(),
         notes: notes.collect(),
     })
-}
-
-/// The inverse of [`policy::parse_probe`].
-pub fn format_probe(protocol: u8, port: u16) -> String {
-    match protocol {
-        ICMP => "icmp".into(),
-        _ => Service { protocol, first_port: port, last_port: port }.to_string(),
-    }
 }

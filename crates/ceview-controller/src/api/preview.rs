@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ceview_api::{NodeState, Preview};
+use ceview_api::{Collision, NodeState, Preview};
 use ceview_model::{ChangeId, NodeId};
 use ceview_rollout::{
     Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, Progress,
@@ -14,7 +14,7 @@ use super::context::get_unix_ms;
 use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
 use super::paging::resolve_limit;
 use super::policy_queries::{diff_flows, diff_texts, iter_unrevoked_nodes};
-use super::progress::{describe_progress, get_known_node};
+use super::progress::{describe_hold, describe_progress, get_known_node};
 
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
@@ -72,6 +72,17 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         }
     }
     let change = after.get_change(id)?;
+    if let Some(plan) = after.get_address_plan(id) {
+        preview.hold = after.get_renumber_hold().map(|hold| describe_hold(&after, id, hold));
+        if before.get_address_plan(id).is_none() {
+            let collisions = before.list_collisions(plan).into_iter().map(|collision| Collision {
+                kind: collision.dependency.kind.to_string(),
+                network: collision.dependency.network,
+                node: collision.node_id.map(|it| get_known_node(before, it).name().to_string()),
+            });
+            preview.collisions = collisions.collect();
+        }
+    }
     let (address_map, detail) = run_in_parallel(
         || after.get_address_plan(id).map(|plan| describe_address_plan(&after, plan)),
         || {

@@ -70,7 +70,7 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             ..build(HoldKind::Drain, "packets to old addresses are draining", None)
         },
         rollout::Hold::Stage { node_count } => build(
-            HoldKind::RetireApproval,
+            HoldKind::Stage,
             &format!("an operator has to advance {node_count} of the nodes"),
             Some(format!("ceview change advance {id} --tag TAG")),
         ),
@@ -86,7 +86,7 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             });
             let nodes = format_examples(nodes, ", ");
             build(
-                HoldKind::RetireApproval,
+                HoldKind::Listeners,
                 &format!("services listen only on the address that is going away, on {nodes}"),
                 Some(format!("ceview change advance {id} --node NAME")),
             )

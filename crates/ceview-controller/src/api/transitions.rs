@@ -1,10 +1,10 @@
 //! Starts renumbers and key rotations, and reports on a renumber's addresses.
 
 use ceview_api::{
-    AddressMap, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery, RenumberRequest,
-    RotationRequest, WriteQuery,
+    AddressMap, NodeSelection, OldAddressKind, OldAddressUse, Outcome, Page, PageQuery, ReadQuery,
+    RenumberRequest, RotationRequest, WriteQuery,
 };
-use ceview_model::ChangeId;
+use ceview_model::{ChangeId, Service};
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
@@ -12,7 +12,6 @@ use super::context::{JsonResult, Routes};
 use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
-use super::policy_queries::format_probe;
 use super::progress::get_known_node;
 use super::reader::Reader;
 use super::submission::{BulkSubmission, Submission};
@@ -20,6 +19,7 @@ use super::submission::{BulkSubmission, Submission};
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(start_renumber))
+        .routes(routes!(advance_renumber))
         .routes(routes!(rotate_keys))
         .routes(routes!(get_address_map))
         .routes(routes!(list_old_address_uses))
@@ -37,7 +37,7 @@ async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
             range: range.ok_or_else(|| Refusal::conflict("the mesh has no address range yet"))?,
             explicit_addresses: addresses.collect(),
             is_retire_manual: request.manual_retire,
-            is_staged: false,
+            is_staged: request.staged,
             deadline: request.deadline,
         };
         Ok(Action::Renumber(request).into())
@@ -45,16 +45,20 @@ async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
     submission.submit(prepare).await
 }
 
+/// Switch nodes in a staged renumber. Selecting one node also overrides its listeners
+#[utoipa::path(post, path = "/v1/changes/{id}/advance", tag = "changes", params(("id" = u64, Path), WriteQuery), request_body = NodeSelection,
+    responses((status = OK, body = Outcome)))]
+async fn advance_renumber(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    let selection = convert_selection(submission.parse_body()?);
+    submission.submit_action(Action::Advance { id, selection }).await
+}
+
 /// Rotate the WireGuard and identity keys of some or all nodes
 #[utoipa::path(post, path = "/v1/keys/rotate", tag = "changes", params(WriteQuery), request_body = RotationRequest,
     responses((status = OK, body = Outcome)))]
 async fn rotate_keys(submission: Submission) -> JsonResult<Outcome> {
     let RotationRequest { nodes, deadline } = submission.parse_body()?;
-    let selection = match nodes {
-        NodeSelection::All => rollout::NodeSelection::All,
-        NodeSelection::Tag(tag) => rollout::NodeSelection::Tag(qualify_tag(&tag)),
-        NodeSelection::Node(name) => rollout::NodeSelection::Node(name.into()),
-    };
+    let selection = convert_selection(nodes);
     submission.submit_action(Action::RotateKeys { selection, deadline }).await
 }
 
@@ -67,7 +71,7 @@ async fn get_address_map(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult
         .await
 }
 
-/// List the nodes that open flows to old addresses, while a renumber awaits approval to retire them
+/// List the listeners and flows on a renumber's old addresses, and the nodes that have not reported
 #[utoipa::path(get, path = "/v1/changes/{id}/old-address-uses", tag = "changes", params(("id" = u64, Path), PageQuery, ReadQuery),
     responses((status = OK, body = Page<OldAddressUse>)))]
 async fn list_old_address_uses(
@@ -77,20 +81,10 @@ async fn list_old_address_uses(
 ) -> JsonResult<Page<OldAddressUse>> {
     reader
         .scan_to_json(move |mesh| {
-            let entries = mesh.iter_old_address_entries(id)?.flat_map(|(_, entries)| entries);
-            let flows = entries.filter(|entry| entry.kind == rollout::OldAddressKind::NewFlow);
-            build_page(&paging, Order::Ascending, (0u64..).zip(flows), |flow| {
-                let [source, destination] =
-                    flow.ends.map(|end| get_known_node(mesh, end).name().to_string());
-                let (protocol, port) = flow.service.unwrap_or_default();
-                OldAddressUse {
-                    source,
-                    destination,
-                    old_address: flow.address,
-                    service: format_probe(protocol, port),
-                    last_reported_unix_ms: mesh.to_unix_ms(flow.reported_at.unwrap_or_default()),
-                }
-            })
+            let entries = mesh
+                .iter_old_address_entries(id)?
+                .flat_map(|(node_id, entries)| (u64::from(node_id.0) << 32..).zip(entries));
+            build_page(&paging, Order::Ascending, entries, |entry| describe_entry(mesh, entry))
         })
         .await
 }
@@ -101,4 +95,32 @@ fn find_address_plan(mesh: &Mesh, id: ChangeId) -> Result<&AddressPlan, Refusal>
         Refusal::not_found(format!("change {id} is not an open or recent renumber"))
             .with_help("`ceview change list --kind renumber` prints the IDs")
     })
+}
+
+fn convert_selection(selection: NodeSelection) -> rollout::NodeSelection {
+    match selection {
+        NodeSelection::All => rollout::NodeSelection::All,
+        NodeSelection::Tag(tag) => rollout::NodeSelection::Tag(qualify_tag(&tag)),
+        NodeSelection::Node(name) => rollout::NodeSelection::Node(name.into()),
+    }
+}
+
+fn describe_entry(mesh: &Mesh, entry: rollout::OldAddressEntry) -> OldAddressUse {
+    let (kind, reason) = match entry.kind {
+        rollout::OldAddressKind::OpenFlow => (OldAddressKind::OpenFlow, None),
+        rollout::OldAddressKind::NewFlow => (OldAddressKind::NewFlow, None),
+        rollout::OldAddressKind::Listener => (OldAddressKind::Listener, None),
+        rollout::OldAddressKind::Unreported(reason) => (OldAddressKind::Unreported, Some(reason)),
+    };
+    let [source, destination] = entry.ends.map(|end| get_known_node(mesh, end).name().to_string());
+    let service = entry.service.map(|(protocol, port)| Service::format_port(protocol, port));
+    OldAddressUse {
+        kind,
+        source,
+        destination,
+        old_address: entry.address,
+        service: service.unwrap_or_default(),
+        reason: reason.map(|reason| reason.to_string()),
+        last_reported_unix_ms: entry.reported_at.map_or(0, |time| mesh.to_unix_ms(time)),
+    }
 }

@@ -119,7 +119,7 @@ impl IntendedMesh {
         ))
     }
 
-    fn select_rotation(
+    fn select_nodes(
         &self,
         plan: &Plan,
         tag: &Option<String>,
@@ -161,6 +161,12 @@ impl Coordinator {
         repetition: usize,
         mut first_request: Option<u32>,
     ) -> Result<Vec<Change>> {
+        if let Action::Advance { change, tags } = action {
+            return self
+                .advance_renumber(self.find_change_id(change)?, tags)
+                .await
+                .map(|()| Vec::new());
+        }
         if let Action::Policy(edit) = action
             && self.plan.scenario.has_operators()
         {
@@ -179,7 +185,12 @@ impl Coordinator {
         for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
             let request = first_request.take().unwrap_or_else(|| self.allocate_id());
             self.history.record_at(due_at, Event::Due { request });
-            if let Action::Renumber { manual_retire: true, .. } = action {
+            if let Action::Renumber { staged: true, .. } = action {
+                self.history.record(Event::Staged { request });
+            }
+            if let Action::Renumber { manual_retire: true, .. }
+            | Action::Renumber { staged: true, .. } = action
+            {
                 self.history.record(Event::NeedsApproval { request });
             }
             changes.extend(
@@ -199,6 +210,26 @@ impl Coordinator {
             _ => {}
         }
         Ok(changes)
+    }
+
+    /// Advances renumber `id` by each of `tags`, and waits for its live nodes each time.
+    async fn advance_renumber(&self, id: u64, tags: &[String]) -> Result<()> {
+        let has_sites = tags.iter().any(|tag| tag.contains("{site}"));
+        let sites = 0..if has_sites { self.plan.fleet.site_count } else { 1 };
+        let expanded_tags = sites.flat_map(|site| {
+            tags.iter().map(move |tag| Some(tag.replace("{site}", &site.to_string())))
+        });
+        for tag in Vec::from_iter(expanded_tags.chain(tags.is_empty().then_some(None))) {
+            let (selection, nodes) =
+                self.mesh.lock().await.select_nodes(&self.plan, &tag, &None)?;
+            let nodes =
+                nodes.unwrap_or_else(|| Vec::from_iter(0..self.plan.fleet.nodes.len() as u32));
+            let (client, requested_at) = (self.get_client(), Timestamp::now());
+            client.submit(&Operation::AdvanceRenumber(id, selection)).await?;
+            client.wait_for_live_nodes(id).await?;
+            self.history.record(Event::Advanced { change: id, requested_at, nodes: nodes.into() });
+        }
+        Ok(())
     }
 
     /// Reads the settings in force, so that neither the lab nor the checker assumes their defaults.
@@ -244,13 +275,13 @@ impl Coordinator {
         let request = match *action {
             Action::Policy(ref edit) => mesh.edit_policy(plan, edit, repetition)?,
             Action::RotateKeys { ref tag, ref node, deadline } => {
-                let (selection, nodes) = mesh.select_rotation(plan, tag, node)?;
+                let (selection, nodes) = mesh.select_nodes(plan, tag, node)?;
                 (
                     Operation::RotateKeys(RotationRequest { nodes: selection, deadline }),
                     Some(RecordedAction::RotateKeys { nodes, deadline }),
                 )
             }
-            Action::Renumber { range, manual_retire, shuffle, deadline } => {
+            Action::Renumber { range, manual_retire, staged, shuffle, deadline } => {
                 let request = RenumberRequest {
                     range: Some(range),
                     addresses: match shuffle {
@@ -258,6 +289,7 @@ impl Coordinator {
                         false => BTreeMap::new(),
                     },
                     manual_retire,
+                    staged,
                     deadline,
                 };
                 let operation = Operation::Renumber(request);
@@ -271,6 +303,7 @@ impl Coordinator {
                 };
                 (operation, Some(RecordedAction::Renumber { range, explicit_addresses, deadline }))
             }
+            Action::Advance { .. } => return Ok(Vec::new()),
             Action::Settings(ref settings) => {
                 (Operation::UpdateSettings(serde_json::to_value(settings)?), None)
             }

@@ -155,9 +155,10 @@ impl Validator<'_> {
             }
             Action::RotateKeys { node: Some(node), .. } => self.fleet.find_node(node).map(drop),
             Action::Revoke(nodes) | Action::ConfirmDown(nodes) => self.validate_selection(nodes),
-            Action::Abort(name) | Action::ApproveRetire(name) | Action::ApproveCutOff(name) => {
-                self.validate_change_name(name)
-            }
+            Action::Advance { change: name, .. }
+            | Action::Abort(name)
+            | Action::ApproveRetire(name)
+            | Action::ApproveCutOff(name) => self.validate_change_name(name),
             Action::RotateKeys { .. } | Action::Renumber { .. } | Action::Settings(_) => Ok(()),
         }
     }

@@ -52,11 +52,20 @@ pub enum Action {
         range: Ipv4Net,
         #[serde(default)]
         manual_retire: bool,
+        /// Switches only the nodes that `advance` selects.
+        #[serde(default)]
+        staged: bool,
         /// Permutes the nodes' host offsets at random.
         #[serde(default)]
         shuffle: bool,
         #[serde(default, with = "humantime_serde")]
         deadline: Option<Duration>,
+    },
+    /// Switches the nodes of each tag in turn, or all nodes. `{site}` stands for each site in turn.
+    Advance {
+        change: String,
+        #[serde(default)]
+        tags: OneOrMany<String>,
     },
     Settings(Settings),
     Revoke(Selection),

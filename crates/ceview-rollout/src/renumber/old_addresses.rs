@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{AddressReport, Addresses, Listener, NodeId};
+use ceview_model::{AddressReport, Addresses, Capability, Listener, NodeId};
 use derive_more::Display;
 
 use super::Renumber;
@@ -117,6 +117,8 @@ impl Renumber {
         let NodeId(index) = node.id();
         if !self.users.contains(index) {
             None
+        } else if !node.release.capabilities.contains(Capability::FlowAddresses) {
+            Some(UnreportedReason::OldRelease)
         } else if !common.members.reachable().contains(index) {
             Some(UnreportedReason::Offline)
         } else if self.unswitched.contains(index) {

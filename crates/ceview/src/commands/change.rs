@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use ceview_api::{
-    AddressMap, Change, ChangeFilter, ChangeKind, DeadlineRequest, OldAddressUse, Operation,
-};
+use ceview_api::{AddressMap, Change, ChangeFilter, ChangeKind, DeadlineRequest, Operation};
 
+use crate::commands::key::Selection;
 use crate::operator::change_text::{format_state, render_detail};
 use crate::operator::format::{format_count, format_relative, format_table};
+use crate::operator::old_addresses_text::render_old_address_uses;
 use crate::operator::submit::{DryRunArguments, SubmitArguments, submit_action, submit_change};
 use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
 use crate::options::{GlobalOptions, parse_keyword};
@@ -51,7 +51,15 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
-    /// Let a renumber with --manual-retire retire its old addresses
+    /// Switch nodes in a renumber with --staged; --node also overrides that node's listeners
+    Advance {
+        id: u64,
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
+    /// Let a renumber with --staged or --manual-retire retire its old addresses
     ApproveRetire {
         id: u64,
         #[command(flatten)]
@@ -74,7 +82,7 @@ pub enum Arguments {
     },
     /// Print a renumber's old and new addresses as CSV
     AddressMap { id: u64 },
-    /// List the nodes that still open flows to an open renumber's old addresses
+    /// List the listeners and flows on a renumber's old addresses, and who has not reported
     OldAddresses { id: u64 },
 }
 
@@ -99,6 +107,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             wait_for_abort_and_print(options, client, change, submit.wait, submit.wait_timeout)
                 .await
         }),
+        Arguments::Advance { id, selection, submit } => {
+            submit_change(options, &Operation::AdvanceRenumber(id, selection.into()), submit)
+        }
         Arguments::ApproveRetire { id, submit } => {
             submit_change(options, &Operation::ApproveRetire(id), submit)
         }
@@ -159,24 +170,4 @@ fn list_changes(
 pub fn format_address_map(map: &AddressMap) -> String {
     let moves = map.moves.iter().filter_map(|it| Some((it.name.as_deref()?, it.old, it.new)));
     ceview_policy::write_address_map(moves)
-}
-
-fn render_old_address_uses(uses: &[OldAddressUse]) -> String {
-    if uses.is_empty() {
-        return "No node has reported a new flow to an old address.".into();
-    }
-    let to_row = |it: &OldAddressUse| {
-        let last_seen = format_relative(it.last_reported_unix_ms);
-        [
-            it.source.clone(),
-            it.destination.clone(),
-            it.old_address.to_string(),
-            it.service.clone(),
-            last_seen,
-        ]
-    };
-    format_table(
-        ["SOURCE", "DESTINATION", "OLD ADDRESS", "SERVICE", "LAST REPORTED"],
-        uses.iter().map(to_row),
-    )
 }

@@ -32,10 +32,14 @@ pub struct Selection {
     node: Option<String>,
 }
 
+impl From<Selection> for NodeSelection {
+    fn from(selection: Selection) -> Self {
+        selection.tag.map(Self::Tag).or(selection.node.map(Self::Node)).unwrap_or(Self::All)
+    }
+}
+
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let Arguments::Rotate { selection, deadline, submit } = arguments;
-    let nodes = selection.tag.map(NodeSelection::Tag).or(selection.node.map(NodeSelection::Node));
-    let request =
-        RotationRequest { nodes: nodes.unwrap_or(NodeSelection::All), deadline: deadline.deadline };
+    let request = RotationRequest { nodes: selection.into(), deadline: deadline.deadline };
     submit_change(options, &Operation::RotateKeys(request), submit)
 }

@@ -9,11 +9,12 @@ use ipnet::Ipv4Net;
 
 use crate::commands::change::format_address_map;
 use crate::exit::Failure;
+use crate::operator::confirmation::{ask_confirmation, is_interactive};
 use crate::operator::input::read_csv;
 use crate::operator::preview_text::render_preview;
 use crate::operator::submit::{DeadlineArguments, SubmitArguments, fetch_preview, submit_change};
 use crate::options::GlobalOptions;
-use crate::output::print_result;
+use crate::output::{note, print_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +30,12 @@ pub struct Arguments {
     /// Keep the old addresses until `ceview change approve-retire`
     #[arg(long)]
     manual_retire: bool,
+    /// Switch no node until `ceview change advance` selects it; implies --manual-retire
+    #[arg(long)]
+    staged: bool,
+    /// Do not ask first; only a renumber on a terminal that retires by itself does
+    #[arg(long, short)]
+    yes: bool,
     /// With --dry-run, write the whole address map to this file
     #[arg(long, value_name = "CSV", requires = "dry_run")]
     write_map: Option<PathBuf>,
@@ -54,6 +61,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             .map(|(name, address)| (name.into(), address))
             .collect(),
         manual_retire: arguments.manual_retire,
+        staged: arguments.staged,
         deadline: arguments.deadline.deadline,
     };
     for (name, address) in arguments.node {
@@ -66,6 +74,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }
     }
     let operation = Operation::Renumber(request);
+    let is_irreversible =
+        !(arguments.manual_retire || arguments.staged || arguments.submit.preview.dry_run);
+    if is_irreversible && !arguments.yes && is_interactive() {
+        let preview =
+            options.run_with_client(async |client| fetch_preview(client, &operation).await)?;
+        note(&render_preview(&preview));
+        ask_confirmation("The old addresses stop working once every node has switched. Renumber?")?;
+    }
     let Some(path) = arguments.write_map else {
         return submit_change(options, &operation, arguments.submit);
     };

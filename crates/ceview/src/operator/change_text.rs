@@ -178,17 +178,15 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
     let mut add = |command: String, purpose: &str| steps.push([command, format!("# {purpose}")]);
     if let Some((kind, Some(command))) = hold.as_ref().map(|hold| (hold.kind, hold.command.clone()))
     {
-        if kind == HoldKind::RetireApproval {
+        if matches!(kind, HoldKind::RetireApproval | HoldKind::Listeners) && !change.is_aborting {
             add(format!("ceview change old-addresses {id}"), "see who still uses old addresses");
         }
-        add(
-            command,
-            if kind == HoldKind::EarlierChange {
-                "see what that one waits for"
-            } else {
-                "let it go on"
-            },
-        );
+        let purpose = match kind {
+            HoldKind::EarlierChange => "see what that one waits for",
+            HoldKind::Listeners => "only if those services may become unreachable",
+            _ => "let it go on",
+        };
+        add(command, purpose);
     }
     if let Some(node) = stragglers.nodes.iter().find(|node| node.state != NodeState::Live) {
         add(

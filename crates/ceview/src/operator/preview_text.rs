@@ -1,6 +1,6 @@
 //! Renders a dry run, and the difference between two policies.
 
-use ceview_api::{AddressMap, AddressMove, ChangeKind, FlowChange, FlowDiff, Preview};
+use ceview_api::{AddressMap, AddressMove, ChangeKind, Collision, FlowChange, FlowDiff, Preview};
 
 use super::change_text::{join_sections, render_open_flows, render_stragglers};
 use super::format::{
@@ -31,6 +31,12 @@ pub fn render_preview(preview: &Preview) -> String {
         preview.flows.as_ref().map(render_flow_diff).unwrap_or_default(),
         preview.impact.as_ref().map(render_impact).unwrap_or_default(),
         preview.address_map.as_ref().map(render_address_map).unwrap_or_default(),
+        render_collisions(&preview.collisions),
+        preview
+            .hold
+            .as_ref()
+            .map(|it| format!("It would wait because {}.\n", it.message))
+            .unwrap_or_default(),
         text_diff.map(render_rewritten_literals).unwrap_or_default(),
         match preview.kind {
             Some(_) if stragglers.total_count == 0 => "No offline node would hold it up.\n".into(),
@@ -80,6 +86,19 @@ fn render_address_map(map: &AddressMap) -> String {
     let move_count = map.moves.len() as u64;
     let omitted = format_omitted(MAX_ROW_COUNT, move_count);
     format!("Moves {}\n{}{omitted}", format_quantity(move_count, "node"), indent(&table))
+}
+
+fn render_collisions(collisions: &[Collision]) -> String {
+    if collisions.is_empty() {
+        return String::new();
+    }
+    let to_row = |Collision { kind, network, node }: &Collision| {
+        [kind.clone(), network.to_string(), node.clone().unwrap_or("every node".into())]
+    };
+    let table =
+        format_table(["KIND", "NETWORK", "OF"], collisions.iter().take(MAX_ROW_COUNT).map(to_row));
+    let omitted = format_omitted(MAX_ROW_COUNT, collisions.len() as u64);
+    format!("The range overlaps these, which strands no node\n{}{omitted}", indent(&table))
 }
 
 fn render_rewritten_literals(text_diff: &str) -> String {

@@ -10,7 +10,7 @@ use super::confirmation::{ask_confirmation, is_interactive};
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::usage_text::render_impact;
-use super::wait::{Milestone, wait_and_print, wait_for_milestone};
+use super::wait::{Milestone, wait_and_print, wait_for_advance_and_print, wait_for_milestone};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
 
@@ -121,6 +121,10 @@ pub fn submit_change(
         let change = get_change(outcome)?;
         if arguments.wait == Milestone::Saved {
             return print_result(options.json, &change, render_headline);
+        }
+        if let (Operation::AdvanceRenumber(..), Milestone::Enforced) = (operation, arguments.wait) {
+            return wait_for_advance_and_print(options, client, change, arguments.wait_timeout)
+                .await;
         }
         note_saved(&change);
         wait_and_print(options, client, change, arguments.wait, arguments.wait_timeout).await

@@ -72,6 +72,12 @@ pub async fn wait_and_print(
         _ => false,
     };
     anyhow::ensure!(!is_unexpected_end, "change {id} ended as {}, not {milestone}", latest.state);
+    if (latest.kind, latest.state) == (ChangeKind::Renumber, ChangeState::Enforced)
+        && let Ok(ChangeDetail { hold: Some(hold), .. }) = client.get_change(id, 0).await
+        && matches!(hold.kind, HoldKind::Stage | HoldKind::Listeners)
+    {
+        note(&format!("waiting: {} (`ceview change show {id}`)", hold.message));
+    }
     if milestone == Milestone::Enforced && latest.enforced_unix_ms.is_none() {
         warn(&format!(
             "change {id} is complete, but a live node did not acknowledge it within step_timeout; \
@@ -148,6 +154,18 @@ pub async fn wait_for_abort_and_print(
     let result = wait_with_progress(client, &mut change, wait, timeout).await;
     print_result(options.json, &change, render_headline)?;
     Ok(result?)
+}
+
+/// Waits until the live nodes that an advance of the renumber `change` selected have switched.
+pub async fn wait_for_advance_and_print(
+    options: &GlobalOptions,
+    client: &Client,
+    mut change: Change,
+    timeout: Option<Duration>,
+) -> anyhow::Result<()> {
+    let wait = client.wait_for_live_nodes(change.id);
+    wait_with_progress(client, &mut change, wait, timeout).await?;
+    wait_and_print(options, client, change, Milestone::Enforced, None).await
 }
 
 /// Runs `wait`, and keeps `latest` up to date.

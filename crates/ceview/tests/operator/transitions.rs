@@ -58,7 +58,9 @@ fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     });
     assert_contains(&cluster.succeed("change show 2"), &["ceview change approve-retire 2"]);
     cluster.refuse("renumber 172.16.0.0/16", 1, "change 2 is still renumbering");
-    assert_eq!(cluster.get_json("change old-addresses 2"), json!([]));
+    wait_until("every node has reported", || {
+        cluster.get_json("change old-addresses 2") == json!([])
+    });
 
     exchange_echo(&TcpStream::connect(forward).unwrap()).unwrap();
     wait_until("the use is reported", || cluster.get_json("change old-addresses 2") != json!([]));
