@@ -262,6 +262,14 @@ impl Rotations {
         }
         for &peer in common.peerings.get(node_id).keys() {
             self.remove_pending_confirmation(peer, node_id);
+            // Its snapshot will have the peer's new key.
+            if self.resynced.contains(peer.0)
+                && let KeyPhase::Resynced { old_keys, generation, mut unaware_peers } =
+                    self.keys.get_phase(peer).clone()
+                && unaware_peers.remove(node_id.0)
+            {
+                self.set_phase(peer, KeyPhase::Resynced { old_keys, generation, unaware_peers });
+            }
         }
     }
 

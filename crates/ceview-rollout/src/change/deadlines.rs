@@ -123,6 +123,10 @@ impl Deadlines {
     /// Call before `node_id` is deactivated, which removes it from the audience of each generation.
     pub fn record_departure(&mut self, node_id: NodeId, changes: &ChangeLog, common: &Common) {
         for (&id, deadline) in &mut self.by_change {
+            // The cut-off settles it, and must not be repeated after the resync.
+            if deadline.lateness.contains_key(&node_id) {
+                Arc::make_mut(&mut deadline.lateness).remove(&node_id);
+            }
             let generation = changes.get(id).generation;
             if generation.is_some_and(|it| common.generations.get_pending(it).contains(node_id.0)) {
                 deadline.departed.insert(node_id.0);

@@ -135,7 +135,8 @@ impl Rotations {
                 peers.filter(|peer| awaits_only_owner || switch.unconfirmed.contains(peer.0))
             {
                 for (node_id, other) in [(owner, peer), (peer, owner)] {
-                    if has_used_grace(node_id)
+                    if switch.unconfirmed.contains(node_id.0)
+                        && has_used_grace(node_id)
                         && count_peers(node_id) <= count_peers(other)
                         && is_responsive(&common.members[other])
                     {
