@@ -78,3 +78,14 @@ Checking that a node never follows an earlier epoch found one exception. Admissi
 node's membership before its epoch, so old controllers that were still running could tell a node
 `Revoked` for a revocation that the restore had undone, and the node then stopped for good. The epoch
 is now checked first (`controllers_of_an_earlier_epoch_pass_no_verdict_on_a_node`).
+
+## Splitting the state without changing version 2
+
+Version 3 keeps a node's record, peerings, backlog and keys in four parts, where version 2 had one struct. `mesh/upgrade.rs` has
+the old layout and converts in both directions. Parts whose layout did not change are not copied there, since the encoding omits
+their added fields. Release 0.1.0 wrote 1,553 logs with their final states, from the simulation and from random reports. The new code
+replays each to the same bytes, with `check_invariants` after every entry; a few of them are the sample `replay-v2.bin`. The only
+drift that the invariants found was the known one: the reachable set kept a node whose lease had expired.
+
+One difference is known. Each enrollment in 0.1.0 removed the all-zero WireGuard key from the index of used keys, so several nodes
+could enroll with that key. The new code refuses the second. No agent generates it.

@@ -50,10 +50,23 @@ flow for as long as its change is open.
 
 ## Decision
 
-Waiting stays the default. Its cost is a visible delay with a named cause. The cost of overlap is that "the
-next change is live" no longer implies "the last removal is in force", which an operator who closes one path
-before opening another relies on. Use `--overlap` for an urgent change behind a held one, and the mesh-wide
-setting where nobody is on call.
+Release 0.1.0 chose waiting, so that "the next change is live" implied "the last removal is in force". That was wrong for this
+fleet, in which some site is usually cut off. Waiting stops no packet of the silent pair, and it kept rollbacks and quarantines
+from healthy nodes for up to a day. Overlap is now the default. The unattended day then delays 0 of its 200 changes and not 132,
+and the worst p99 over nodes is 53 ms and not 206 s (one run).
+
+What waiting protected is mostly kept. Both ends filter and apply generations in order, so one rule set allows all flows of any one
+node: nobody can relay between a stale flow and a newly opened one. The model check asserts that in every state, also with a hub
+between two peers.
+
+| question | answer |
+|---|---|
+| Does a default change release a `--no-overlap` change that is queued before it? | No. At 200 changes a day the option would last seven minutes. It queues, and `--overlap` releases both |
+| Which value does an upgraded mesh get? | Overlap. Version 2 stored its default, so an operator's choice cannot be told from it. Changes that are already queued stay serial |
+| Do two revoked ends hold a removal? | Only one that started while either was a member. Keeping their peering in every gate was less code, but a decommissioned site would then hold each later change open for a lease |
+
+A cost remains. Behind an open change, a later one cannot complete past a node that has just gone silent. `policy apply` then
+returns when that node counts as offline, after up to 10 s and not 2 s. The live nodes have the rules as early as before.
 
 ## Allow-all in a small mesh
 
