@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{NodeId, Subject, WireguardKey};
+use crate::{Capabilities, NodeId, Subject, WireguardKey};
 
 /// The attributes by which rules select a node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -176,6 +176,9 @@ pub struct Endpoints {
     pub direct: Vec<SocketAddr>,
     /// The relay to which a node behind NAT keeps a mapping open.
     pub relay: Option<SocketAddr>,
+    /// What the agent behind these endpoints can do in a tunnel.
+    #[serde(with = "crate::encoding::added")]
+    pub capabilities: Capabilities,
 }
 
 impl Endpoints {

@@ -4,13 +4,14 @@
 //! tunnel therefore carries the old addresses of every flow until both ends are switched, and the
 //! new ones from then on.
 
-use ceview_model::Addresses;
+use ceview_model::{Addresses, Capability};
 
 use crate::filter::{AddressPair, FilterContext};
 use crate::packet::{Packet, Payload, Segment, SegmentKind};
 
-pub(crate) fn identifies_flows_by_ports(_context: &FilterContext<'_>) -> bool {
-    false
+pub(crate) fn identifies_flows_by_ports(context: &FilterContext<'_>) -> bool {
+    let peer = context.view.peers.get(&context.peer.id);
+    peer.is_some_and(|peer| !peer.endpoints.capabilities.contains(Capability::FlowAddresses))
 }
 
 /// Returns the addresses with which `packet` is sent, given the `wire` addresses of its flow.

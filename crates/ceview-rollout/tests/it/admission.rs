@@ -1,7 +1,10 @@
 use std::time::Duration;
 
 use ceview_model::control::*;
-use ceview_model::{Endpoints, Generation, Head, HistoryHash, IdentityKey, NodeId};
+use ceview_model::{
+    AddressReport, Dependency, DependencyKind, Endpoints, FlowSummary, Generation, Head,
+    HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId,
+};
 use ceview_rollout::*;
 
 use crate::fleet::{Fleet, REPLICA};
@@ -127,8 +130,21 @@ fn a_session_bounds_each_report_and_loses_no_item() {
     let old_use = OldAddressUse { peer: peers[0], protocol: u8::MAX, port: u16::MAX };
     let direct = vec!["[::1]:65535".parse().unwrap(); 50_000];
     let error = Some("\u{1b}[2J\u{10ffff}".repeat(50_000).into());
+    let (peer, protocol, port, local) = (peers[0], u8::MAX, u16::MAX, [255; 4].into());
+    let flow = FlowSummary { is_inbound: true, peer, protocol, port, local, remote: local };
+    let interface = Some(InterfaceReport {
+        listeners: vec![Listener { protocol, port }; 50_000],
+        dependencies: vec![
+            Dependency { kind: DependencyKind::Route, network: local.into() };
+            50_000
+        ],
+    });
+    let flows = vec![flow; 50_000];
+    let addresses =
+        AddressReport { epoch, generation, flows, omitted_flow_count: u32::MAX, interface };
     let mut output = SessionOutput::default();
     for message in [
+        NodeMessage::ReportAddresses(addresses.into()),
         NodeMessage::ReportIdle(peers.clone()),
         NodeMessage::ConfirmKeys { epoch, generation, owners: peers.clone() },
         NodeMessage::ReportOldAddressUses(vec![old_use; peers.len()]),

@@ -16,6 +16,7 @@ const SAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/en
 fn list_reports() -> Vec<Report> {
     let (generation, keys) = (Generation(7), make_keys(1));
     let endpoints = Endpoints {
+        capabilities: Default::default(),
         version: 2,
         direct: vec!["192.0.2.1:7200".parse().unwrap()],
         relay: Some("192.0.2.2:7100".parse().unwrap()),

@@ -1,6 +1,8 @@
 //! Renumbering (R14, R16).
 
-use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
+use std::sync::Arc;
+
+use ceview_model::{Addresses, Capabilities, NodeId, Operation, TCP, UDP};
 use ceview_tunnel::RefusalReason;
 use etherparse::icmpv4::DestUnreachableHeader;
 use rand::RngExt;
@@ -186,4 +188,21 @@ fn peer_cannot_use_a_source_address_that_it_does_not_own() {
     let [sent, expected] =
         [address, get_old_address(0)].map(|source| build_udp((source, 1), get_server(), b""));
     assert_eq!(network.transfer(0, 1, &sent), [expected]);
+}
+
+#[test]
+fn connection_outlives_its_addresses_when_an_end_takes_its_peer_for_the_previous_release() {
+    for indexes in [&[0][..], &[1], &[0, 1]] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+        for &index in indexes {
+            let peer = network[index].view.peers.values_mut().next().unwrap();
+            Arc::make_mut(&mut peer.endpoints).capabilities = Capabilities::NONE;
+        }
+        open_connection(&mut network);
+        for step in 0..3 {
+            renumber(&mut network, step..step + 1);
+            assert_passes(&mut network, 1, &build_server_segment());
+            assert_passes(&mut network, 0, &build_client_segment());
+        }
+    }
 }

@@ -63,7 +63,12 @@ fn build_sample() -> Write {
     };
     let to = Head { generation: Generation(1), ..Head::default() };
     let deltas = vec![(to.generation, [Operation::SetCutOff(NodeId(2), true)].into())];
-    let endpoints = Endpoints { version: 3, direct: vec![([127, 0, 0, 1], 9).into()], relay: None };
+    let endpoints = Endpoints {
+        capabilities: Default::default(),
+        version: 3,
+        direct: vec![([127, 0, 0, 1], 9).into()],
+        relay: None,
+    };
     let log = vec![
         LogRecord::Update(Update { from: Head::default(), to, deltas }),
         LogRecord::Endpoints { version: 3, peers: vec![(NodeId(2), Arc::new(endpoints))] },

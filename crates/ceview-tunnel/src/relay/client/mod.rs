@@ -9,7 +9,7 @@ mod table;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, Keys, NodeId, Peer};
+use ceview_model::{Capabilities, Endpoints, Keys, NodeId, Peer};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -458,6 +458,7 @@ impl RelayClient {
         let needs_relay = public_address.is_some() || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);
         let endpoints = Endpoints {
+            capabilities: Capabilities::SUPPORTED,
             version: 0,
             direct: local_addresses.copied().chain(public_address).collect(),
             relay: self.home.filter(|_| needs_relay),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, NodeView,
-    Operation, Update, ViewChange,
+    Addresses, Capabilities, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord,
+    NodeView, Operation, Update, ViewChange,
 };
 use ceview_tunnel::{
     Config, DataPlane, DropReason, Entropy, Event, PeerStatus, PrivateKey, RefusalReason,
@@ -73,6 +73,7 @@ impl Node {
             private_keys: vec![key],
             socket_address,
             endpoints: Arc::new(Endpoints {
+                capabilities: Capabilities::SUPPORTED,
                 version: 1,
                 direct: vec![socket_address],
                 relay: None,
