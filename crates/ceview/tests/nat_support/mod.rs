@@ -7,6 +7,7 @@ mod transfer;
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
@@ -153,6 +154,17 @@ impl Site {
                   add rule inet {table} forward {condition} drop'"
         );
         self.router.run(|| run_script(&script));
+    }
+
+    /// Returns the bytes of the IP packets that the router forwards during `duration`.
+    pub fn measure_traffic(&self, duration: Duration) -> u64 {
+        self.drop_packets("measured", "counter meta length 0");
+        std::thread::sleep(duration);
+        let mut command = Command::new("nft");
+        let output = self.router.run(|| command.arg("list table inet measured").output().unwrap());
+        let listing = String::from_utf8(output.stdout).unwrap();
+        let mut words = listing.split_whitespace().skip_while(|&word| word != "bytes");
+        words.nth(1).unwrap().parse().unwrap()
     }
 
     /// Gives the router another public address, which also drops all of its mappings.
