@@ -16,7 +16,19 @@ both families published whichever one its control connection had happened to pic
 | one connection for each relay in use, with the frames of UDP | built: the standby, the failover and the authentication all stay as they are |
 
 The controller reads the ClientHello without consuming it, and moves a relay connection to the relay's
-runtime before the handshake.
+runtime before the handshake. What remains shared is the queue of the node's own link, as for a direct tunnel.
+With real processes, a saturating download and a 32 KB queue, `policy apply` took (one run each, loaded machine):
+
+| downlink | tunnel | goodput | median | worst |
+|---|---|---|---|---|
+| unlimited | TLS | 887 Mbit/s | 0.04 s | 0.04 s |
+| 1 Mbit/s | TLS, Reno | 826 kbit/s | 0.22 s | 1.06 s |
+| 1 Mbit/s | TLS, BBR | 853 kbit/s | 0.08 s | 0.16 s |
+| 128 kbit/s | TLS, Reno | 100 kbit/s | 1.46 s | 2.03 s |
+| 128 kbit/s | TLS, BBR | 92 kbit/s | 1.01 s | 1.90 s |
+| 128 kbit/s | direct UDP | 99 kbit/s | 1.95 s | 2.07 s |
+
+So the relay asks for BBR, where the kernel permits it.
 
 A directly reachable server sends no keepalives, so no relay knew where it was. Registering every server
 would cost each a keepalive a second. The relay now delivers to the published address instead, which also
@@ -35,6 +47,14 @@ trip and a dead peer that caused a check every 2 s, ten simulated minutes had no
 
 Letting clients prompt such a server through every relay would be faster. It was rejected because a dead
 hub's 8,000 clients would then derive 40,000 relay keys.
+
+## Rotations
+
+The first run of `freight-field.toml` at 40,000 nodes failed: in the rotation, one gateway's flow had no reply
+for 5 s, with no injected loss. Smaller runs did not reproduce it, so the cause is inferred from the code. Each of
+a rotation's four key events erased the frame keys, and relayed packets then waited for a derivation that
+queued behind the rotation's handshakes. A key now stays in use until its successor is ready, which also cuts
+the derivations of a node behind NAT from eight to two.
 
 ## Families
 

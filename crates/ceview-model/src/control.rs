@@ -243,7 +243,7 @@ pub struct KeyOffer {
 pub struct NodeStatus {
     /// The node is leased, has its listeners bound and passes traffic.
     pub is_forwarding: bool,
-    /// Why the node cannot apply or persist generations.
+    /// Why the node cannot apply or persist generations, or reach its peers.
     pub error: Option<SmolStr>,
 }
 

@@ -141,7 +141,7 @@ pub struct Straggler {
     pub since_unix_ms: u64,
     /// When the change stops waiting: at the node's cut-off or at the end of its lease.
     pub until_unix_ms: u64,
-    /// Why the node cannot apply generations, if it has said so.
+    /// Why the node cannot apply generations or reach peers, if it has said so.
     pub error: Option<String>,
 }
 

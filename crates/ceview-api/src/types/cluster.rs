@@ -27,7 +27,7 @@ pub struct Overview {
     pub node_counts: BTreeMap<NodeState, u64>,
     /// Live nodes with unacknowledged generations.
     pub lagging_node_count: u64,
-    /// Nodes that report that they cannot apply generations.
+    /// Nodes that report that they cannot apply generations or reach peers.
     pub failing_node_count: u64,
     pub open_changes: Vec<Change>,
     pub last_event_sequence: u64,

@@ -41,7 +41,7 @@ pub struct Node {
     pub generation: u64,
     /// How many generations affect the node and are unacknowledged.
     pub lag: u64,
-    /// Why the node cannot apply generations, if it has said so.
+    /// Why the node cannot apply generations or reach peers, if it has said so.
     pub error: Option<String>,
     /// The release that the agent last connected with. Null until the node has had a view,
     /// and until every controller runs release 0.2.0 or a later one.

@@ -115,7 +115,11 @@ fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
             "Live nodes with unacknowledged generations",
             overview.lagging_node_count,
         ),
-        ("failing_nodes", "Nodes that cannot apply generations", overview.failing_node_count),
+        (
+            "failing_nodes",
+            "Nodes that cannot apply generations or reach peers",
+            overview.failing_node_count,
+        ),
         ("queued_changes", "Rule changes that wait for an earlier one", queued_count as u64),
         ("held_cut_offs", "Changes whose deadline waits for an operator", held_count as u64),
     ] {

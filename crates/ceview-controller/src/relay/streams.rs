@@ -97,6 +97,8 @@ async fn run_connection(
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
+    // BBR keeps the queue of the node's link short, which generations share. It may not be permitted.
+    let _is_available = SockRef::from(&socket).set_tcp_congestion(b"bbr");
     let handshake = Box::pin(acceptor.accept(TcpStream::from_std(socket)?));
     let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let ((frames, mut queue), (close_guard, closed)) = (create_frame_queue(), oneshot::channel());

@@ -196,7 +196,7 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
     }
     let mut members = stragglers.nodes.iter().filter(|node| node.state != NodeState::Revoked);
     if let Some(node) = members.find(|node| node.error.is_some()) {
-        add(format!("ceview node show {}", node.name), "see why it cannot apply changes");
+        add(format!("ceview node show {}", node.name), "see why it is failing");
     }
     if steps.is_empty() {
         String::new()
