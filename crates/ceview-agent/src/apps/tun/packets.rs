@@ -18,8 +18,8 @@ use crate::{PacketBatch, PacketSender, PortEvent};
 /// Holds one offloaded super-packet.
 const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
 const IPV4_SOURCE_OFFSET: usize = 12;
-/// The reader stops adding to a batch at this many packets.
-const MAX_READ_BATCH_LENGTH: usize = 64;
+/// The reader stops adding to a batch at this many packets, so a large batch never has to grow.
+const MAX_READ_BATCH_LENGTH: usize = 32;
 const WRITER_COUNT: usize = 16;
 const WRITER_QUEUE_LENGTH: usize = 16;
 
