@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::Context;
-use crate::transport::{Path, Transport};
+use crate::path::Path;
+use crate::shared_state::SharedState;
 
 const FRAGMENT_TYPE: u8 = 0x86;
 /// The type, the fragment's index, the fragment count, a zero and the [`MessageId`].
@@ -36,7 +37,7 @@ impl<'a> Fragment<'a> {
     }
 }
 
-impl Transport {
+impl SharedState {
     /// Sends the transport message `datagram` in equal fragments of at most `max_size` bytes.
     pub fn send_fragments(
         &mut self,

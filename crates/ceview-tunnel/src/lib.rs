@@ -16,11 +16,12 @@ mod local_keys;
 mod output;
 mod packet;
 mod packet_queue;
+mod path;
 mod peering;
 pub mod relay;
+mod shared_state;
 mod shedding;
 mod time;
-mod transport;
 mod tunnel;
 mod upgrade;
 

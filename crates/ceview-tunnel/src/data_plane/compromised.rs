@@ -18,8 +18,8 @@ impl DataPlane {
             && let Some(peer) = context.view.peers.get(&peer_id)
             && let Some(state) = self.peers.get_mut(&peer_id)
         {
-            let (bytes, transport) = (&bytes[..packet.length], &mut self.transport);
-            let tunnel_context = &mut TunnelContext { node: context, transport, peer };
+            let (bytes, shared) = (&bytes[..packet.length], &mut self.shared);
+            let tunnel_context = &mut TunnelContext { node: context, shared, peer };
             if !state.tunnel.send_packet(tunnel_context, bytes) {
                 state.outbound.push(&self.queue_budget, bytes, context.now + QUEUE_TIMEOUT);
             }
@@ -28,7 +28,7 @@ impl DataPlane {
     }
 
     fn count_egress_denials(&self) -> u64 {
-        let counters = &self.transport.counters;
+        let counters = &self.shared.counters;
         counters.get_drop_count(DropReason::EgressDenied)
             + counters.get_drop_count(DropReason::OrphanFragment)
     }

@@ -10,7 +10,7 @@ use ceview_wireguard::{Message, SessionIndex, TransportHeader, TransportKeys};
 
 use super::{Context, DataPlane};
 use crate::DropReason;
-use crate::transport::Path;
+use crate::path::Path;
 use crate::tunnel::TransportPayload;
 
 /// Received datagrams, which [`DataPlane::attach_keys`] prepares for decryption.
@@ -112,7 +112,7 @@ impl DataPlane {
                 }
             };
             if let Err(reason) = result {
-                self.transport.counters.count_drop(reason);
+                self.shared.counters.count_drop(reason);
             }
         }
         self.poll_relays(context);

@@ -11,7 +11,7 @@ use crate::handshake::{
     ReceivedResponse, SourceProof,
 };
 use crate::local_keys::StaticKeys;
-use crate::transport::Path;
+use crate::path::Path;
 use crate::{ComputedHandshakes, DropReason, HandshakeBatch, HandshakeClass};
 
 /// Bounds the time of one call when the entries have become unnecessary and yield no job.
@@ -24,17 +24,17 @@ impl DataPlane {
 
     /// Takes, computes and finishes one step, for a driver with one thread and no scheduler.
     pub fn step_handshake(&mut self, context: &mut Context<'_>) {
-        let class = match self.transport.relays.has_key_work() {
+        let class = match self.shared.relays.has_key_work() {
             true => HandshakeClass::Received,
-            false => self.transport.handshakes.select_class(),
+            false => self.shared.handshakes.select_class(),
         };
         let batch = self.take_handshakes(context, class, 1);
         self.finish_handshakes(context, batch.compute_results());
     }
 
     pub fn has_handshakes(&self, class: HandshakeClass) -> bool {
-        self.transport.handshakes.has_entries(class)
-            || (class == HandshakeClass::Received && self.transport.relays.has_key_work())
+        self.shared.handshakes.has_entries(class)
+            || (class == HandshakeClass::Received && self.shared.relays.has_key_work())
     }
 
     /// Removes up to `max_step_count` steps of `class` from the queue.
@@ -45,29 +45,29 @@ impl DataPlane {
         max_step_count: usize,
     ) -> HandshakeBatch {
         // A node has a few relays, so their keys are not worth a job.
-        if class == HandshakeClass::Received && self.transport.relays.has_key_work() {
-            self.transport.relays.derive_key(context, &self.transport.local_keys);
+        if class == HandshakeClass::Received && self.shared.relays.has_key_work() {
+            self.shared.relays.derive_key(context, &self.shared.local_keys);
         }
         for _ in 0..MAX_ENTRIES_PER_BATCH {
-            if self.transport.handshakes.jobs.len() >= max_step_count {
+            if self.shared.handshakes.jobs.len() >= max_step_count {
                 break;
             }
-            let Some(entry) = self.transport.handshakes.pop_entry(class, context.now) else {
+            let Some(entry) = self.shared.handshakes.pop_entry(class, context.now) else {
                 break;
             };
             if let Err(reason) = self.create_jobs(context, class, entry) {
-                self.transport.counters.count_drop(reason);
+                self.shared.counters.count_drop(reason);
             }
         }
         self.poll_relays(context);
-        HandshakeBatch(std::mem::take(&mut self.transport.handshakes.jobs))
+        HandshakeBatch(std::mem::take(&mut self.shared.handshakes.jobs))
     }
 
     /// Takes the results of the batches in the order in which [`Self::take_handshakes`] gave them.
     pub fn finish_handshakes(&mut self, context: &mut Context<'_>, results: ComputedHandshakes) {
         for result in results.0 {
             if let Err(reason) = self.finish_job(context, result) {
-                self.transport.counters.count_drop(reason);
+                self.shared.counters.count_drop(reason);
             }
         }
         self.poll_relays(context);
@@ -76,7 +76,7 @@ impl DataPlane {
     /// Offers each peer a new session after a restart. Otherwise each of them would lose a packet
     /// before it learned that its session is gone. Call it once the node forwards.
     pub fn reconnect_peers(&mut self, view: &NodeView) {
-        self.transport.handshakes.reconnects = view.peers.keys().copied().collect();
+        self.shared.handshakes.reconnects = view.peers.keys().copied().collect();
     }
 
     pub(super) fn handle_initiation(
@@ -85,21 +85,21 @@ impl DataPlane {
         path: Path,
         message: &Initiation,
     ) -> Result<(), DropReason> {
-        let (view, now, transport) = (context.view, context.now, &mut self.transport);
-        let local_key = transport.local_keys.find(|key| message.is_addressed_to(key));
+        let (view, now, shared) = (context.view, context.now, &mut self.shared);
+        let local_key = shared.local_keys.find(|key| message.is_addressed_to(key));
         let local_key = local_key.ok_or(DropReason::UnknownKey)?.public_key();
         let digest = message.compute_digest();
-        if let Some(&peer_id) = transport.peers_by_initiation.get(&digest) {
+        if let Some(&peer_id) = shared.peers_by_initiation.get(&digest) {
             self.update_tunnel(context, peer_id, |tunnel, context| {
                 tunnel.repeat_response(context, path, digest);
             });
             return Ok(());
         }
-        let uptime = now - transport.clock.origin;
-        let cookie = transport.cookies.compute_cookie(path.get_next_hop(), uptime);
+        let uptime = now - shared.clock.origin;
+        let cookie = shared.cookies.compute_cookie(path.get_next_hop(), uptime);
         let proof = match path {
             // Any peer can announce itself as a relay and then claim any sender.
-            Path::Relayed { relay, .. } if transport.relays.is_controller(relay) => {
+            Path::Relayed { relay, .. } if shared.relays.is_controller(relay) => {
                 Some(SourceProof::Relay)
             }
             _ => message.has_cookie(&cookie).then_some(SourceProof::Cookie),
@@ -108,18 +108,18 @@ impl DataPlane {
             let announced = view.peers.values().flat_map(|peer| &peer.endpoints.direct);
             let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
             let relayed = view.peers.iter().filter_map(|(&peer_id, peer)| {
-                Some(Path::Relayed { relay: transport.relays.select_relay(peer)?, peer_id })
+                Some(Path::Relayed { relay: shared.relays.select_relay(peer)?, peer_id })
             });
             announced.copied().map(Path::Direct).chain(relayed).chain(observed)
         };
         let received = ReceivedInitiation { path, digest, local_key, message: *message };
-        let queue = &mut transport.handshakes.initiations;
+        let queue = &mut shared.handshakes.initiations;
         match queue.admit_initiation(received, proof, now, list_peer_paths) {
             Admission::Queued => return Ok(()),
             Admission::NeedsCookie => {
-                let nonce = transport.random.generate_value();
+                let nonce = shared.random.generate_value();
                 let reply = CookieReply::new(message, local_key, cookie, nonce);
-                transport.send_datagram(context, path, reply.as_datagram());
+                shared.send_datagram(context, path, reply.as_datagram());
             }
             Admission::Refused => {}
         }
@@ -131,14 +131,14 @@ impl DataPlane {
         path: Path,
         message: &Response,
     ) -> Result<(), DropReason> {
-        let local_key = self.transport.local_keys.find(|key| message.is_addressed_to(key));
+        let local_key = self.shared.local_keys.find(|key| message.is_addressed_to(key));
         local_key.ok_or(DropReason::UnknownKey)?;
         let peer_id = self.find_session_peer(message.body.receiver_index)?;
         if let Some(state) = self.peers.get_mut(&peer_id)
             && let Some(initiator) = state.tunnel.admit_response(message)
         {
             let received = ReceivedResponse { peer_id, path, initiator, message: *message };
-            self.transport.handshakes.responses.push_back(Box::new(received));
+            self.shared.handshakes.responses.push_back(Box::new(received));
         }
         Ok(())
     }
@@ -147,9 +147,9 @@ impl DataPlane {
     pub(super) fn release_early_initiations(&mut self, context: &mut Context<'_>) {
         if self.can_forward(context.view) {
             let is_known = |key| self.directory.find_by_key(key).is_some();
-            for answered in self.transport.handshakes.take_early(is_known) {
+            for answered in self.shared.handshakes.take_early(is_known) {
                 if let Err(reason) = self.send_response(context, answered) {
-                    self.transport.counters.count_drop(reason);
+                    self.shared.counters.count_drop(reason);
                 }
             }
         }
@@ -161,21 +161,20 @@ impl DataPlane {
         class: HandshakeClass,
         entry: QueueEntry,
     ) -> Result<(), DropReason> {
-        let transport = &mut self.transport;
+        let shared = &mut self.shared;
         match entry {
             QueueEntry::Response(received) => {
-                transport.handshakes.jobs.push(Job::AcceptResponse(received));
+                shared.handshakes.jobs.push(Job::AcceptResponse(received));
             }
             QueueEntry::Initiation(received) => {
-                let Some(local_key) = transport.local_keys.get_private_key(received.local_key)
-                else {
-                    transport.handshakes.initiations.forget_digest(received.digest, context.now);
+                let Some(local_key) = shared.local_keys.get_private_key(received.local_key) else {
+                    shared.handshakes.initiations.forget_digest(received.digest, context.now);
                     return Err(DropReason::UnknownKey);
                 };
                 let (local_key, ephemeral) =
-                    (local_key.clone(), transport.random.create_ephemeral_source());
+                    (local_key.clone(), shared.random.create_ephemeral_source());
                 let job = Job::AnswerInitiation { local_key, received, ephemeral };
-                transport.handshakes.jobs.push(job);
+                shared.handshakes.jobs.push(job);
             }
             QueueEntry::ExpiredInitiation => return Err(DropReason::HandshakeOverload),
             QueueEntry::Tunnel(peer_id) => {
@@ -185,7 +184,7 @@ impl DataPlane {
             }
             QueueEntry::Reconnect(peer_id) => {
                 if context.view.peers.contains_key(&peer_id) && self.can_forward(context.view) {
-                    self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.transport));
+                    self.peers.entry(peer_id).or_insert_with(|| PeerState::new(&self.shared));
                     self.update_tunnel(context, peer_id, |tunnel, context| {
                         tunnel.start_reconnect(context);
                     });
@@ -216,7 +215,7 @@ impl DataPlane {
                 self.send_response(context, AnsweredInitiation { received, responder })
             }
             JobResult::Answer(received, None) => {
-                self.transport.handshakes.initiations.forget_digest(received.digest, context.now);
+                self.shared.handshakes.initiations.forget_digest(received.digest, context.now);
                 Err(DropReason::InvalidDatagram)
             }
             JobResult::Session(received, cipher) => self
@@ -237,17 +236,17 @@ impl DataPlane {
         let keys = StaticKeys { local: received.local_key, remote: responder.remote_key };
         let peer_id = self.directory.find_by_key(keys.remote);
         let Some(peer_id) = peer_id.filter(|_| self.can_forward(context.view)) else {
-            let has_evicted = self.transport.handshakes.hold_early(answered, context.now);
+            let has_evicted = self.shared.handshakes.hold_early(answered, context.now);
             return if has_evicted { Err(DropReason::UnknownKey) } else { Ok(()) };
         };
-        let transport = &mut self.transport;
-        transport.handshakes.initiations.forget_digest(received.digest, context.now);
-        if !transport.local_keys.contains(keys.local) {
+        let shared = &mut self.shared;
+        shared.handshakes.initiations.forget_digest(received.digest, context.now);
+        if !shared.local_keys.contains(keys.local) {
             return Err(DropReason::UnknownKey);
         }
         let is_peer_key = |key| self.directory.find_by_key(key).is_some();
-        let is_new = transport.local_keys.accept_timestamp(keys, responder.timestamp, is_peer_key);
-        self.peers.entry(peer_id).or_insert_with(|| PeerState::new(transport));
+        let is_new = shared.local_keys.accept_timestamp(keys, responder.timestamp, is_peer_key);
+        self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         self.update_tunnel(context, peer_id, |tunnel, context| match is_new {
             true => tunnel.send_response(context, keys, answered),
             false => tunnel.handle_old_initiation(context.node.now),

@@ -12,8 +12,9 @@ use crate::filter::{Denial, Direction, FilterContext};
 use crate::fragment::Fragment;
 use crate::packet::{Packet, Payload};
 use crate::packet_queue::QUEUE_TIMEOUT;
+use crate::path::Path;
 use crate::relay::{Frame, Hop};
-use crate::transport::{Path, parse_unknown_session};
+use crate::shared_state::parse_unknown_session;
 use crate::tunnel::{Plaintext, TransportPayload, TunnelContext};
 
 impl DataPlane {
@@ -33,7 +34,7 @@ impl DataPlane {
     }
 
     fn receive_datagram(&mut self, context: &mut Context<'_>, source: Hop, bytes: &[u8]) {
-        let relays = &mut self.transport.relays;
+        let relays = &mut self.shared.relays;
         let result = match (Frame::decode(bytes), source) {
             (None, Hop::Udp(address)) => {
                 self.reassemble_message(context, Path::Direct(address), bytes)
@@ -47,7 +48,7 @@ impl DataPlane {
             _ => Err(DropReason::InvalidDatagram),
         };
         if let Err(reason) = result {
-            self.transport.counters.count_drop(reason);
+            self.shared.counters.count_drop(reason);
         }
         self.poll_relays(context);
     }
@@ -62,7 +63,7 @@ impl DataPlane {
         let Some(fragment) = Fragment::decode(bytes) else {
             return self.handle_message(context, path, bytes);
         };
-        let message = self.transport.reassembler.insert_fragment(fragment, context.now);
+        let message = self.shared.reassembler.insert_fragment(fragment, context.now);
         message.map_or(Ok(()), |message| self.handle_message(context, path, &message))
     }
 
@@ -74,7 +75,7 @@ impl DataPlane {
     ) -> Result<(), DropReason> {
         let now = context.now;
         if let Some(index) = parse_unknown_session(bytes) {
-            if let Some(&peer_id) = self.transport.peers_by_remote_index.get(&index) {
+            if let Some(&peer_id) = self.shared.peers_by_remote_index.get(&index) {
                 self.update_tunnel(context, peer_id, |tunnel, _| {
                     tunnel.handle_unknown_session(index, now);
                 });
@@ -101,7 +102,7 @@ impl DataPlane {
     }
 
     pub(super) fn find_session_peer(&self, index: SessionIndex) -> Result<NodeId, DropReason> {
-        self.transport.peers_by_local_index.get(&index).copied().ok_or(DropReason::UnknownSession)
+        self.shared.peers_by_local_index.get(&index).copied().ok_or(DropReason::UnknownSession)
     }
 
     pub(super) fn handle_transport(
@@ -112,7 +113,7 @@ impl DataPlane {
         payload: TransportPayload<'_>,
     ) -> Result<(), DropReason> {
         let peer_id = self.find_session_peer(header.receiver_index).inspect_err(|_| {
-            self.transport.send_unknown_session(context, path, header.receiver_index);
+            self.shared.send_unknown_session(context, path, header.receiver_index);
         })?;
         let (state, peer) = (self.peers.get_mut(&peer_id))
             .zip(context.view.peers.get(&peer_id))
@@ -121,8 +122,7 @@ impl DataPlane {
         if matches!(path, Path::Relayed { peer_id: sender, .. } if sender != peer_id) {
             return Err(DropReason::InvalidDatagram);
         }
-        let tunnel_context =
-            &mut TunnelContext { node: context, transport: &mut self.transport, peer };
+        let tunnel_context = &mut TunnelContext { node: context, shared: &mut self.shared, peer };
         let result = match state.tunnel.receive_transport(tunnel_context, path, header, payload) {
             Ok(Plaintext::Packet(length)) => {
                 let expires_at = context.now + QUEUE_TIMEOUT;
@@ -173,7 +173,7 @@ impl DataPlane {
             );
         }
         output.commit_packet(packet.length);
-        self.transport.counters.received_packet_count += 1;
+        self.shared.counters.received_packet_count += 1;
 
         if packet.fragment_id.is_some() && packet.payload != Payload::LaterFragment {
             for fragment in state.orphan_fragments.take_packets() {
@@ -182,7 +182,7 @@ impl DataPlane {
                 if let Err(reason) =
                     self.deliver_packet(context, peer_id, length, fragment.expires_at)
                 {
-                    self.transport.counters.count_drop(reason);
+                    self.shared.counters.count_drop(reason);
                 }
             }
         }

@@ -26,7 +26,7 @@ use crate::idle::IdleTracker;
 use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
 use crate::relay::{Hop, NetworkFault, Underlay};
-use crate::transport::Transport;
+use crate::shared_state::SharedState;
 use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
 use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
 pub use decryption::{DatagramBatch, DecryptedBatch};
@@ -62,7 +62,7 @@ pub struct Context<'a> {
 ///
 /// A new data plane has no keys and does not forward.
 pub struct DataPlane {
-    transport: Transport,
+    shared: SharedState,
     directory: Directory,
     /// Only the peers that have a session, a flow or a waiting packet.
     peers: HashMap<NodeId, Box<PeerState>>,
@@ -102,10 +102,10 @@ struct PeerState {
 }
 
 impl PeerState {
-    fn new(transport: &Transport) -> Box<Self> {
+    fn new(shared: &SharedState) -> Box<Self> {
         Box::new(Self {
             tunnel: Tunnel::default(),
-            filter: Filter::new(transport.hasher.clone()),
+            filter: Filter::new(shared.hasher.clone()),
             outbound: PacketQueue::default(),
             orphan_fragments: PacketQueue::default(),
             former_addresses: Vec::new(),
@@ -119,7 +119,7 @@ impl PeerState {
 impl DataPlane {
     pub fn new(config: Config, view: &NodeView, now: Instant) -> Self {
         let mut data_plane = Self {
-            transport: Transport::new(&config, now),
+            shared: SharedState::new(&config, now),
             directory: Directory::default(),
             peers: HashMap::default(),
             timers: BTreeSet::new(),
@@ -150,7 +150,7 @@ impl DataPlane {
     /// generated but not yet seen there. [`Self::handle_view_change`] erases a retired key by
     /// itself, and the driver must not pass that key again.
     pub fn set_private_keys(&mut self, context: &mut Context<'_>, keys: &[PrivateKey]) {
-        let local_keys = &mut self.transport.local_keys;
+        let local_keys = &mut self.shared.local_keys;
         local_keys.retain(|held| keys.iter().any(|key| key.public_key() == held));
         keys.iter().for_each(|key| local_keys.insert(key));
         self.handle_local_keys_change(context);
@@ -173,7 +173,7 @@ impl DataPlane {
     /// Tells how long datagrams wait for a CPU on this machine. Probes and retransmissions allow for
     /// that, because answers are probably among those datagrams, and they would add to the load.
     pub fn set_scheduling_delay(&mut self, delay: Duration) {
-        self.transport.scheduling_delay = delay;
+        self.shared.scheduling_delay = delay;
     }
 
     /// Sets `peering_idle_timeout`. No peer is reported idle before the first call.
@@ -185,32 +185,32 @@ impl DataPlane {
     /// [`Event::EndpointsChanged`](crate::Event::EndpointsChanged). Call it after each `Welcome` and
     /// whenever `underlay` changes.
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
-        self.transport.relays.set_underlay(context, underlay);
+        self.shared.relays.set_underlay(context, underlay);
         self.poll_relays(context);
     }
 
     /// Makes the node notice soon if it has a new public address, or has lost the use of UDP.
     pub fn check_public_address(&mut self, context: &mut Context<'_>) {
-        self.transport.relays.expedite_keepalive();
-        self.transport.relays.check_route(context.now);
+        self.shared.relays.expedite_keepalive();
+        self.shared.relays.check_route(context.now);
         self.poll_relays(context);
     }
 
     /// Must follow each message from a controller, whose relay then has no reason to be silent.
     pub fn record_controller_message(&mut self, context: &mut Context<'_>) {
-        let packet_count = self.transport.counters.received_packet_count;
-        self.transport.relays.record_controller_message(packet_count, context.now);
+        let packet_count = self.shared.counters.received_packet_count;
+        self.shared.relays.record_controller_message(packet_count, context.now);
         self.poll_relays(context);
     }
 
     /// Returns how the node reaches its home relay, or `None` while that has not answered.
     pub fn get_relay_hop(&self) -> Option<Hop> {
-        self.transport.relays.get_home_hop()
+        self.shared.relays.get_home_hop()
     }
 
     /// Returns why the node's network carries no traffic.
     pub fn get_network_fault(&self) -> Option<NetworkFault> {
-        self.transport.relays.health.fault
+        self.shared.relays.health.fault
     }
 
     /// Must follow each `NodeView::set_endpoints` that returned true.
@@ -251,12 +251,12 @@ impl DataPlane {
     }
 
     pub fn get_counters(&self) -> &Counters {
-        &self.transport.counters
+        &self.shared.counters
     }
 
     /// Returns the newest timestamp in a handshake or a relay frame, as a time since the Unix epoch.
     pub fn get_timestamp_high_water(&self) -> Duration {
-        self.transport.clock.get_high_water()
+        self.shared.clock.get_high_water()
     }
 
     fn can_forward(&self, view: &NodeView) -> bool {
@@ -275,7 +275,7 @@ impl DataPlane {
         // The count covers only the tunnels that the sweep has reached.
         let is_count_complete = self.refresh_sweep.due_at.is_none();
         self.old_local_key_peer_count == 0
-            && self.transport.local_keys.contains(view.local.keys.active())
+            && self.shared.local_keys.contains(view.local.keys.active())
             && (is_count_complete || self.peers.values().all(|state| !is_on_old_key(state)))
     }
 
@@ -287,8 +287,7 @@ impl DataPlane {
         action: impl FnOnce(&mut Tunnel, &mut TunnelContext<'_, '_>) -> T,
     ) -> Option<T> {
         let (state, peer) = self.peers.get_mut(&peer_id).zip(context.view.peers.get(&peer_id))?;
-        let tunnel_context =
-            &mut TunnelContext { node: context, transport: &mut self.transport, peer };
+        let tunnel_context = &mut TunnelContext { node: context, shared: &mut self.shared, peer };
         state.tunnel.refresh(tunnel_context);
         let result = action(&mut state.tunnel, tunnel_context);
         self.poll_peer(context, peer_id);

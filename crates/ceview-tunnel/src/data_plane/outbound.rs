@@ -60,9 +60,7 @@ impl DataPlane {
 
     pub(super) fn release_waiting_packets(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
         let Some(mut queue) = self.peerings.take_queue(address) else { return };
-        self.transport
-            .counters
-            .count_drops(DropReason::NoSession, queue.remove_expired(context.now));
+        self.shared.counters.count_drops(DropReason::NoSession, queue.remove_expired(context.now));
         for packet in queue.take_packets() {
             self.send_packet(context, &packet.bytes, packet.expires_at);
         }
@@ -76,14 +74,14 @@ impl DataPlane {
         expires_at: Instant,
     ) {
         let Some(packet) = Packet::parse(bytes) else {
-            return self.transport.counters.count_drop(DropReason::MalformedPacket);
+            return self.shared.counters.count_drop(DropReason::MalformedPacket);
         };
         let bytes = &bytes[..packet.length];
         match self.route_packet(context, &packet, bytes, expires_at) {
             Ok(()) => {}
-            Err(Failure::Dropped(reason)) => self.transport.counters.count_drop(reason),
+            Err(Failure::Dropped(reason)) => self.shared.counters.count_drop(reason),
             Err(Failure::Refused(reason)) => {
-                self.transport.counters.count_drop(reason.into());
+                self.shared.counters.count_drop(reason.into());
                 write_rejection(context.output, &packet, bytes, reason);
             }
         }
@@ -168,13 +166,13 @@ impl DataPlane {
         bytes: &[u8],
         expires_at: Instant,
     ) -> Result<(), Failure> {
-        let (view, now, transport) = (context.view, context.now, &mut self.transport);
+        let (view, now, shared) = (context.view, context.now, &mut self.shared);
         let peer =
             view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
         if peer.record.is_cut_off {
             return Err(Failure::Refused(RefusalReason::PeerCutOff));
         }
-        let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(transport));
+        let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         if state.tunnel.is_refused(context) {
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
@@ -197,11 +195,9 @@ impl DataPlane {
         } else {
             bytes
         };
-        if state
-            .tunnel
-            .send_packet(&mut TunnelContext { node: context, transport, peer }, wire_bytes)
+        if state.tunnel.send_packet(&mut TunnelContext { node: context, shared, peer }, wire_bytes)
         {
-            transport.counters.sent_packet_count += 1;
+            shared.counters.sent_packet_count += 1;
         } else if !state.outbound.push(&self.queue_budget, bytes, expires_at) {
             return Err(Failure::Dropped(DropReason::NoSession));
         }

@@ -23,7 +23,7 @@ pub(super) struct RefreshSweep {
 impl DataPlane {
     /// [`Self::sweep_tunnels`] has to follow.
     pub(super) fn announce_local_change(&mut self, change: LocalChange) {
-        self.transport.change_counts.record_change(change);
+        self.shared.change_counts.record_change(change);
         self.refresh_sweep.remaining = self.peers.keys().copied().collect();
     }
 

@@ -98,8 +98,7 @@ impl DataPlane {
             return;
         }
         self.usage.record_filter(record.id, &state.filter, context.now);
-        let filter =
-            std::mem::replace(&mut state.filter, Filter::new(self.transport.hasher.clone()));
+        let filter = std::mem::replace(&mut state.filter, Filter::new(self.shared.hasher.clone()));
         let addresses =
             Vec::from_iter(record.addresses.iter().chain(state.former_addresses.clone()));
         let (suspensions, deadline) = (&mut self.suspensions, context.now + SUSPENSION_TIMEOUT);
@@ -126,7 +125,7 @@ impl DataPlane {
         for &address in &addresses {
             self.former_owners.entry(address).or_default().push(record.id);
         }
-        let mut state = PeerState::new(&self.transport);
+        let mut state = PeerState::new(&self.shared);
         (state.filter, state.former_addresses) = (filter, addresses);
         self.peers.insert(record.id, state);
         true

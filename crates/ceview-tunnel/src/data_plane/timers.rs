@@ -48,8 +48,8 @@ impl DataPlane {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.timers.first().map(|&(deadline, _)| deadline),
-            self.transport.handshakes.poll_timeout(),
-            self.transport.relays.poll_timeout(),
+            self.shared.handshakes.poll_timeout(),
+            self.shared.relays.poll_timeout(),
             self.peerings.poll_timeout(),
             self.suspensions.poll_timeout(),
             self.idle.poll_timeout(),
@@ -72,9 +72,9 @@ impl DataPlane {
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.suspensions.reset_expired(context);
-        let Self { transport, peerings, .. } = self;
-        let counters = &mut transport.counters;
-        counters.count_drops(DropReason::UnknownKey, transport.handshakes.remove_expired(now));
+        let Self { shared, peerings, .. } = self;
+        let counters = &mut shared.counters;
+        counters.count_drops(DropReason::UnknownKey, shared.handshakes.remove_expired(now));
         counters.count_drops(DropReason::NoSession, peerings.remove_expired(context));
 
         let idle_peers = self.idle.scan(view, now, |peer_id| self.peers.contains_key(&peer_id));
@@ -94,14 +94,14 @@ impl DataPlane {
 
     /// Ends each public call that can send a datagram.
     pub(super) fn poll_relays(&mut self, context: &mut Context<'_>) {
-        if self.transport.relays.take_has_moved() {
+        if self.shared.relays.take_has_moved() {
             self.announce_local_change(LocalChange::Address);
             self.sweep_tunnels(context);
         }
-        self.transport.relays.poll(context, &mut self.transport.clock);
+        self.shared.relays.poll(context, &mut self.shared.clock);
         let working_tunnels =
             self.peers.values().filter(|state| state.tunnel.can_send(context.now));
-        self.transport.relays.health.update_fault(working_tunnels);
+        self.shared.relays.health.update_fault(working_tunnels);
     }
 
     /// Does whatever is due for an active peer, and then rearms its timer or drops its state.
@@ -113,14 +113,14 @@ impl DataPlane {
             state.filter.reset_all(context.output);
             return self.remove_peer(context, peer_id);
         };
-        let transport = &mut self.transport;
+        let shared = &mut self.shared;
         if !can_forward {
-            state.tunnel.close(transport);
+            state.tunnel.close(shared);
         }
         let mut deadline = Deadline::new(now);
-        state.tunnel.poll(&mut TunnelContext { node: context, transport, peer }, &mut deadline);
+        state.tunnel.poll(&mut TunnelContext { node: context, shared, peer }, &mut deadline);
         state.filter.remove_expired(now);
-        let counters = &mut transport.counters;
+        let counters = &mut shared.counters;
         counters.count_drops(DropReason::NoSession, state.outbound.remove_expired(now));
         counters
             .count_drops(DropReason::OrphanFragment, state.orphan_fragments.remove_expired(now));
@@ -178,7 +178,7 @@ impl DataPlane {
 
     fn remove_peer(&mut self, context: &Context<'_>, peer_id: NodeId) {
         if let Some(state) = self.peers.get_mut(&peer_id) {
-            state.tunnel.close(&mut self.transport);
+            state.tunnel.close(&mut self.shared);
         }
         self.set_deadline(peer_id, None);
         self.track_old_keys(context, peer_id);

@@ -63,7 +63,7 @@ impl DataPlane {
                 false => change.edited_services.clone(),
             });
             self.peerings.forget_refusals();
-            self.transport.relays.discard_waiting_packets();
+            self.shared.relays.discard_waiting_packets();
             if !self.peers.is_empty() && self.rule_version.may_affect_tcp() {
                 self.revocation_sweep.schedule(now);
             }
@@ -81,7 +81,7 @@ impl DataPlane {
     }
 
     pub(super) fn handle_local_keys_change(&mut self, context: &Context<'_>) {
-        self.transport.relays.handle_keys_change(&context.view.local.keys);
+        self.shared.relays.handle_keys_change(&context.view.local.keys);
         self.announce_local_change(match context.view.local.is_cut_off {
             true => LocalChange::ForwardingStopped,
             false => LocalChange::Keys,
@@ -92,7 +92,7 @@ impl DataPlane {
     }
 
     fn update_local_indexes(&mut self, previous: &NodeRecord, current: &NodeRecord) {
-        self.transport
+        self.shared
             .local_keys
             .retain(|key| current.keys.contains(key) || !previous.keys.contains(key));
         if current.addresses.iter().any(|address| !previous.addresses.contains(address)) {

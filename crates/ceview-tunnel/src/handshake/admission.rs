@@ -12,7 +12,7 @@ use ceview_model::WireguardKey;
 use ceview_wireguard::Initiation;
 use foldhash::fast::FixedState;
 
-use crate::transport::Path;
+use crate::path::Path;
 use crate::{HashMap, HashSet};
 
 /// An initiator has given up on an initiation of this age.

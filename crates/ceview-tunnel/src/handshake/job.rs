@@ -6,7 +6,7 @@ use ceview_wireguard::{
 };
 
 use super::ReceivedInitiation;
-use crate::transport::Path;
+use crate::path::Path;
 
 /// A response with a valid MAC1, and the handshake that it claims to answer.
 pub(crate) struct ReceivedResponse {

@@ -10,8 +10,9 @@ use super::{Tunnel, TunnelContext};
 use crate::DropReason;
 use crate::handshake::{AnsweredInitiation, InitiationDigest, Job, ReceivedResponse};
 use crate::local_keys::StaticKeys;
+use crate::path::Path;
+use crate::shared_state::SharedState;
 use crate::time::Backoff;
-use crate::transport::{Path, Transport};
 
 /// Bounds the memory that a peer can take by handshaking without pause.
 const MAX_SESSION_COUNT: usize = 8;
@@ -41,24 +42,24 @@ impl Tunnel {
         if let Some(index) = self.find_initiated_index(keys, now) {
             return self.transmit_initiation(context, index, is_path_trusted);
         }
-        let local_key = context.transport.local_keys.get_private_key(keys.local);
+        let local_key = context.shared.local_keys.get_private_key(keys.local);
         let Some(local_key) = local_key.cloned() else { return };
-        let index = context.transport.allocate_index(context.peer.record.id);
+        let index = context.shared.allocate_index(context.peer.record.id);
         // A peer that demanded a cookie for the previous attempt is probably still under load.
         let cookie = self.sessions.iter_mut().rev().find_map(|it| it.get_attempt()?.cookie);
         let attempt = Attempt { is_path_trusted, cookie, ..Attempt::default() };
         let state = State::Initiated(Box::new(attempt));
         let session = Session::new(context, index, keys, state, self.count_event());
-        let transport = &mut *context.transport;
-        self.insert_session(transport, session);
-        transport.clock.issue_timestamp(now);
-        transport.counters.initiation_count += 1;
-        transport.handshakes.jobs.push(Job::CreateInitiation {
+        let shared = &mut *context.shared;
+        self.insert_session(shared, session);
+        shared.clock.issue_timestamp(now);
+        shared.counters.initiation_count += 1;
+        shared.handshakes.jobs.push(Job::CreateInitiation {
             local_key,
             remote_key: keys.remote,
             index,
-            timestamp: Timestamp::from_unix_time(transport.clock.get_high_water()),
-            ephemeral: transport.random.create_ephemeral_source(),
+            timestamp: Timestamp::from_unix_time(shared.clock.get_high_water()),
+            ephemeral: shared.random.create_ephemeral_source(),
         });
     }
 
@@ -87,15 +88,15 @@ impl Tunnel {
         answered: AnsweredInitiation,
     ) {
         let (path, digest) = (answered.received.path, answered.received.digest);
-        let index = context.transport.allocate_index(context.peer.record.id);
+        let index = context.shared.allocate_index(context.peer.record.id);
         let (response, cipher) = answered.responder.into_session(index);
         // The initiation may be a replay, so `path` does not become the tunnel's path yet.
-        context.transport.send_datagram(context.node, path, response.as_datagram());
-        context.transport.peers_by_initiation.insert(digest, context.peer.record.id);
+        context.shared.send_datagram(context.node, path, response.as_datagram());
+        context.shared.peers_by_initiation.insert(digest, context.peer.record.id);
         let state = State::Responded { digest, response: Box::new(response) };
         let mut session = Session::new(context, index, keys, state, self.count_event());
         session.set_cipher(context, cipher);
-        self.insert_session(context.transport, session);
+        self.insert_session(context.shared, session);
     }
 
     /// Handles a replay, or an initiation from a peer that has restarted with an old disk and an
@@ -116,7 +117,7 @@ impl Tunnel {
             if let State::Responded { digest, response } = &session.state
                 && *digest == repeated_digest
             {
-                context.transport.send_datagram(context.node, path, response.as_datagram());
+                context.shared.send_datagram(context.node, path, response.as_datagram());
             }
         }
     }
@@ -181,7 +182,7 @@ impl Tunnel {
             && session.cookie_retry_count < MAX_COOKIE_RETRY_COUNT
         {
             session.cookie_retry_count += 1;
-            context.transport.send_datagram(context.node, path, &datagram);
+            context.shared.send_datagram(context.node, path, &datagram);
         }
     }
 
@@ -205,7 +206,7 @@ impl Tunnel {
             PathScope::AllRelays
         };
         for path in self.reachability.list_paths(context, scope) {
-            context.transport.send_datagram(context.node, path, initiation.as_datagram());
+            context.shared.send_datagram(context.node, path, initiation.as_datagram());
         }
     }
 
@@ -217,11 +218,11 @@ impl Tunnel {
         })
     }
 
-    fn insert_session(&mut self, transport: &mut Transport, session: Session) {
+    fn insert_session(&mut self, shared: &mut SharedState, session: Session) {
         if self.sessions.len() >= MAX_SESSION_COUNT {
             let ranks = self.sessions.iter().map(|old| (old.is_confirmed(), old.started_order));
             let evicted_order = ranks.min().map(|(_, order)| order);
-            self.remove_sessions(transport, |old| Some(old.started_order) == evicted_order);
+            self.remove_sessions(shared, |old| Some(old.started_order) == evicted_order);
         }
         self.sessions.reserve_exact(1);
         self.sessions.push(session);

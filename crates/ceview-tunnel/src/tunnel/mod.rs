@@ -29,8 +29,9 @@ use schedule::Schedule;
 use session::Session;
 
 use crate::local_keys::StaticKeys;
+use crate::path::Path;
+use crate::shared_state::SharedState;
 use crate::time::Deadline;
-use crate::transport::{Path, Transport};
 use crate::{Context, PeerStatus};
 
 /// A tunnel that carried or was offered an IP packet within this time keeps a session up.
@@ -44,7 +45,7 @@ const DEFAULT_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
 
 pub(crate) struct TunnelContext<'a, 'b> {
     pub node: &'a mut Context<'b>,
-    pub transport: &'a mut Transport,
+    pub shared: &'a mut SharedState,
     pub peer: &'b Peer,
 }
 
@@ -144,10 +145,10 @@ impl Tunnel {
         cipher.write_encrypted(packet, &mut datagram);
         for &path in paths.as_deref().unwrap_or(&[path]) {
             if size > max_size {
-                context.transport.send_fragments(context.node, path, &datagram, max_size);
+                context.shared.send_fragments(context.node, path, &datagram, max_size);
             }
             if size <= max_size || self.accepts_fragments.is_none() {
-                context.transport.send_datagram(context.node, path, &datagram);
+                context.shared.send_datagram(context.node, path, &datagram);
                 context.node.output.end_transmit();
             }
         }
@@ -157,9 +158,7 @@ impl Tunnel {
     /// Removes invalid sessions, sends what is due, and records the next timer in `deadline`.
     pub fn poll(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
         self.refresh(context);
-        self.remove_sessions(context.transport, |session| {
-            deadline.has_passed(session.get_expiry())
-        });
+        self.remove_sessions(context.shared, |session| deadline.has_passed(session.get_expiry()));
         self.poll_reachability(context, deadline);
         self.poll_schedule(context, deadline, false);
         if self.sessions.is_empty() {
@@ -170,8 +169,8 @@ impl Tunnel {
     }
 
     /// Removes every session, and starts no handshake until the next packet.
-    pub fn close(&mut self, transport: &mut Transport) {
-        self.remove_sessions(transport, |_| true);
+    pub fn close(&mut self, shared: &mut SharedState) {
+        self.remove_sessions(shared, |_| true);
         self.last_packet_at = None;
         self.schedule.cancel_reconnect();
     }
@@ -181,7 +180,7 @@ impl Tunnel {
         let head = context.node.view.head;
         let notice = TunnelMessage::CutOff { epoch: head.epoch, generation: head.generation };
         self.send_message(context, notice);
-        self.close(context.transport);
+        self.close(context.shared);
     }
 
     /// Returns the session for outgoing packets: one that the peer has not lost, if possible a
@@ -200,11 +199,11 @@ impl Tunnel {
 
     fn remove_sessions(
         &mut self,
-        transport: &mut Transport,
+        shared: &mut SharedState,
         mut predicate: impl FnMut(&Session) -> bool,
     ) {
         let removed = self.sessions.extract_if(.., |session| predicate(session));
-        removed.for_each(|session| session.destroy(transport));
+        removed.for_each(|session| session.destroy(shared));
         self.sessions.shrink_to_fit();
     }
 
@@ -251,7 +250,7 @@ impl Tunnel {
     }
 
     fn get_handshake_retry_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
-        (self.get_retry_interval() + 3 * context.transport.scheduling_delay).min(MAX_RETRY_INTERVAL)
+        (self.get_retry_interval() + 3 * context.shared.scheduling_delay).min(MAX_RETRY_INTERVAL)
     }
 
     /// Returns the time before the first retransmission of a message.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::message::TunnelMessage;
 use super::{Tunnel, TunnelContext};
 use crate::DEFAULT_MTU;
-use crate::transport::Path;
+use crate::path::Path;
 
 /// The header and the tag of a WireGuard transport message.
 const TRANSPORT_OVERHEAD: usize = 32;

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use super::message::TunnelMessage;
 use super::session::State;
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+use crate::path::Path;
 use crate::time::{Backoff, Deadline};
-use crate::transport::Path;
 
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
@@ -156,7 +156,7 @@ impl Reachability {
         if !is_copy_due && !is_stale {
             return None;
         }
-        let relay_path = context.transport.get_relay_path(context.peer)?;
+        let relay_path = context.shared.get_relay_path(context.peer)?;
         if is_copy_due {
             return Some(self.list_paths(context, PathScope::AllRelays));
         }
@@ -169,7 +169,7 @@ impl Reachability {
         if scope == PathScope::Current && !paths.is_empty() {
             return paths;
         }
-        let (relays, peer_id) = (&context.transport.relays, context.peer.record.id);
+        let (relays, peer_id) = (&context.shared.relays, context.peer.record.id);
         let (home, is_exhaustive) =
             (relays.select_relay(context.peer), scope == PathScope::AllRelays);
         let standbys = (relays.iter_relays())
@@ -185,17 +185,17 @@ impl Reachability {
 
     /// Looks for the cause when a probe or a handshake has to be repeated.
     pub fn handle_silence(&mut self, context: &mut TunnelContext<'_, '_>) {
-        let (now, peer, transport) = (context.node.now, context.peer, &mut *context.transport);
+        let (now, peer, shared) = (context.node.now, context.peer, &mut *context.shared);
         self.unanswered_since.get_or_insert(now);
         // The peer's controller asks it for a keepalive, in case its NAT has dropped its mappings.
-        if let Some(path) = peer.endpoints.relay.and_then(|_| transport.get_relay_path(peer)) {
-            transport.send_datagram(context.node, path, &[]);
+        if let Some(path) = peer.endpoints.relay.and_then(|_| shared.get_relay_path(peer)) {
+            shared.send_datagram(context.node, path, &[]);
         }
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
-            transport.relays.check_route(now);
+            shared.relays.check_route(now);
         }
         if self.is_silent_for(FAILURE_DELAY, now) {
-            transport.relays.record_failure(peer.record.id, now);
+            shared.relays.record_failure(peer.record.id, now);
         }
     }
 
@@ -221,22 +221,22 @@ impl Tunnel {
         deadline: &mut Deadline,
     ) {
         if let Some(heard_at) = self.reachability.path_heard_at {
-            context.transport.relays.health.record_answer(context.peer.record.id, heard_at);
+            context.shared.relays.health.record_answer(context.peer.record.id, heard_at);
         }
         self.poll_confirmations(context, deadline);
         self.poll_probe(context, deadline);
         self.poll_hole_punch(context, deadline);
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
-            context.transport.relays.expedite_keepalive();
+            context.shared.relays.expedite_keepalive();
             self.send_pong(context);
         }
     }
 
     pub(super) fn get_min_probe_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
-        let overload_interval = (4 * context.transport.scheduling_delay).min(MAX_PROBE_INTERVAL);
+        let overload_interval = (4 * context.shared.scheduling_delay).min(MAX_PROBE_INTERVAL);
         // Between two NATs only a probe finds the relay. Otherwise packets repair the path.
-        if context.transport.relays.is_behind_nat() && context.peer.endpoints.relay.is_some() {
+        if context.shared.relays.is_behind_nat() && context.peer.endpoints.relay.is_some() {
             return overload_interval;
         }
         let peer_count = self.local_peer_count.max(self.remote_peer_count.unwrap_or(0));
@@ -272,7 +272,7 @@ impl Tunnel {
         let is_expired = deadline.has_passed(probe.started_at + PROBE_TIMEOUT);
         let Some(index) = index.filter(|_| !is_expired) else {
             (self.reachability.probe, self.reachability.unanswered_since) = (None, None);
-            return self.remove_sessions(context.transport, |old| is_expired && old.is_live());
+            return self.remove_sessions(context.shared, |old| is_expired && old.is_live());
         };
         if deadline.has_passed(probe.started_at + SUSPECT_TIMEOUT) {
             self.sessions.iter_mut().for_each(|session| session.is_suspect |= session.is_live());
@@ -286,7 +286,7 @@ impl Tunnel {
             probe.is_copy_due = true;
             self.reachability.handle_silence(context);
         }
-        context.transport.relays.expedite_keepalive();
+        context.shared.relays.expedite_keepalive();
         let paths = self.reachability.list_paths(context, scope);
         self.send_pings(context, index, paths);
     }

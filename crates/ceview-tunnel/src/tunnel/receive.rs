@@ -9,7 +9,7 @@ use super::message::{TunnelMessage, is_ip_packet};
 use super::reachability::Arrival;
 use super::session::{CONFIRMATION_TIMEOUT, REJECT_AFTER_TIME, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
-use crate::transport::Path;
+use crate::path::Path;
 use crate::{DropReason, Event, Output};
 
 /// How long a replaced session still receives once the peer has stopped sending on it.
@@ -101,7 +101,7 @@ impl Tunnel {
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
         self.record_activity(now);
         self.refused_until = None;
-        if context.transport.relays.is_behind_nat() {
+        if context.shared.relays.is_behind_nat() {
             self.needs_poll |= self.reachability.watch_stream(now);
         }
         Ok(Plaintext::Packet(length))
@@ -163,7 +163,7 @@ impl Tunnel {
         } else {
             self.round_trip_time = Some(now - session.created_at);
         }
-        session.set_state(context.transport, State::Confirmed { confirmed_order });
+        session.set_state(context.shared, State::Confirmed { confirmed_order });
         let started_order = session.started_order;
         for session in &mut self.sessions {
             if let State::Confirmed { confirmed_order } = session.state
@@ -172,7 +172,7 @@ impl Tunnel {
                 session.state = State::Draining { until: now + CONFIRMATION_TIMEOUT };
             }
         }
-        context.transport.counters.session_count += 1;
+        context.shared.counters.session_count += 1;
         self.needs_poll = true;
     }
 
@@ -206,11 +206,11 @@ impl Tunnel {
             TunnelMessage::CutOff { epoch, generation } => {
                 let now = context.node.now;
                 self.refused_until = Some((now + CUT_OFF_NOTICE_LIFETIME, (epoch, generation)));
-                self.remove_sessions(context.transport, |_| true);
+                self.remove_sessions(context.shared, |_| true);
                 self.schedule.postpone(now + MAX_RETRY_INTERVAL);
                 // A notice from an older view concerns a cut-off that a resync has ended.
                 if self.is_refused(context.node) {
-                    self.close(context.transport);
+                    self.close(context.shared);
                     context.node.output.events.push(Event::CutOffNotice(context.peer.record.id));
                 }
             }

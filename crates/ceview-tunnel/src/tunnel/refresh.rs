@@ -27,7 +27,7 @@ impl Tunnel {
 
     /// Must precede every other use of the tunnel. It is cheap when nothing has changed.
     pub fn refresh(&mut self, context: &mut TunnelContext<'_, '_>) {
-        let current = context.transport.change_counts;
+        let current = context.shared.change_counts;
         if self.change_counts == current && !self.has_new_remote_keys {
             return;
         }
@@ -35,7 +35,7 @@ impl Tunnel {
         let has_changed =
             |change: LocalChange| previous.0[change as usize] != current.0[change as usize];
         if has_changed(LocalChange::ForwardingStopped) {
-            self.close(context.transport);
+            self.close(context.shared);
         }
         if std::mem::take(&mut self.has_new_remote_keys) || has_changed(LocalChange::Keys) {
             self.handle_keys_change(context);

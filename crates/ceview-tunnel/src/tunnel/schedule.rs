@@ -132,17 +132,17 @@ impl Tunnel {
     /// Removes the sessions on retired keys, and restarts the schedule.
     pub(super) fn handle_keys_change(&mut self, context: &mut TunnelContext<'_, '_>) {
         let is_retired = |session: &mut Session| {
-            !context.transport.local_keys.contains(session.keys.local)
+            !context.shared.local_keys.contains(session.keys.local)
                 || !context.peer.record.keys.contains(session.keys.remote)
         };
         for session in self.sessions.extract_if(.., is_retired).collect::<Vec<_>>() {
-            session.destroy(context.transport);
+            session.destroy(context.shared);
         }
         // An unanswered initiation does not delay a key confirmation, so it must not become a
         // session on the old key afterwards.
         let local = get_replaced_key(&context.node.view.local.keys);
         let remote = get_replaced_key(&context.peer.record.keys);
-        self.remove_sessions(context.transport, |session| {
+        self.remove_sessions(context.shared, |session| {
             matches!(session.state, State::Initiated(_))
                 && (Some(session.keys.local) == local || Some(session.keys.remote) == remote)
         });
@@ -176,7 +176,7 @@ impl Tunnel {
         let Some(goal) = self.select_goal(context, deadline) else {
             self.schedule.retries = Backoff::default();
             let is_initiated = |session: &Session| matches!(session.state, State::Initiated(_));
-            return self.remove_sessions(context.transport, is_initiated);
+            return self.remove_sessions(context.shared, is_initiated);
         };
         if goal == Goal::Upgrade {
             self.schedule.retries = Backoff::default();
@@ -192,11 +192,7 @@ impl Tunnel {
                 let current = self.find_sending_index(deadline.now);
                 let sends_until = current
                     .map_or(deadline.now, |index| self.sessions[index].created_at + SEND_TIMEOUT);
-                context.transport.handshakes.push_tunnel(
-                    context.peer.record.id,
-                    class,
-                    sends_until,
-                );
+                context.shared.handshakes.push_tunnel(context.peer.record.id, class, sends_until);
             }
             return;
         }
@@ -255,7 +251,7 @@ impl Tunnel {
     fn find_outdated_session(&self, context: &TunnelContext<'_, '_>) -> Option<&Session> {
         let local_keys = &context.node.view.local.keys;
         let local = get_replaced_key(local_keys)
-            .filter(|_| context.transport.local_keys.contains(local_keys.active()));
+            .filter(|_| context.shared.local_keys.contains(local_keys.active()));
         let remote = get_replaced_key(&context.peer.record.keys);
         self.sessions.iter().find(|session| {
             session.is_confirmed()
@@ -316,7 +312,7 @@ impl Tunnel {
             self.find_sending_index(context.node.now).map(|index| self.sessions[index].keys);
         let (local, remote) = (&context.node.view.local.keys, &context.peer.record.keys);
         let Some(KeyChoice { preferred, fallback }) =
-            KeyChoice::new(&context.transport.local_keys, local, remote, current)
+            KeyChoice::new(&context.shared.local_keys, local, remote, current)
         else {
             return SmallVec::new();
         };

@@ -11,8 +11,9 @@ use super::TunnelContext;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
 use crate::handshake::InitiationDigest;
 use crate::local_keys::StaticKeys;
+use crate::path::Path;
+use crate::shared_state::SharedState;
 use crate::time::Backoff;
-use crate::transport::{Path, Transport};
 
 /// From the WireGuard specification.
 pub(super) const REKEY_AFTER_TIME: Duration = Duration::from_secs(120);
@@ -82,7 +83,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// `local_index` comes from [`Transport::allocate_index`].
+    /// `local_index` comes from [`SharedState::allocate_index`].
     pub fn new(
         context: &mut TunnelContext<'_, '_>,
         local_index: SessionIndex,
@@ -100,13 +101,13 @@ impl Session {
             keyed_order: order,
             is_suspect: false,
             cookie_retry_count: 0,
-            jitter: context.transport.random.generate_value(),
+            jitter: context.shared.random.generate_value(),
         }
     }
 
     pub fn set_cipher(&mut self, context: &mut TunnelContext<'_, '_>, cipher: Cipher) {
         let remote_index = self.cipher.insert(cipher).get_remote_index();
-        context.transport.peers_by_remote_index.insert(remote_index, context.peer.record.id);
+        context.shared.peers_by_remote_index.insert(remote_index, context.peer.record.id);
     }
 
     pub fn get_attempt(&mut self) -> Option<&mut Attempt> {
@@ -134,20 +135,20 @@ impl Session {
         }
     }
 
-    pub fn set_state(&mut self, transport: &mut Transport, state: State) {
+    pub fn set_state(&mut self, shared: &mut SharedState, state: State) {
         if let State::Responded { digest, .. } = std::mem::replace(&mut self.state, state) {
-            transport.peers_by_initiation.remove(&digest);
+            shared.peers_by_initiation.remove(&digest);
         }
     }
 
-    /// Removes the session from the indexes of `transport`, and erases its keys.
-    pub fn destroy(self, transport: &mut Transport) {
-        transport.peers_by_local_index.remove(&self.local_index);
+    /// Removes the session from the indexes of `shared`, and erases its keys.
+    pub fn destroy(self, shared: &mut SharedState) {
+        shared.peers_by_local_index.remove(&self.local_index);
         if let Some(index) = self.get_remote_index() {
-            transport.peers_by_remote_index.remove(&index);
+            shared.peers_by_remote_index.remove(&index);
         }
         if let State::Responded { digest, .. } = self.state {
-            transport.peers_by_initiation.remove(&digest);
+            shared.peers_by_initiation.remove(&digest);
         }
     }
 
@@ -186,7 +187,7 @@ impl Session {
             context.node.output.append_transport_message(destination, cipher, plaintext);
         } else {
             let size = get_datagram_size(plaintext.len());
-            let datagram = context.transport.allocate_datagram(context.node, path, size);
+            let datagram = context.shared.allocate_datagram(context.node, path, size);
             cipher.write_encrypted(plaintext, datagram);
         }
         true

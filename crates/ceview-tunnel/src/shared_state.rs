@@ -1,7 +1,6 @@
 //! The state that all tunnels on one socket share.
 
 use std::collections::hash_map::Entry;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, Peer};
@@ -12,6 +11,7 @@ use crate::entropy::RandomSource;
 use crate::fragment::Reassembler;
 use crate::handshake::{HandshakeQueue, InitiationDigest};
 use crate::local_keys::LocalKeys;
+use crate::path::Path;
 use crate::relay::RelayClient;
 use crate::time::TimestampClock;
 use crate::tunnel::ChangeCounts;
@@ -21,26 +21,7 @@ use crate::{Config, Context, Counters, HashMap};
 /// index of that message follows. WireGuard defines types 1 to 4 and ignores the others.
 const UNKNOWN_SESSION_TYPE: [u8; 4] = [0x80, 0, 0, 0];
 
-/// The way to or from a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Path {
-    Direct(SocketAddr),
-    Relayed { relay: SocketAddr, peer_id: NodeId },
-}
-
-impl Path {
-    pub fn get_next_hop(self) -> SocketAddr {
-        match self {
-            Self::Direct(address) | Self::Relayed { relay: address, .. } => address,
-        }
-    }
-
-    pub fn is_relayed(self) -> bool {
-        matches!(self, Self::Relayed { .. })
-    }
-}
-
-pub(crate) struct Transport {
+pub(crate) struct SharedState {
     pub local_keys: LocalKeys,
     pub change_counts: ChangeCounts,
     pub random: RandomSource,
@@ -61,7 +42,7 @@ pub(crate) struct Transport {
     pub peers_by_initiation: HashMap<InitiationDigest, NodeId>,
 }
 
-impl Transport {
+impl SharedState {
     pub fn new(config: &Config, now: Instant) -> Self {
         let mut random = RandomSource::new(config.entropy);
         let hasher = FixedState::with_seed(random.generate_value());
@@ -131,7 +112,7 @@ impl Transport {
     }
 }
 
-/// Returns the index in a datagram from [`Transport::send_unknown_session`].
+/// Returns the index in a datagram from [`SharedState::send_unknown_session`].
 pub(crate) fn parse_unknown_session(datagram: &[u8]) -> Option<SessionIndex> {
     datagram.strip_prefix(&UNKNOWN_SESSION_TYPE)?.try_into().ok().map(SessionIndex)
 }
