@@ -117,6 +117,13 @@ fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
 }
 
 #[test]
+fn restarted_node_restores_its_tunnels_without_traffic() {
+    let mut pair = Pair::start(&[]);
+    pair.client.restart();
+    pair.client.wait_for_status(|status| status["tunnel_count"] == 1);
+}
+
+#[test]
 fn offline_start_resumes_without_a_controller() {
     let mut pair = Pair::start(&["offline_start_tags=tag:server"]);
     send_signal(pair.server.get_pid(), Signal::TERM);
