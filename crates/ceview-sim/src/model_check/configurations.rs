@@ -191,7 +191,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_two_faulty_nodes()
             .with_reordered_grants(),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
-        new("rules-clone", &close, budget!(clones: 1, disconnects: 1)),
+        new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
         new(
             "rules-restore",
