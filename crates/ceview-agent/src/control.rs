@@ -109,6 +109,10 @@ impl ControlSockets {
         self.connection = Some(Box::new(Connection::open(dialed, node, now)));
     }
 
+    pub fn read_min_round_trip(&self) -> Option<Duration> {
+        Some(self.connection.as_ref()?.read_statistics().ok()?.min_round_trip_time)
+    }
+
     pub fn close_connection(&mut self) {
         self.counters = self.get_counters();
         self.connection = None;

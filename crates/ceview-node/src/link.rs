@@ -347,6 +347,13 @@ impl ControlLink {
         }
     }
 
+    /// Returns whether another controller can be significantly nearer.
+    pub fn record_round_trip(&mut self, round_trip_time: Duration) -> bool {
+        let Some(open) = &self.open else { return false };
+        self.selector.record_round_trip(&open.address, round_trip_time);
+        self.selector.get_measurement_time(&open.address).is_some()
+    }
+
     pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Instant) {
         round_trips.iter().for_each(|(address, it)| self.selector.record_round_trip(address, *it));
         let reachable: Vec<_> = round_trips.into_iter().map(|(address, _)| address).collect();

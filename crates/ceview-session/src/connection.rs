@@ -9,6 +9,7 @@ use ceview_model::control::{
 use ceview_model::{Capabilities, Capability, Head, NodeId};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
 
+use crate::pings::Pings;
 use crate::{ChunkStore, Health, Receipt, ReceiptId};
 
 /// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
@@ -77,13 +78,9 @@ pub struct Connection {
     /// The socket's count at the last check for progress.
     acknowledged_byte_count: u64,
     redirects_at: Instant,
-    round_trip_time: Duration,
+    pings: Pings,
     /// When to check that the node's TCP has the last update.
     probes_loss_at: Option<Instant>,
-    unanswered_ping_count: u32,
-    /// What the answer to the last `Ping` confirms.
-    receipt_id: Option<ReceiptId>,
-    receipt: Option<Receipt>,
 }
 
 impl Connection {
@@ -103,11 +100,8 @@ impl Connection {
             unsent: VecDeque::new(),
             acknowledged_byte_count: 0,
             redirects_at: now,
-            round_trip_time: Duration::ZERO,
+            pings: Pings::default(),
             probes_loss_at: None,
-            unanswered_ping_count: 0,
-            receipt_id: None,
-            receipt: None,
         }
     }
 
@@ -120,19 +114,14 @@ impl Connection {
         self.options.heartbeat_timeout > ANSWER_TIMEOUT
     }
 
-    /// Sets the shortest round trip that the socket has measured.
-    pub fn set_round_trip_time(&mut self, round_trip_time: Duration) {
-        self.round_trip_time = round_trip_time;
-    }
-
     /// Asks the node to confirm the messages so far, for [`Self::take_receipt`].
-    pub fn request_receipt(&mut self, id: ReceiptId) {
-        self.receipt_id = Some(id);
-        self.send_ping();
+    pub fn request_receipt(&mut self, id: ReceiptId, now: Instant) {
+        self.pings.receipt_id = Some(id);
+        self.send_ping(now);
     }
 
     pub fn take_receipt(&mut self) -> Option<Receipt> {
-        self.receipt.take()
+        self.pings.receipt.take()
     }
 
     /// Returns whether the caller stops reading, because reports wait for the next window.
@@ -144,7 +133,8 @@ impl Connection {
         let is_delta = matches!(notice, Notice::Delta { .. });
         self.session.handle_notice(notice, &mut self.output)?;
         if is_delta {
-            self.probes_loss_at = Some(now + self.round_trip_time * 5 / 4 + LOSS_PROBE_DELAY);
+            self.probes_loss_at =
+                self.pings.round_trip_time.map(|it| now + it * 5 / 4 + LOSS_PROBE_DELAY);
         }
         let silence_timeout = self.session.get_silence_timeout(self.options.heartbeat_timeout);
         if is_delta && silence_timeout < self.options.heartbeat_timeout {
@@ -167,7 +157,7 @@ impl Connection {
             return Err(CloseReason::InvalidProof);
         }
         if message == NodeMessage::Pong {
-            self.handle_pong(now);
+            self.pings.handle_pong(now);
         }
         let is_heartbeat = message == NodeMessage::Heartbeat;
         self.offline_at = now + self.options.heartbeat_timeout;
@@ -183,6 +173,9 @@ impl Connection {
             self.session.handle_message(message, replica.head, &mut self.output)?;
         }
         self.offline_at = now + self.session.get_silence_timeout(self.options.heartbeat_timeout);
+        if self.pings.needs_sample(is_heartbeat) {
+            self.send_ping(now);
+        }
         self.probes_loss_at.take_if(|_| !self.session.is_ack_pending());
         if is_heartbeat
             && self.redirects_at <= now
@@ -215,7 +208,7 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         // The node's TCP reports the gap before a later segment, which triggers a retransmission.
         if self.probes_loss_at.take_if(|time| *time <= now).is_some() && read_progress().is_some() {
-            self.send_ping();
+            self.send_ping(now);
         }
         if now < self.offline_at || self.is_throttled() {
             return Ok(());
@@ -262,18 +255,11 @@ impl Connection {
         self.reports.pop_front_if(|_| *count < MAX_REPORTS_PER_WINDOW).inspect(|_| *count += 1)
     }
 
-    fn send_ping(&mut self) {
+    fn send_ping(&mut self, now: Instant) {
         if self.options.capabilities.contains(Capability::Pings) {
-            self.unanswered_ping_count = self.unanswered_ping_count.saturating_add(1);
+            self.pings.record_ping(now);
             self.output.messages.push(ControllerMessage::Ping);
         }
-    }
-
-    fn handle_pong(&mut self, now: Instant) {
-        self.unanswered_ping_count = self.unanswered_ping_count.saturating_sub(1);
-        let id = self.receipt_id.take_if(|_| self.unanswered_ping_count == 0);
-        let departed_at = now.checked_sub(self.round_trip_time).unwrap_or(now);
-        self.receipt = id.map(|id| Receipt { id, departed_at });
     }
 
     pub fn close(self, now: Instant) -> OfflineTimer {

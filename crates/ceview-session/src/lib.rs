@@ -9,6 +9,7 @@ mod chunks;
 mod connection;
 mod negotiation;
 mod pacer;
+mod pings;
 mod prompter;
 mod redirects;
 

@@ -89,7 +89,7 @@ impl Connection {
         self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
     }
 
-    fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
+    pub fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
         self.stream.get_ref().get_ref().0.read_statistics()
     }
 }

@@ -45,7 +45,13 @@ impl NodeTask {
                 LinkAction::ResolveControllers(cluster) => self.control.start_lookup(cluster),
                 LinkAction::MeasureRoundTrips(cluster) => {
                     let is_ipv4 = self.node.get_connection().is_none_or(|it| it.remote.is_ipv4());
-                    self.control.start_measurement(cluster, is_ipv4);
+                    if self
+                        .control
+                        .read_min_round_trip()
+                        .is_some_and(|it| self.node.record_round_trip(it))
+                    {
+                        self.control.start_measurement(cluster, is_ipv4);
+                    }
                 }
                 LinkAction::LogWarning(warning) => self.log_problem(&warning),
                 LinkAction::Exit(LinkExit::UntrustedController(cause)) => {

@@ -30,10 +30,7 @@ pub struct ConnectionTask {
 }
 
 impl ConnectionTask {
-    pub fn new(node: AcceptedNode, mut connection: Connection, mailbox: Arc<Mailbox>) -> Self {
-        if let Some(statistics) = read_statistics(&node.stream) {
-            connection.set_round_trip_time(statistics.min_round_trip_time);
-        }
+    pub fn new(node: AcceptedNode, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
         Self {
             connection,
             stream: node.stream,
@@ -97,7 +94,7 @@ impl ConnectionTask {
         let now = Instant::now();
         self.notices.drain(..).try_for_each(|notice| self.connection.handle_notice(notice, now))?;
         self.notices.shrink_to(4);
-        receipt_id.into_iter().for_each(|id| self.connection.request_receipt(id));
+        receipt_id.into_iter().for_each(|id| self.connection.request_receipt(id, now));
         Ok(())
     }
 
@@ -146,12 +143,8 @@ impl ConnectionTask {
     }
 }
 
-fn read_statistics(stream: &ControllerSideStream) -> Option<StreamStatistics> {
-    StreamStatistics::read(stream.get_ref().get_ref().0).ok()
-}
-
 fn read_send_progress(stream: &ControllerSideStream) -> Option<SendProgress> {
-    let statistics = read_statistics(stream)?;
+    let statistics = StreamStatistics::read(stream.get_ref().get_ref().0).ok()?;
     statistics.has_unacked_data.then(|| SendProgress {
         acknowledged_byte_count: statistics.acked_byte_count,
         acknowledged_at: Instant::now() - statistics.ack_idle_time,

@@ -201,6 +201,12 @@ impl Node {
         }
     }
 
+    /// Reports the shortest round trip of the open connection, and returns whether
+    /// [`LinkAction::MeasureRoundTrips`] can still find a significantly nearer controller.
+    pub fn record_round_trip(&mut self, round_trip_time: Duration) -> bool {
+        self.link.record_round_trip(round_trip_time)
+    }
+
     /// Answers [`LinkAction::MeasureRoundTrips`] with the controllers that accepted a connection.
     pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Now) {
         self.link.handle_round_trips(round_trips, now.instant);
