@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::apps::{self, AppArgs};
 use crate::enrollment::{TokenFile, select_stored_nodes};
 use crate::local::{Server, Services};
+use crate::restart_backoff::RestartBackoff;
 use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 
 const NODES_PER_THREAD: usize = 250;
@@ -72,6 +73,17 @@ async fn run_nodes(mut options: AgentOptions) -> anyhow::Result<()> {
     // With a handler, a write past the file size limit fails instead of ending the process.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     let host = Host::open(&options.data_directory)?;
+    let backoff =
+        options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));
+    let delay = backoff.as_ref().map_or(Duration::ZERO, |it| it.get_delay(SystemTime::now()));
+    if !delay.is_zero() {
+        tracing::warn!(?delay, "the last runs with this name and token were refused; waiting");
+        tokio::select! {
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            () = tokio::time::sleep(delay) => {}
+        }
+    }
     let server = Server::bind(&host)?;
     select_stored_nodes(&host, &mut options.nodes)?;
     let token_file = TokenFile::new(&options.data_directory);
@@ -107,6 +119,11 @@ async fn run_nodes(mut options: AgentOptions) -> anyhow::Result<()> {
         apps.reset_connections().await;
     }
     join_all(services.nodes.iter().map(NodeHandle::shut_down)).await;
+    if let Some(Err(AgentError::Rejected { .. } | AgentError::InvalidToken(_))) = exit
+        && let Some(backoff) = backoff
+    {
+        backoff.record_refusal(SystemTime::now());
+    }
     exit.unwrap_or(Ok(())).context("the agent cannot continue")
 }
 

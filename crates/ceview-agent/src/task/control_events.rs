@@ -160,9 +160,7 @@ impl NodeTask {
             ClientEvent::PeeringRefused { target, reason } => {
                 self.refuse_lookups(&target, reason.into())
             }
-            ClientEvent::Redirected { .. }
-            | ClientEvent::EndpointsChanged(_)
-            | ClientEvent::RangesChanged => {}
+            ClientEvent::EndpointsChanged(_) | ClientEvent::RangesChanged => {}
         }
     }
 

@@ -24,7 +24,6 @@ pub enum ClientEvent {
     EndpointsChanged(Vec<NodeId>),
     RangesChanged,
     LeaseGranted(LeaseGrant),
-    Redirected { address: String },
     PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
 }
 

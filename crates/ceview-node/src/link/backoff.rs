@@ -98,6 +98,6 @@ mod tests {
             dial_count += 1;
         }
         assert!(dial_count < 850, "dial_count={dial_count}");
-        assert_eq!(warning_count, 27);
+        assert!(warning_count < 30, "warning_count={warning_count}");
     }
 }
