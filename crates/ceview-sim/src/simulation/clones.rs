@@ -23,6 +23,7 @@ impl Simulation {
         let until_ms = self.now_ms() + duration_ms;
         let (original, mut machine) = (&mut self.machines[slot], Machine::new(slot));
         (machine.disk, machine.instance) = (original.disk.clone(), InstanceId(self.last_id));
+        machine.attachment = original.attachment.clone();
         original.cloned_until_ms = original.cloned_until_ms.max(until_ms);
         self.clones.push(ClonedMachine { machine, until_ms });
     }

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
+use ceview_model::encoding::Encoding;
 use ceview_rollout::{Action, Change, ChangeKind, Mesh, Node, NodeState, Reply, Settings};
 use rand::SeedableRng;
 
@@ -41,6 +42,8 @@ use crate::{Operation, Slot};
 const INITIAL_UNIX_MS: u64 = 1_800_000_000_000;
 /// How long after its last fault a node or flow has to work again.
 const RECOVERY_TIMEOUT_MS: u64 = 12_000;
+/// How long a metered node takes to notice a failed controller without a prompt.
+const METERED_DETECTION_MS: u64 = 25_000;
 
 pub struct Simulation {
     pub machines: Vec<Machine>,
@@ -336,8 +339,20 @@ impl Simulation {
 
     /// Returns whether `slot` has been able to follow the controllers for [`RECOVERY_TIMEOUT_MS`].
     fn has_recovered(&self, slot: Slot) -> bool {
-        let fault_end_ms =
-            self.machines[slot].get_control_fault_end_ms().max(self.controller_fault_end_ms);
+        let machine = &self.machines[slot];
+        // A restored controller can lack the key or the endpoint that a prompt needs.
+        let can_miss_prompts = machine.encoding == Encoding::V1
+            || self.mesh().head().epoch > 0
+            || machine.get_tunnel_fault_end_ms().saturating_add(METERED_DETECTION_MS)
+                > self.now_ms().saturating_sub(RECOVERY_TIMEOUT_MS);
+        let detection_ms =
+            if machine.is_metered && can_miss_prompts { METERED_DETECTION_MS } else { 0 };
+        let detected_ms = if self.controller_fault_end_ms > 0 {
+            self.controller_fault_end_ms + detection_ms
+        } else {
+            0
+        };
+        let fault_end_ms = machine.get_control_fault_end_ms().max(detected_ms);
         self.now_ms() >= fault_end_ms.saturating_add(RECOVERY_TIMEOUT_MS)
     }
 

@@ -24,6 +24,16 @@ pub struct DatagramBatch {
 
 pub struct DecryptedBatch(DatagramBatch);
 
+impl DecryptedBatch {
+    /// Iterates over the datagrams that are not direct transport messages.
+    pub fn iter_other_datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.entries.iter().filter_map(|(_, content)| match content {
+            Content::Other(datagram) => Some(&**datagram),
+            _ => None,
+        })
+    }
+}
+
 enum Content {
     /// A direct transport message. `key_index` is an index into `DatagramBatch::keys`.
     Transport {

@@ -78,6 +78,9 @@ impl Schedule {
             format!("fault kind={kind:?} slot={slot} other={other} duration_ms={duration_ms}")
         });
         let until_ms = simulation.now_ms() + duration_ms;
+        // Release 0.1.0 cannot tell a clone from its original.
+        let has_instances = ![simulation.machines[slot].encoding, simulation.replicas[0].encoding]
+            .contains(&Encoding::V1);
         let machine = &mut simulation.machines[slot];
         let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
         match kind {
@@ -109,9 +112,8 @@ impl Schedule {
                 simulation.machines[slot].disk = self.backups[slot].clone();
                 self.may_lack_keys[slot] = true;
             }
-            // Release 0.1.0 reports no instance.
             Kind::Clone | Kind::CloneUnreachable
-                if machine.disk.checkpoint.is_some() && machine.encoding != Encoding::V1 =>
+                if has_instances && machine.disk.checkpoint.is_some() =>
             {
                 if kind == Kind::CloneUnreachable {
                     machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));

@@ -15,7 +15,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::{Flow, Machine, Simulation};
+use super::network::Environment;
+use super::{AddressFamily, Flow, Machine, Simulation};
 use crate::oracle::is_member;
 use crate::policy::{TAG_COUNT, format_tag};
 use crate::{Grant, Operation, PORTS, RuleChange, Slot};
@@ -111,7 +112,22 @@ impl Schedule {
         environment.max_delay_ms = [0, 30, 100][environment.draw_index(3)];
         environment.datagram_loss_rate = [0.0, 0.0, 0.01][environment.draw_index(3)];
         simulation.cluster.duplicate_rate = [0.0, 0.02, 0.2][environment.draw_index(3)];
+        let family = [AddressFamily::Ipv4, AddressFamily::Ipv6][environment.draw_index(2)];
+        let [metered_rate, nat_rate, slow_link_rate, old_release_rate] =
+            [(); 4].map(|()| [0.0, 0.0, 0.5][environment.draw_index(3)]);
+        let draw_encoding = |environment: &mut Environment| {
+            if environment.sample_bool(old_release_rate) { Encoding::V1 } else { Encoding::V2 }
+        };
+        simulation.replicas[0].encoding = draw_encoding(environment);
         for machine in &mut simulation.machines {
+            machine.encoding = draw_encoding(environment);
+            machine.is_metered = environment.sample_bool(metered_rate);
+            let attachment = &mut machine.attachment;
+            attachment.family = family;
+            attachment.is_behind_nat = environment.sample_bool(nat_rate);
+            attachment.downlink_bytes_per_second =
+                environment.sample_bool(slow_link_rate).then_some(2000);
+            attachment.round_trips_ms.fill_with(|| environment.draw(0..=environment.max_delay_ms));
             machine.clock_rate = environment.draw(995..=1005);
             machine.is_hostile = environment.sample_bool(0.1);
         }
