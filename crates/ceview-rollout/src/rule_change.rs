@@ -133,9 +133,10 @@ impl RuleChanges {
         id: ChangeId,
         common: &Common,
         rules: &RuleSet,
+        is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
         let Some(change) = self.find(id) else { return Vec::new() };
-        let flows = self.list_open_flows(id, common, rules, &|_| true);
+        let flows = self.list_open_flows(id, common, rules, is_included);
         let ends: RoaringBitmap =
             flows.iter().flat_map(|it| [it.source.0, it.destination.0]).collect();
         let reachable =
@@ -148,7 +149,7 @@ impl RuleChanges {
                 response.exempt_from_deadline(common.version)
             }
         };
-        iter_ids(&(reachable | &ends)).map(build_response).collect()
+        iter_ids(&(reachable | &ends)).filter(|&id| is_included(id)).map(build_response).collect()
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantError> {

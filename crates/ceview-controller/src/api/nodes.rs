@@ -102,10 +102,7 @@ async fn get_node(
 
 fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail {
     let get_time_if = |condition: bool, time| condition.then(|| mesh.to_unix_ms(time));
-    let awaiting_changes = mesh.iter_open_changes().filter(|change| {
-        let responses = mesh.get_progress(change.id).pending_responses;
-        responses.binary_search_by_key(&node.id(), |response| response.node_id).is_ok()
-    });
+    let awaiting_changes = mesh.list_awaiting_changes(node.id());
     let mut peers: Vec<_> =
         mesh.iter_peers(node.id()).map(|id| get_known_node(mesh, id).name()).collect();
     peers.sort_unstable();
@@ -134,7 +131,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
         keys_created_unix_ms: mesh
             .get_keys_created_at(node.id())
             .and_then(|created_at| get_time_if(node.is_member(), created_at)),
-        awaited_by: awaiting_changes.map(|change| change.id.0).collect(),
+        awaited_by: awaiting_changes.iter().map(|id| id.0).collect(),
         endpoints: node.endpoints.direct.clone(),
         relay: node.endpoints.relay,
         peer_count: peers.len() as u64,

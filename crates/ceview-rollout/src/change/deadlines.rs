@@ -90,12 +90,6 @@ impl Deadlines {
         }
     }
 
-    /// Returns whether `node_id` has been late for change `id` for a total of `grace`.
-    pub fn has_used_grace(&self, id: ChangeId, node_id: NodeId, grace: Duration) -> bool {
-        let lateness = self.by_change.get(&id).and_then(|deadline| deadline.lateness.get(&node_id));
-        lateness.is_some_and(|lateness| lateness.total >= grace)
-    }
-
     /// Returns when `change` cuts off the node that owes `response`, unless it answers.
     pub fn get_cut_off_time(
         &self,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ceview_model::{ChangeId, NodeId};
+use ceview_model::{ChangeId, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use crate::change::Deadlines;
 use crate::events::format_quantity;
+use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::{
     Action, ChangeKind, ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse,
@@ -16,21 +17,23 @@ use crate::{
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
 const MASS_CUT_OFF_COUNT: u64 = 100;
 
+/// A confirmation that has taken this long is probed near the deadline.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
+/// With more unconfirmed nodes, the hubs are still working through their handshakes.
+const MAX_PROBE_COUNT: u64 = 4096;
+
 impl Mesh {
     /// Returns when and why the active node `node_id` is cut off if it stays silent.
     pub fn predict_cut_off(&self, node_id: NodeId) -> Option<(ClusterTime, CutOffReason)> {
         let node = self.get_node(node_id).filter(|node| node.is_active())?;
         let mut earliest = (node.cut_off_at, CutOffReason::LeaseExpired);
-        for change in
-            self.iter_open_changes().filter(|it| !it.is_cut_off_held || it.is_cut_off_approved)
-        {
-            for response in self.list_responses_for_deadline(change.id) {
-                if response.node_id == node_id
-                    && let Some(time) = self.get_cut_off_time(change.id, &response)
-                    && time < earliest.0
-                {
-                    earliest = (time, CutOffReason::Deadline(change.id));
-                }
+        for (id, response) in self.list_responses_of(node_id) {
+            let change = self.changes.get(id);
+            if (!change.is_cut_off_held || change.is_cut_off_approved)
+                && let Some(time) = self.get_cut_off_time(id, &response)
+                && time < earliest.0
+            {
+                earliest = (time, CutOffReason::Deadline(id));
             }
         }
         Some(earliest)
@@ -85,28 +88,36 @@ impl Mesh {
         let near =
             self.iter_open_changes().filter(|change| Deadlines::is_near(change, &self.common));
         for id in near.map(|change| change.id).collect::<Vec<_>>() {
-            let responses = self.list_responses_for_deadline(id);
+            let responses = self.list_pending_responses(id);
             self.deadlines.count_lateness(self.changes.get(id), &responses, &self.common);
             let is_due = |it: &&PendingResponse| {
                 self.get_cut_off_time(id, it).is_some_and(|time| self.now() >= time)
             };
             let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
             self.cut_off_late_nodes(id, &late_nodes, observer);
+            self.probe_unconfirmed_nodes(id, observer);
         }
     }
 
-    fn list_responses_for_deadline(&self, id: ChangeId) -> Vec<PendingResponse> {
-        let (change, mut responses) = (self.changes.get(id), self.list_pending_responses(id));
-        if change.kind == ChangeKind::KeyRotation && Deadlines::is_near(change, &self.common) {
-            let has_used_grace =
-                |node_id| self.deadlines.has_used_grace(id, node_id, self.settings().grace);
-            responses.extend(self.rotations.list_stalled_confirmations(
-                id,
-                &self.common,
-                has_used_grace,
-            ));
+    /// A confirmation needs both ends of a tunnel, and a silent end counts as connected for its
+    /// whole heartbeat timeout. A generation that changes nothing shows which of them is silent.
+    fn probe_unconfirmed_nodes(&mut self, id: ChangeId, observer: &mut dyn Observer) {
+        let change = self.changes.get(id);
+        if change.kind != ChangeKind::KeyRotation
+            || self.now() > change.deadline + self.settings().grace
+            || self.common.version.counts_all_lateness()
+        {
+            return;
         }
-        responses
+        let nodes = self.rotations.list_unconfirmed_ends(id, PROBE_DELAY, &self.common);
+        if nodes.len() > MAX_PROBE_COUNT {
+            return;
+        }
+        let mut draft = Draft::default();
+        for node_id in iter_ids(&nodes).filter(|&node_id| self.count_backlog(node_id) == 0) {
+            draft.send(node_id, Operation::SetCutOff(node_id, false));
+        }
+        self.common.publish_unless_empty(draft, observer);
     }
 
     fn cut_off_late_nodes(

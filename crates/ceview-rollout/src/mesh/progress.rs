@@ -1,11 +1,12 @@
 //! Collects the progress of an open change from the part that runs it.
 
-use ceview_model::ChangeId;
+use ceview_model::{ChangeId, NodeId};
+use roaring::RoaringBitmap;
 
 use crate::node_map::iter_ids;
 use crate::{
-    ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress, ResponseKind,
-    StepProgress,
+    Change, ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress,
+    ResponseKind, StepProgress,
 };
 
 impl Mesh {
@@ -78,14 +79,57 @@ impl Mesh {
 
     /// Lists what the open change `id` needs from nodes. A node can appear more than once.
     pub(super) fn list_pending_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
+        self.list_responses_among(id, &|_| true)
+    }
+
+    /// Lists the open changes that wait for `node_id`.
+    pub fn list_awaiting_changes(&self, node_id: NodeId) -> Vec<ChangeId> {
+        if self.common.members.recovery().awaited().contains(node_id.0) {
+            let started = self.iter_open_changes().filter(|it| it.state != ChangeState::Queued);
+            return started.map(|change| change.id).collect();
+        }
+        let mut ids = Vec::from_iter(self.list_responses_of(node_id).into_iter().map(|(id, _)| id));
+        ids.dedup();
+        ids
+    }
+
+    /// Lists what the open changes need from `node_id`, and reads only its own peerings for that.
+    pub(super) fn list_responses_of(&self, node_id: NodeId) -> Vec<(ChangeId, PendingResponse)> {
+        let peers = self.common.peerings.get(node_id).keys();
+        let scope: RoaringBitmap = peers.chain([&node_id]).map(|id| id.0).collect();
+        // A flow between two revoked nodes outlives their peering.
+        let is_revoked = !self.common.members[node_id].is_member();
+        let is_included = |id: NodeId| is_revoked || scope.contains(id.0);
+        let may_await = |change: &&Change| match change.generation {
+            Some(generation) if change.kind == ChangeKind::Policy => {
+                self.common.members.may_enforce_older(node_id, generation, self.now())
+            }
+            generation => generation.is_some(),
+        };
+        let responses = self.iter_open_changes().filter(may_await).flat_map(|change| {
+            let responses = self.list_responses_among(change.id, &is_included);
+            responses.into_iter().filter(|it| it.node_id == node_id).map(|it| (change.id, it))
+        });
+        responses.collect()
+    }
+
+    /// May omit the responses that concern a node which `is_included` rejects.
+    fn list_responses_among(
+        &self,
+        id: ChangeId,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<PendingResponse> {
         let mut responses = match self.changes.get(id).kind {
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
                 id,
                 &self.common,
                 &self.policies.current().rules,
+                is_included,
             ),
             ChangeKind::Renumber => self.get_open_renumber().list_pending_responses(&self.common),
-            ChangeKind::KeyRotation => self.rotations.list_pending_responses(id, &self.common),
+            ChangeKind::KeyRotation => {
+                self.rotations.list_pending_responses(id, &self.common, is_included)
+            }
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
         };
         // Cutting off the current instance would not stop an earlier one.

@@ -1,28 +1,36 @@
 //! Says how far a rotation is, and which responses it waits for.
 
-use ceview_model::control::ANSWER_TIMEOUT;
+use std::time::Duration;
+
 use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 
 use super::resync::iter_unaware_peers;
-use super::{KeyPhase, Rotations};
+use super::{KeyPhase, Rotation, Rotations};
 use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
-/// A node is reported offline only after a silence of at least [`ANSWER_TIMEOUT`].
-fn get_silence_start(node: &Node, common: &Common) -> ClusterTime {
-    // A resync resets `offline_since` without any silence.
-    match common.version.counts_all_lateness() || node.acked < node.snapshot_generation {
-        true => node.offline_since,
-        false => {
-            ClusterTime(node.offline_since.0.saturating_sub(ANSWER_TIMEOUT.as_millis() as u64))
-        }
-    }
+/// Returns since when `node` has been offline or has left a generation unacknowledged.
+fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
+    let oldest = common
+        .generations
+        .get_backlog(node.id())
+        .front()
+        .filter(|_| !common.version.counts_all_lateness());
+    let unacked_since =
+        oldest.and_then(|&(generation, _)| common.generations.get_emitted_at(generation));
+    unacked_since.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
 }
 
 impl Rotations {
-    pub fn list_pending_responses(&self, id: ChangeId, common: &Common) -> Vec<PendingResponse> {
+    /// Omits what the keys of nodes that `is_included` rejects wait for.
+    pub fn list_pending_responses(
+        &self,
+        id: ChangeId,
+        common: &Common,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> Vec<PendingResponse> {
         let (rotation, Common { members, generations, .. }) = (&self.open[&id], common);
         let accept_waves = rotation.accepting.iter().map(|wave| wave.generation);
         let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
@@ -39,117 +47,88 @@ impl Rotations {
             .flat_map(|&wave| generations.list_pending_acks(wave, None));
         responses.extend(switch_acks.map(|ack| ack.exempt_from_deadline(common.version)));
         let mut confirmers = RoaringBitmap::new();
-        for owner in [&rotation.generating, &rotation.switched, &rotation.queued]
-            .into_iter()
-            .flat_map(iter_ids)
-        {
-            // A node that is online and has the generation is never late: its peer may be the
-            // frozen one.
-            let build_response = |node_id, kind, generation, since: ClusterTime| {
-                let (node, since): (&Node, _) = (&members[node_id], since.max(rotation.started_at));
-                let late_since = match node.acked < generation
-                    && !common.version.counts_all_lateness()
-                {
-                    true => Some(since),
-                    false => {
-                        node.replica.is_none().then(|| since.max(get_silence_start(node, common)))
-                    }
-                };
-                PendingResponse { node_id, kind, since, late_since }
-            };
-            let get_emitted_at =
-                |generation| generations.get_emitted_at(generation).unwrap_or_default();
-            match self.keys.get_phase(owner) {
-                &KeyPhase::Generating { request, .. } => {
-                    let since = match common.version.counts_all_lateness() {
-                        true => rotation.started_at,
-                        false => get_emitted_at(request),
-                    };
-                    responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
-                }
-                KeyPhase::Switched { switch, .. } => {
-                    // The owner cannot confirm before its peers have, so it is listed only after
-                    // them, unless it is late itself.
-                    let unlisted =
-                        iter_ids(&switch.unconfirmed).filter(|id| !confirmers.contains(id.0));
-                    let first_index = responses.len();
-                    responses.extend(
-                        unlisted
-                            .map(|id| {
-                                build_response(
-                                    id,
-                                    ResponseKind::Confirmation,
-                                    switch.generation,
-                                    switch.switched_at,
-                                )
-                            })
-                            .filter(|it| {
-                                it.node_id != owner
-                                    || switch.unconfirmed.len() == 1
-                                    || it.late_since.is_some()
-                            }),
-                    );
-                    // A node that is not late for this owner can be for one that switched later.
-                    let is_final = |it: &&PendingResponse| {
-                        it.late_since.is_some() || generations.get_backlog(it.node_id).is_empty()
-                    };
-                    confirmers.extend(
-                        responses[first_index..].iter().filter(is_final).map(|it| it.node_id.0),
-                    );
-                }
-                KeyPhase::Resynced { generation, unaware_peers, .. } => {
-                    let peers =
-                        iter_unaware_peers(owner, iter_ids(unaware_peers), *generation, common);
-                    let since = get_emitted_at(*generation);
-                    responses.extend(
-                        peers.map(|id| build_response(id, ResponseKind::Ack, *generation, since)),
-                    );
-                }
-                KeyPhase::Stable
-                | KeyPhase::Missed(_)
-                | KeyPhase::Offered { .. }
-                | KeyPhase::Accepting { .. } => {}
-            }
+        let owners = [&rotation.generating, &rotation.switched, &rotation.queued];
+        for owner in owners.into_iter().flat_map(iter_ids).filter(|&owner| is_included(owner)) {
+            self.append_key_responses(&mut responses, &mut confirmers, rotation, owner, common);
         }
         responses
     }
 
-    /// Lists the connected nodes that count as late for a confirmation. One needs both ends of a
-    /// tunnel, and either may be the silent one. The end with fewer peers is charged, but only if it
-    /// `has_used_grace` by its own lateness and the other end is responsive.
-    pub fn list_stalled_confirmations(
+    /// Appends what the keys of `owner` wait for, except the confirmations of nodes that are in
+    /// `confirmers` already.
+    fn append_key_responses(
         &self,
-        id: ChangeId,
+        responses: &mut Vec<PendingResponse>,
+        confirmers: &mut RoaringBitmap,
+        rotation: &Rotation,
+        owner: NodeId,
         common: &Common,
-        has_used_grace: impl Fn(NodeId) -> bool,
-    ) -> Vec<PendingResponse> {
-        let (rotation, mut responses) = (&self.open[&id], Vec::new());
-        let count_peers = |node_id| common.peerings.get(node_id).len();
-        for owner in iter_ids(&rotation.switched).chain(iter_ids(&rotation.queued)) {
-            let Some(switch) = self.keys.get_phase(owner).get_switch() else { continue };
-            let is_responsive =
-                |node: &Node| node.replica.is_some() && node.acked >= switch.generation;
-            let awaits_only_owner = switch.unconfirmed.iter().eq([owner.0]);
-            let peers = common.peerings.get(owner).keys().copied();
-            for peer in
-                peers.filter(|peer| awaits_only_owner || switch.unconfirmed.contains(peer.0))
+    ) {
+        // A node that acknowledges everything is never late: its peer may be the silent one.
+        let build_response = |node_id, kind, generation, since: ClusterTime| {
+            let (node, since): (&Node, _) =
+                (&common.members[node_id], since.max(rotation.started_at));
+            let late_since = match node.acked < generation && !common.version.counts_all_lateness()
             {
-                for (node_id, other) in [(owner, peer), (peer, owner)] {
-                    if switch.unconfirmed.contains(node_id.0)
-                        && has_used_grace(node_id)
-                        && count_peers(node_id) <= count_peers(other)
-                        && is_responsive(&common.members[other])
+                true => Some(since),
+                false => get_silence_start(node, common).map(|start| start.max(since)),
+            };
+            PendingResponse { node_id, kind, since, late_since }
+        };
+        let get_emitted_at =
+            |generation| common.generations.get_emitted_at(generation).unwrap_or_default();
+        match self.keys.get_phase(owner) {
+            &KeyPhase::Generating { request, .. } => {
+                let since = match common.version.counts_all_lateness() {
+                    true => rotation.started_at,
+                    false => get_emitted_at(request),
+                };
+                responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
+            }
+            KeyPhase::Switched { switch, .. } => {
+                for id in iter_ids(&(&switch.unconfirmed - &*confirmers)) {
+                    let (generation, since) = (switch.generation, switch.switched_at);
+                    let response =
+                        build_response(id, ResponseKind::Confirmation, generation, since);
+                    // The owner cannot confirm before its peers have, so it is listed only after
+                    // them, unless it is late itself.
+                    if id != owner || switch.unconfirmed.len() == 1 || response.late_since.is_some()
                     {
-                        responses.push(PendingResponse::new(
-                            node_id,
-                            ResponseKind::Confirmation,
-                            switch.switched_at,
-                        ));
+                        confirmers.insert(id.0);
+                        responses.push(response);
                     }
                 }
             }
+            KeyPhase::Resynced { generation, unaware_peers, .. } => {
+                let peers = iter_unaware_peers(owner, iter_ids(unaware_peers), *generation, common);
+                let since = get_emitted_at(*generation);
+                responses.extend(
+                    peers.map(|id| build_response(id, ResponseKind::Ack, *generation, since)),
+                );
+            }
+            KeyPhase::Stable
+            | KeyPhase::Missed(_)
+            | KeyPhase::Offered { .. }
+            | KeyPhase::Accepting { .. } => {}
         }
-        responses
+    }
+
+    /// Returns the reachable ends of the confirmations that have been awaited for `min_age`.
+    pub fn list_unconfirmed_ends(
+        &self,
+        id: ChangeId,
+        min_age: Duration,
+        common: &Common,
+    ) -> RoaringBitmap {
+        let (rotation, mut ends) = (&self.open[&id], RoaringBitmap::new());
+        for owner in iter_ids(&rotation.switched).chain(iter_ids(&rotation.queued)) {
+            if let Some(switch) = self.keys.get_phase(owner).get_switch()
+                && common.now() >= switch.switched_at + min_age
+            {
+                ends.extend(switch.unconfirmed.iter().chain([owner.0]));
+            }
+        }
+        ends & common.members.reachable()
     }
 
     /// Returns the oldest rotation that a node of rotation `id` has to finish first.

@@ -131,3 +131,19 @@ fn a_hub_that_stalls_twice_for_less_than_the_grace_period_in_all_is_not_cut_off(
     fleet.run_for(6 * SECOND);
     assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["server-1"], vec![]));
 }
+
+#[test]
+fn a_node_that_acknowledges_everything_is_not_cut_off_for_a_confirmation() {
+    let mut fleet = Fleet::new_site();
+    fleet.freeze("scanner-1");
+    let selection = NodeSelection::Node("server-1".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(SECOND) });
+    for _ in 0..30 {
+        fleet.run_for(SECOND);
+        fleet.report(
+            "scanner-1",
+            Report::Ack { epoch: 0, generation: fleet.mesh.head().generation },
+        );
+    }
+    assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+}

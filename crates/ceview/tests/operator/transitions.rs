@@ -104,7 +104,13 @@ fn a_rotation_names_the_offline_peer_that_it_waits_for() {
     assert_eq!(get_keys("server")[1], server_keys[0]);
     assert_eq!(cluster.get_json("node show scanner")["awaited_by"], json!([3]));
     assert_eq!(cluster.get_json("change show 3")["stragglers"]["count_by_tag"]["tag:scanner"], 1);
-    cluster.refuse("key rotate --all", 1, "change 3 is still rotating");
+
+    let exposed_keys = get_keys("server");
+    cluster.succeed("key rotate --all --deadline 1h --wait saved");
+    assert_eq!(cluster.get_json("change show 4")["hold"]["change"], 3);
+    cluster.succeed("node confirm-down scanner");
+    cluster.succeed("change wait 4");
+    assert!(!exposed_keys.as_array().unwrap().contains(&get_keys("server")[0]));
 }
 
 #[test]
