@@ -98,6 +98,10 @@ impl Node {
             ControllerMessage::Redirect { address, is_optional } => {
                 self.link.handle_redirect(address.clone(), *is_optional, now.instant)
             }
+            ControllerMessage::QueryUsage(query) => {
+                let report = self.data_plane.as_ref().map(|it| it.report_usage(query, now.instant));
+                self.usage_reports.extend(report)
+            }
             ControllerMessage::Ping => self.link.handle_ping(),
             ControllerMessage::Heartbeat if !self.link.is_awaiting_reply() => {
                 self.run_data_plane(now, output, DataPlane::check_public_address)

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, assert_contains, wait_until};
+use crate::cluster::{Cluster, assert_contains, render_policy, wait_until};
 use crate::support::{Agent, allocate_address, exchange_echo, send_signal, start_echo_server};
 
 const GRANTS: [(&str, &str, &str); 3] = [
@@ -47,7 +47,14 @@ impl Site {
     }
 
     fn preview_grants(&self, grants: &[(&str, &str, &str)]) -> Value {
-        self.cluster.apply_grants(grants, "--dry-run")["impact"].take()
+        self.cluster.write_file("policy.hujson", render_policy(grants));
+        self.query_nodes("policy apply policy.hujson --dry-run", "/impact")
+    }
+
+    /// Repeats `line` until no node misses the timeout, and returns the JSON value at `pointer`.
+    fn query_nodes(&self, line: &str, pointer: &str) -> Value {
+        let query = || self.cluster.get_json(line).pointer(pointer).unwrap().clone();
+        crate::support::wait_until(query, |value| value["unheard_nodes"]["total_count"] == 0)
     }
 }
 
@@ -55,16 +62,16 @@ impl Site {
 fn dry_run_names_exactly_the_connection_that_the_change_ends() {
     let site = Site::start(3, ["", ""]);
     let cluster = &site.cluster;
-    let usage = cluster.get_json("policy usage");
+    let usage = site.query_nodes("policy usage", "");
     let rules = usage["rules"].as_array().unwrap().iter();
     assert_eq!(
         json!(Vec::from_iter(rules.map(|it| [&it["line"], &it["open_count"]]))),
         json!([[3, 1], [4, 1], [5, 0]])
     );
-    let unused = cluster.succeed("policy usage --unused");
-    assert!(unused.contains("tcp:22") && !unused.contains("tcp:443"), "{unused}");
+    assert_eq!(site.query_nodes("policy usage --unused", "")["rules"], json!([usage["rules"][2]]));
+    assert_contains(&cluster.succeed("policy usage"), &["Unused", "tcp:22"]);
     assert_eq!(site.preview_grants(&[GRANTS[0], ("*", "server", "tcp:5432")])["groups"], json!([]));
-    assert_eq!(cluster.get_json("node tag scanner spare --dry-run")["impact"]["open_count"], 2);
+    assert_eq!(site.query_nodes("node tag scanner spare --dry-run", "/impact")["open_count"], 2);
 
     let impact = site.preview_grants(&GRANTS[..1]);
     let group = &impact["groups"][0];
@@ -102,24 +109,36 @@ fn closed_connection_still_counts() {
 #[test]
 fn metered_node_is_asked_only_if_its_peer_cannot_report() {
     let site = Site::start(1, ["--metered", ""]);
-    let [scanner, server] = site.agents.each_ref().map(Agent::get_pid);
-    for (paused_pids, expected) in [
-        (&[scanner][..], json!([2, 0, 0])),
-        (&[server], json!([2, 1, 0])),
-        (&[scanner, server], json!([0, 2, 1])),
-    ] {
-        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
-        let impact = site.preview_grants(&[]);
-        let limited = site.cluster.run("policy apply policy.hujson --dry-run --max-ended 2");
-        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
-        let counts = json!([
-            impact["open_count"],
-            impact["unheard_nodes"]["total_count"],
-            impact["unknown_live_pair_count"]
-        ]);
-        assert_eq!(counts, expected);
-        assert_eq!(limited.status, expected[2], "{limited:?}");
+    site.cluster.write_file("policy.hujson", "{}");
+    for (paused_indexes, open_count, unheard_count) in
+        [(&[0][..], 2, 0), (&[1], 2, 1), (&[0, 1], 0, 2)]
+    {
+        let signal_agents = |signal| {
+            paused_indexes
+                .iter()
+                .for_each(|&it: &usize| send_signal(site.agents[it].get_pid(), signal))
+        };
+        signal_agents(Signal::STOP);
+        wait_until(
+            &format!("open_count={open_count} with paused_indexes={paused_indexes:?}"),
+            || {
+                let impact =
+                    &site.cluster.get_json("policy apply policy.hujson --dry-run")["impact"];
+                [&impact["open_count"], &impact["unheard_nodes"]["total_count"]]
+                    == [open_count, unheard_count]
+            },
+        );
+        signal_agents(Signal::CONT);
     }
+}
+
+#[test]
+fn limit_refuses_if_neither_end_of_a_live_pair_reports() {
+    // A metered node stays live for a minute of silence.
+    let site = Site::start(1, ["--metered"; 2]);
+    assert_eq!(site.preview_grants(&[])["open_count"], 2);
+    site.agents.iter().for_each(|agent| send_signal(agent.get_pid(), Signal::STOP));
+    site.cluster.refuse("policy apply policy.hujson --max-ended 100", 1, "neither end reported");
 }
 
 #[test]
