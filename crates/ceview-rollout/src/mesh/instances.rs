@@ -19,8 +19,9 @@ impl Mesh {
 
     /// Returns whether `instance` has to be refused, because another one of `node` is connected.
     pub(super) fn is_duplicate(&self, node: &Node, instance: InstanceId) -> bool {
-        !Gate::FirstInstance
-            .is_open(node.instances.accepts(instance) || !node.is_reachable(self.now()))
+        // A lease is not required, or two instances without one would keep displacing each other.
+        let is_connected = node.replica.is_some() && !node.lease.is_released;
+        !Gate::FirstInstance.is_open(node.instances.accepts(instance) || !is_connected)
     }
 
     pub(super) fn log_duplicate(&mut self, node_id: NodeId) {

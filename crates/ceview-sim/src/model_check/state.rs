@@ -250,7 +250,8 @@ impl State {
                 check_projection(node.view, &mesh.build_view(node.view.local.id))?;
             }
         }
-        if !self.has_lost_keys {
+        // After a restore, a node may have retired the key that the backup gives its peers.
+        if !self.has_lost_keys && mesh.head().epoch == 0 {
             oracle.check_keys_after_resyncs(&nodes)?;
         }
         oracle.check_nodes(mesh, &nodes)
