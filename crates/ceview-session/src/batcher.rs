@@ -10,7 +10,7 @@ use ceview_rollout::{Command, Enrollment, Refusal, ReplicaId, Reply, Report};
 /// Caps the log's entry rate during an ack storm, which would otherwise take CPU from fan-out.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// An empty batch at this interval keeps this replica's nodes live.
-pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than an election, so that a failover moves no node that it does not have to.
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(3500);
 

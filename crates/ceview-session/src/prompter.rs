@@ -11,7 +11,7 @@ use crate::Health;
 use crate::batcher::MAX_BATCH_INTERVAL;
 
 /// A replica is silent if this replica commits a batch this long after the other's last one.
-const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::from_millis(200));
+const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
 /// The delay before each round of prompts. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 5] = [40, 400, 1000, 2000, 4000];

@@ -229,6 +229,7 @@ impl Simulation {
                 // A metered node skips the generations that do not affect it only every 25 s.
                 let has_every_edit = machine.is_metered
                     && node.view.head.epoch == mesh.head().epoch
+                    && mesh.get_node(node.view.local.id).is_some()
                     && mesh.count_backlog(node.view.local.id) == 0;
                 node.is_forwarding
                     && (node.view.head == mesh.head() || has_every_edit)

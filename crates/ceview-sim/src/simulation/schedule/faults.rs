@@ -79,8 +79,7 @@ impl Schedule {
         });
         let until_ms = simulation.now_ms() + duration_ms;
         // Release 0.1.0 cannot tell a clone from its original.
-        let has_instances = ![simulation.machines[slot].encoding, simulation.replicas[0].encoding]
-            .contains(&Encoding::V1);
+        let has_instances = simulation.machines[slot].encoding != Encoding::V1;
         let machine = &mut simulation.machines[slot];
         let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
         match kind {

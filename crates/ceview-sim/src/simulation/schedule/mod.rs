@@ -118,7 +118,6 @@ impl Schedule {
         let draw_encoding = |environment: &mut Environment| {
             if environment.sample_bool(old_release_rate) { Encoding::V1 } else { Encoding::V2 }
         };
-        simulation.replicas[0].encoding = draw_encoding(environment);
         for machine in &mut simulation.machines {
             machine.encoding = draw_encoding(environment);
             machine.is_metered = environment.sample_bool(metered_rate);
