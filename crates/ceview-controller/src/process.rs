@@ -25,6 +25,8 @@ const RAFT_THREAD_COUNT: usize = 3;
 const RELAY_THREAD_COUNT: usize = 2;
 const API_THREAD_COUNT: usize = 2;
 const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;
+/// Each thread keeps a heap of its own, and each request that waits for the state takes a thread.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// Holds a reconnect storm.
 const LISTEN_BACKLOG: u32 = 65_535;
 
@@ -36,6 +38,7 @@ impl BackgroundRuntime {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .thread_name(name)
             .worker_threads(thread_count)
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();

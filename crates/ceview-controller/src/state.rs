@@ -45,7 +45,7 @@ pub struct SharedState {
     /// Published after the notices of its generation, and readable while an entry is applied.
     head: RwLock<Head>,
     format_version: RwLock<FormatVersion>,
-    applied: watch::Sender<()>,
+    last_event_sequence: watch::Sender<u64>,
     pub(crate) usage_queries: UsageQueries,
     pub(crate) fan_out: FanOut,
 }
@@ -60,10 +60,10 @@ impl SharedState {
             entry,
             &mut NoticeRouter { mailboxes: &self.mailboxes.lock(), fan_out: &self.fan_out },
         );
-        *self.head.write() = mesh.head();
-        *self.format_version.write() = mesh.format_version();
+        self.publish_summary(&mesh);
+        let sequence = mesh.last_event_sequence();
         drop(mesh);
-        self.applied.send_replace(());
+        self.announce_events(sequence);
         reply
     }
 
@@ -73,11 +73,11 @@ impl SharedState {
         for mailbox in self.mailboxes.lock().0.drain(..).flatten() {
             mailbox.close(MailboxClosed::StateReplaced);
         }
-        *self.head.write() = mesh.head();
-        *self.format_version.write() = mesh.format_version();
+        self.publish_summary(&mesh);
+        let sequence = mesh.last_event_sequence();
         *current = mesh;
         drop(current);
-        self.applied.send_replace(());
+        self.announce_events(sequence);
     }
 
     /// Blocks while an entry is applied, and delays the next one: keep the guard briefly.
@@ -139,9 +139,19 @@ impl SharedState {
         self.read().clone()
     }
 
-    /// Returns a receiver that is marked changed after each applied entry.
-    pub fn subscribe(&self) -> watch::Receiver<()> {
-        self.applied.subscribe()
+    /// Returns a receiver that is marked changed by each entry that logs an event.
+    pub fn subscribe_to_events(&self) -> watch::Receiver<u64> {
+        self.last_event_sequence.subscribe()
+    }
+
+    fn publish_summary(&self, mesh: &Mesh) {
+        *self.head.write() = mesh.head();
+        *self.format_version.write() = mesh.format_version();
+    }
+
+    /// Call after unlocking the mesh, which each subscriber reads next.
+    fn announce_events(&self, sequence: u64) {
+        self.last_event_sequence.send_if_modified(|it| std::mem::replace(it, sequence) != sequence);
     }
 
     /// Returns a head for which every notice is already in the mailboxes.

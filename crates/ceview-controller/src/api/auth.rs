@@ -66,6 +66,7 @@ impl Caller {
     /// Returns as soon as an applied entry makes `condition` true, or else after `timeout`.
     ///
     /// A timeout is confirmed with a majority, so that the client leaves a partitioned replica.
+    /// It tests `condition` again only after an event.
     pub async fn long_poll(
         &self,
         api: &Api,
@@ -73,9 +74,9 @@ impl Caller {
         read: ReadQuery,
         condition: impl Fn(&Mesh) -> bool,
     ) -> Result<(), ApiError> {
-        let mut applied = api.state.subscribe();
+        let mut events = api.state.subscribe_to_events();
         let await_condition =
-            async { while !condition(&api.read_state()) && applied.changed().await.is_ok() {} };
+            async { while !condition(&api.read_state()) && events.changed().await.is_ok() {} };
         let await_timeout = async {
             tokio::time::sleep(timeout.min(MAX_POLL_DURATION)).await;
             if read.stale { Ok(()) } else { self.linearize(api).await }
