@@ -49,16 +49,16 @@ fn apply_refuses_to_overwrite_a_change_that_this_operator_has_not_read() {
     fs::write(cluster.get_path("ada.toml.policy"), "{").unwrap();
     apply_port(6, &other);
     apply_port(7, &other);
-    assert_eq!(
-        cluster.succeed("policy get"),
-        fs::read_to_string(cluster.get_path("policy.hujson")).unwrap()
-    );
 
     // A rollback does not show the operator the text that it restores.
     cluster.succeed("policy rollback 7");
     cluster.refuse("policy apply policy.hujson", 1, "change 7 by ada");
     apply_port(6, "");
     apply_port(8, "");
+    assert_eq!(
+        cluster.succeed("policy get"),
+        fs::read_to_string(cluster.get_path("policy.hujson")).unwrap()
+    );
 }
 
 #[test]
