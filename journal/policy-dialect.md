@@ -43,7 +43,7 @@ on every controller.
 
 The Headscale project has captured 264 policies together with the verdicts and packet filters of
 Tailscale's hosted service (`hscontrol/policy/v2/testdata`, commit f20f1f12). `ceview policy check`
-agrees on 189, for every node pair, protocol and port boundary, and disagrees on none. The other 75
+agrees on 237 (189 in 0.1.0), for every node pair, protocol and port boundary, and disagrees on none. The other 27
 were not compared: they use a refused feature, or the hosted service rejects them for a reason other
 than a test.
 
