@@ -77,8 +77,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { options, command } = Cli::parse();
-    logging::initialize(options.log_format);
-    exit::report(match command {
+    let log_guard = logging::initialize(options.log_format);
+    let result = match command {
         Command::Overview => commands::overview::run(&options),
         Command::Policy(arguments) => commands::policy::run(arguments, &options),
         Command::Renumber(arguments) => commands::renumber::run(arguments, &options),
@@ -98,5 +98,7 @@ fn main() -> ExitCode {
         Command::Lab(arguments) => commands::lab::run(arguments, &options),
         Command::Demo(arguments) => commands::demo::run(arguments, &options),
         Command::Completions(arguments) => commands::completions::run(arguments),
-    })
+    };
+    drop(log_guard);
+    exit::report(result)
 }

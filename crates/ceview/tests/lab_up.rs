@@ -2,8 +2,12 @@
 
 mod lab_support;
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::{Duration, Instant};
 
 use ceview_lab::StandingLab;
 use lab_support::{RunningProcess, assert_status, build_command};
@@ -75,5 +79,36 @@ fn down_stops_every_process_including_a_restarted_controller() {
     assert_status(&lab.run("down", &[]), 0);
     for pid in [restarted.0.id(), description.agents[0].pid] {
         assert_eq!(lab_support::get_parent_if_running(pid), None, "pid={pid}");
+    }
+}
+
+#[test]
+fn agent_keeps_running_while_its_stderr_is_blocked() {
+    let (lab, description) = Lab::start(&["--nodes", "0", "--controllers", "1"]);
+    let mut create_token = build_command(["token", "create", "--tag", "lab"]);
+    let token = create_token.env("CEVIEW_CONFIG", &description.config).output().unwrap().stdout;
+    let (mut log, _unread_end) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(&[0; 64]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+
+    let data_directory = lab.0.path().join("blocked");
+    let mut agent = build_command(["agent", "--name", "blocked", "--listen", "127.0.0.1:0"]);
+    agent
+        .env("CEVIEW_TOKEN", String::from_utf8(token).unwrap().trim())
+        .env("CEVIEW_DATA_DIR", &data_directory);
+    let _agent = RunningProcess(agent.stderr(OwnedFd::from(log)).spawn().unwrap());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        let output = build_command(["status", "--json", "--data-dir"])
+            .arg(&data_directory)
+            .output()
+            .unwrap();
+        let status = serde_json::from_slice::<Value>(&output.stdout);
+        if output.status.success() && status.unwrap()["stop_reason"].is_null() {
+            break;
+        }
+        assert!(Instant::now() < deadline, "the agent does not forward: {output:?}");
+        std::thread::sleep(Duration::from_millis(50));
     }
 }
