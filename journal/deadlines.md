@@ -18,9 +18,16 @@ gets its own grace period. A bound and "only for its own lateness" cannot both h
 
 We expected the first design to end the flapping rotation on time. It did not, because a node that drops off between its
 acknowledgement and its confirmation counts as connected for 10 s, and a connected node was never late for a confirmation: its
-peer may be the silent one. Now the 10 s of silence before `offline` count. A connected node is also charged if it has used its
-grace period, has no more peers than the other end, and that end is responsive. The first version of this rule charged peers that
-had already confirmed, and the simulation showed one being cut off after every resync.
+peer may be the silent one.
+
+| next attempt | seeds on time |
+|---|---|
+| Charge the end with fewer peers, if it has used its grace period ("End a rotation on time although a late node still counts as connected") | 2 of 6. It also cut off a peer that had confirmed, after every resync |
+| Send both ends a generation that changes nothing, and charge the one that leaves it unacknowledged | 4 of 8, in 24-26 s. The others took 32-73 s |
+| Also accept one end's confirmation, if the other has acknowledged the switch | Chosen |
+
+In the slow runs the flapping node had confirmed, and the hub still held its half of the old session. Nobody was late, and nobody
+could use that session.
 
 ## A resync that replaces a key
 

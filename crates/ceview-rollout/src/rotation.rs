@@ -242,6 +242,28 @@ impl Rotations {
         }
     }
 
+    /// Stops waiting for one end of a tunnel whose other end has confirmed. No session on the old
+    /// key can carry traffic then, but an end keeps its half for long while its peer is silent.
+    pub fn accept_one_sided_confirmations(&mut self, id: ChangeId, common: &Common) {
+        for owner in iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)) {
+            let Some(KeySwitch { generation, unconfirmed, .. }) =
+                self.keys.get_phase(owner).get_switch()
+            else {
+                continue;
+            };
+            if unconfirmed.len() > 1 && unconfirmed.contains(owner.0) {
+                continue;
+            }
+            let has_switched = |&node_id: &NodeId| {
+                common.members[node_id].acked >= *generation
+                    && !common.members.may_enforce_older(node_id, *generation, common.now())
+            };
+            for node_id in Vec::from_iter(iter_ids(unconfirmed).filter(has_switched)) {
+                self.remove_pending_confirmation(owner, node_id);
+            }
+        }
+    }
+
     /// Stops waiting for `confirmer` before retiring the old key of `owner`.
     pub fn remove_pending_confirmation(&mut self, owner: NodeId, confirmer: NodeId) {
         if let Some(id) = self.keys.remove_unconfirmed(owner, confirmer) {

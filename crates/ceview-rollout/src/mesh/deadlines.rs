@@ -95,18 +95,19 @@ impl Mesh {
             };
             let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
             self.cut_off_late_nodes(id, &late_nodes, observer);
-            self.probe_unconfirmed_nodes(id, observer);
+            if self.changes.get(id).kind == ChangeKind::KeyRotation
+                && !self.common.version.counts_all_lateness()
+            {
+                self.rotations.accept_one_sided_confirmations(id, &self.common);
+                self.probe_unconfirmed_nodes(id, observer);
+            }
         }
     }
 
     /// A confirmation needs both ends of a tunnel, and a silent end counts as connected for its
     /// whole heartbeat timeout. A generation that changes nothing shows which of them is silent.
     fn probe_unconfirmed_nodes(&mut self, id: ChangeId, observer: &mut dyn Observer) {
-        let change = self.changes.get(id);
-        if change.kind != ChangeKind::KeyRotation
-            || self.now() > change.deadline + self.settings().grace
-            || self.common.version.counts_all_lateness()
-        {
+        if self.now() > self.changes.get(id).deadline + self.settings().grace {
             return;
         }
         let nodes = self.rotations.list_unconfirmed_ends(id, PROBE_DELAY, &self.common);

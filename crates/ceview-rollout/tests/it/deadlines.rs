@@ -104,6 +104,7 @@ fn a_deadline_can_be_extended_and_shortened_and_the_prediction_follows() {
 #[test]
 fn a_node_that_returns_late_and_never_confirms_is_cut_off_and_its_hub_is_not() {
     let mut fleet = Fleet::new_site();
+    fleet.do_owners_keep_old_sessions = true;
     fleet.take_offline("scanner-1");
     let selection = NodeSelection::Node("server-1".into());
     let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(20 * SECOND) });
@@ -135,6 +136,7 @@ fn a_hub_that_stalls_twice_for_less_than_the_grace_period_in_all_is_not_cut_off(
 #[test]
 fn a_node_that_acknowledges_everything_is_not_cut_off_for_a_confirmation() {
     let mut fleet = Fleet::new_site();
+    fleet.do_owners_keep_old_sessions = true;
     fleet.freeze("scanner-1");
     let selection = NodeSelection::Node("server-1".into());
     let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(SECOND) });
@@ -146,4 +148,21 @@ fn a_node_that_acknowledges_everything_is_not_cut_off_for_a_confirmation() {
         );
     }
     assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+}
+
+#[test]
+fn near_the_deadline_one_confirmation_suffices_once_the_other_end_has_the_switch() {
+    for name in ["server-1", "scanner-1"] {
+        let mut fleet = Fleet::new_site();
+        fleet.freeze("server-1");
+        let selection = NodeSelection::Node("scanner-1".into());
+        let id = fleet.submit(Action::RotateKeys { selection, deadline: Some(20 * SECOND) });
+        fleet.frozen = [fleet.get_id(name)].into();
+        fleet.run_for(5 * SECOND);
+        assert_eq!(fleet.get_record("scanner-1").keys.iter().count(), 2, "name={name}");
+        fleet.report(name, Report::Ack { epoch: 0, generation: fleet.mesh.head().generation });
+        fleet.run_for(2 * SECOND);
+        assert_eq!(fleet.get_record("scanner-1").keys.iter().count(), 1, "name={name}");
+        assert!(list_cut_off(&fleet, id).is_empty());
+    }
 }

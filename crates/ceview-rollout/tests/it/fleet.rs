@@ -15,6 +15,8 @@ pub struct Fleet {
     pub views: BTreeMap<NodeId, NodeView>,
     /// Nodes that receive generations but neither apply nor answer them.
     pub frozen: BTreeSet<NodeId>,
+    /// No node confirms the switch of its own key.
+    pub do_owners_keep_old_sessions: bool,
     unapplied: BTreeMap<NodeId, Vec<(Head, Delta)>>,
     now_ms: u64,
     counter: u128,
@@ -240,7 +242,12 @@ impl Fleet {
                 assert_eq!(*view, self.mesh.build_view(node_id));
 
                 let Head { epoch, generation, .. } = head;
-                let records = view.peers.values().map(|peer| &peer.record).chain([&view.local]);
+                let records = view
+                    .peers
+                    .values()
+                    .map(|peer| &peer.record)
+                    .chain([&view.local])
+                    .filter(|it| it.id != node_id || !self.do_owners_keep_old_sessions);
                 let owners =
                     records.filter(|it| matches!(it.keys, Keys::Switched { .. })).map(|it| it.id);
                 reports.push((node_id, Report::Ack { epoch, generation }));
