@@ -11,7 +11,7 @@ use ceview_model::Operation;
 use ceview_rollout::Notice;
 
 /// The most messages that may be in the interface's queue, which commonly holds 1,000 packets.
-const WINDOW: u64 = 512;
+const WINDOW: u64 = 900;
 /// One message in this many asks for a receipt.
 const RECEIPT_INTERVAL: u64 = 16;
 /// The messages a second that an interface is assumed to send until receipts show more.
@@ -201,7 +201,7 @@ mod tests {
             let (duration_ms, max_length) = run_fan_out(messages_per_ms, round_trip_ms);
             let case = format!("messages_per_ms={messages_per_ms} round_trip_ms={round_trip_ms:?}");
             assert!(duration_ms <= max_duration_ms, "{case}: duration_ms={duration_ms}");
-            assert!(max_length < 600, "{case}: max_length={max_length}");
+            assert!(max_length < 1000, "{case}: max_length={max_length}");
         }
     }
 
