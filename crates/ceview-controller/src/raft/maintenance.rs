@@ -7,6 +7,7 @@ use anyhow::Result;
 use ceview_api::controllers::RotateAuthorityRequest;
 use ceview_model::control::ClusterInfo;
 use ceview_rollout::{Action, Command, FormatVersion, Request};
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -22,6 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MIN_CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// The leader rotates the authority in the last tenth of its lifetime.
 const ROTATION_DIVISOR: u32 = 10;
@@ -36,6 +38,7 @@ impl Replica {
             self.compact_log(raft),
             self.reconcile_cluster_state(raft),
             self.detect_removal(),
+            self.maintain_idle_connections(raft),
             self.upgrade_mesh(raft),
         )
         .map(drop)
@@ -145,6 +148,16 @@ impl Replica {
             {
                 raft.trigger().purge_log(index).await?;
             }
+        }
+    }
+
+    /// Any voter can be asked for a vote, or become the leader.
+    async fn maintain_idle_connections(&self, raft: &Raft) -> Result<()> {
+        loop {
+            sleep(IDLE_CONNECTION_CHECK_INTERVAL).await;
+            let voters = Vec::from_iter(raft.voter_ids().filter(|&id| id != self.id));
+            join_all(voters.into_iter().map(|id| self.connections.replenish_idle_connections(id)))
+                .await;
         }
     }
 

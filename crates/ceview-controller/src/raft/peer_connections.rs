@@ -21,6 +21,8 @@ use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// One for the batches of reports, and one for an operator's request beside them.
+const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
 const MAX_IDLE_CONNECTIONS_PER_PEER: usize = 16;
 const MAX_GREETING_BYTES: usize = 4 << 10;
 /// Closes the connections of a machine that vanished.
@@ -156,6 +158,20 @@ impl PeerConnections {
         }
     }
 
+    /// Opens a spare connection if `target` has too few, so that a vote or a forwarded request does
+    /// not wait three round trips for one.
+    pub async fn replenish_idle_connections(&self, target: ControllerId) {
+        let idle_count = self.peers.lock().get_mut(&target).map_or(0, |peer| {
+            peer.idle_connections.retain_mut(is_open);
+            peer.idle_connections.len()
+        });
+        if idle_count < MIN_IDLE_CONNECTIONS_PER_PEER
+            && let Ok(connection) = self.connect(target, Purpose::Call).await
+        {
+            self.peers.lock().entry(target).or_default().idle_connections.push(connection);
+        }
+    }
+
     /// Call this when `target` stops answering: its other connections are likely dead as well.
     pub fn drop_idle_connections(&self, target: ControllerId) {
         self.peers.lock().entry(target).or_default().idle_connections.clear();
@@ -164,10 +180,8 @@ impl PeerConnections {
     fn take_idle_connection(&self, target: ControllerId) -> Option<CallConnection> {
         let mut peers = self.peers.lock();
         let idle_connections = &mut peers.get_mut(&target)?.idle_connections;
-        // An idle connection is readable only if the peer has closed it.
-        std::iter::from_fn(|| idle_connections.pop()).find_map(|mut connection| {
-            connection.receive().now_or_never().is_none().then_some(connection)
-        })
+        std::iter::from_fn(|| idle_connections.pop())
+            .find_map(|mut connection| is_open(&mut connection).then_some(connection))
     }
 
     pub async fn connect<In, Out>(
@@ -258,6 +272,11 @@ impl PeerConnections {
         );
         Ok(())
     }
+}
+
+/// An idle connection is readable only if the peer has closed it.
+fn is_open(connection: &mut CallConnection) -> bool {
+    connection.receive().now_or_never().is_none()
 }
 
 fn classify_handshake_error(error: std::io::Error) -> HandshakeError {
