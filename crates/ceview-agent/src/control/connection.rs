@@ -21,7 +21,7 @@ type Received = Result<Option<ControllerMessage>, FrameError>;
 
 pub struct Connection {
     stream: NodeSideStream<Box<dyn ByteStream>>,
-    binding: ChannelBinding,
+    pub binding: ChannelBinding,
     last_message_at: Instant,
 }
 

@@ -4,6 +4,7 @@ mod admitter;
 mod committer;
 mod connection;
 mod handshake;
+mod push;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
