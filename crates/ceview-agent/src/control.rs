@@ -113,10 +113,6 @@ impl ControlSockets {
         Some(self.connection.as_ref()?.read_statistics().ok()?.min_round_trip_time)
     }
 
-    pub fn open_push(&self, datagram: &[u8]) -> Option<Vec<ControllerMessage>> {
-        self.connection.as_ref()?.binding.open_push(datagram)
-    }
-
     pub fn close_connection(&mut self) {
         self.counters = self.get_counters();
         self.connection = None;

@@ -8,7 +8,6 @@ mod file_lock;
 mod frame;
 mod identity;
 mod node_tls;
-mod push;
 mod relay_tls;
 mod secret_file;
 mod socket;

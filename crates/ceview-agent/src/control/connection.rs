@@ -21,7 +21,7 @@ type Received = Result<Option<ControllerMessage>, FrameError>;
 
 pub struct Connection {
     stream: NodeSideStream<Box<dyn ByteStream>>,
-    pub binding: ChannelBinding,
+    binding: ChannelBinding,
     last_message_at: Instant,
 }
 

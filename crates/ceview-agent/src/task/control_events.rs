@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::control::NodeMessage;
 use ceview_node::{ClientEvent, LinkAction, LinkExit, Now};
 
 use super::{NodeTask, TurnContext};
@@ -101,24 +101,9 @@ impl NodeTask {
         self.node.set_second_address(address.flatten(), turn.now, turn.output);
     }
 
-    pub(super) fn handle_push(&mut self, datagram: &[u8], turn: &mut TurnContext<'_>) {
-        let messages = self.control.open_push(datagram).unwrap_or_default();
-        let head = self.node.client().view().map(|view| view.head);
-        if matches!(messages.first(), Some(ControllerMessage::Update(update)) if Some(update.from) == head)
-        {
-            self.flush_output(turn);
-            messages
-                .into_iter()
-                .for_each(|it| self.handle_control_event(ControlEvent::Message(it), turn));
-        }
-    }
-
     fn handle_control_event(&mut self, event: ControlEvent, turn: &mut TurnContext<'_>) {
         let now = turn.now;
         match event {
-            ControlEvent::Message(ControllerMessage::Update(update))
-                if update.from != update.to
-                    && self.node.client().view().is_some_and(|view| view.head == update.to) => {}
             ControlEvent::Message(message) => {
                 self.flush_send_queues();
                 if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {

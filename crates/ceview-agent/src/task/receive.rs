@@ -117,10 +117,6 @@ impl NodeTask {
                 reception.fill_batches(buffer);
             } else {
                 for (source, bytes) in reception.admit_datagrams(buffer) {
-                    if ceview_proto::ChannelBinding::is_push(bytes) {
-                        self.handle_push(bytes, turn);
-                        continue;
-                    }
                     self.node.handle_datagram(source, bytes, turn.now, turn.output);
                 }
             }

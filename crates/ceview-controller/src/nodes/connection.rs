@@ -27,7 +27,6 @@ pub struct ConnectionTask {
     binding: ChannelBinding,
     mailbox: Arc<Mailbox>,
     notices: Vec<Notice>,
-    push: super::push::Push,
 }
 
 impl ConnectionTask {
@@ -38,7 +37,6 @@ impl ConnectionTask {
             binding: node.binding,
             mailbox,
             notices: Vec::new(),
-            push: Default::default(),
         }
     }
 
@@ -68,12 +66,7 @@ impl ConnectionTask {
         let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
         loop {
             self.dispatch_output(server).await;
-            let deadline = self
-                .push
-                .deadline
-                .into_iter()
-                .fold(self.connection.poll_timeout(), Instant::min)
-                .into();
+            let deadline = self.connection.poll_timeout().into();
             if deadline != timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
             }
@@ -123,7 +116,6 @@ impl ConnectionTask {
             self.connection.record_heartbeat(Instant::now());
             return Ok(());
         }
-        self.push.observe_message(&message);
         let verify = |proof: &_| self.binding.verify_proof(proof);
         let take_redirect = || server.redirects.lock().take_message();
         Ok(self.connection.handle_message(
@@ -139,12 +131,9 @@ impl ConnectionTask {
         if let Some(receipt) = self.connection.take_receipt() {
             server.state.fan_out.handle_receipt(receipt);
         }
-        let has_capacity = self.stream.get_queued_bytes() < MAX_QUEUED_BYTES;
-        let messages = std::iter::from_fn(|| {
-            has_capacity.then(|| self.connection.poll_message(&server.chunks))?
-        })
-        .collect();
-        for message in self.push.route_messages(messages, &self.binding, Instant::now()) {
+        while self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
+            && let Some(message) = self.connection.poll_message(&server.chunks)
+        {
             self.stream.queue(&message);
         }
         let now = Instant::now();

@@ -4,7 +4,6 @@ mod admitter;
 mod committer;
 mod connection;
 mod handshake;
-mod push;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
