@@ -10,10 +10,6 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-thread_local! {
-    static CURRENT_SEED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
-}
-
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 0)]
@@ -31,11 +27,10 @@ fn main() -> ExitCode {
     let Arguments { first_seed, seed_count, thread_count, trace } = Arguments::parse();
     let (next_index, failure_count, started_at) =
         (AtomicU64::new(0), AtomicU64::new(0), Instant::now());
-    std::panic::set_hook(Box::new(|panic| eprintln!("seed {}: {panic}", CURRENT_SEED.get())));
     let run_index = |index: u64| {
         let seed = first_seed.wrapping_add(index);
-        CURRENT_SEED.set(seed);
-        run_seed(seed, trace).unwrap_or_else(|error| {
+        let result = std::panic::catch_unwind(|| run_seed(seed, trace));
+        result.unwrap_or_else(|_| Err(anyhow::anyhow!("panicked"))).unwrap_or_else(|error| {
             println!("seed {seed}: {error:#}");
             failure_count.fetch_add(1, Ordering::Relaxed);
             Coverage::default()

@@ -7,6 +7,7 @@ use ceview_model::{Generation, InstanceId, NodeId, Release};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::presence::MAX_FAILOVER_TIME;
 use super::{Members, Node};
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Gate, Notice, Observer};
@@ -130,6 +131,8 @@ impl Members {
         self.recovery.first_generation = first_generation;
         for node_id in self.list_ids(Node::is_member) {
             self.recovery.awaited.insert(node_id.0);
+            // The time that it takes to find the new controllers counts against no node (R18).
+            self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
             // The lost history may have made an earlier instance the current one again.
             let Node { instances, lease, .. } = &mut self.nodes[node_id];
             instances.earlier.retain(|earlier| now < earlier.lease_expires_at);

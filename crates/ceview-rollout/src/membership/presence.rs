@@ -11,7 +11,7 @@ use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId}
 /// A replica that has not reported for this long may have failed.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest heartbeat timeout, after which every node has left a silent controller.
-const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
+pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {

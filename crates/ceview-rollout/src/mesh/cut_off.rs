@@ -137,7 +137,10 @@ impl Mesh {
         if !common.version.ignores_lost_history() {
             common.members.start_recovery(generation, now);
             self.rotations.renew_key_requests(generation);
+            for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
+                self.restart_deadline(id);
+            }
         }
-        common.publish(Draft::default(), observer);
+        self.common.publish(Draft::default(), observer);
     }
 }

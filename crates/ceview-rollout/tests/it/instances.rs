@@ -228,6 +228,20 @@ fn successor_of_a_key_is_accepted_only_until_the_node_has_followed_a_restore() {
 }
 
 #[test]
+fn deadline_from_the_backup_cuts_off_no_node_that_is_finding_the_new_controllers() {
+    let mut fleet = build_site();
+    fleet.freeze("server");
+    let deadline = Some(Duration::from_secs(1));
+    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline });
+    restore(&mut fleet);
+    fleet.run_for(SETTLE_TIME);
+    assert_eq!(fleet.get_node_state("server"), NodeState::Offline);
+    connect_server(&mut fleet, 1, 1).unwrap();
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    assert!(!fleet.get_record("server").keys.contains(get_server_keys(1).wireguard));
+}
+
+#[test]
 fn successor_of_a_revoked_key_is_revoked() {
     let mut fleet = build_site();
     restore(&mut fleet);

@@ -230,7 +230,9 @@ impl Simulation {
                 let has_every_edit = machine.is_metered
                     && node.view.head.epoch == mesh.head().epoch
                     && mesh.get_node(node.view.local.id).is_some()
-                    && mesh.count_backlog(node.view.local.id) == 0;
+                    && mesh
+                        .get_node(node.view.local.id)
+                        .is_some_and(|it| mesh.count_backlog(it.id()) == 0);
                 node.is_forwarding
                     && (node.view.head == mesh.head() || has_every_edit)
                     && node.client.keys().len() == 1

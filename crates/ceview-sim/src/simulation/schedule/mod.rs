@@ -7,6 +7,7 @@ mod operations;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use ceview_model::KeyChain;
 use ceview_model::control::Rejection;
 use ceview_model::encoding::Encoding;
 use ceview_node::StoredNode;
@@ -176,11 +177,14 @@ impl Schedule {
     }
 
     fn restore_backup(&mut self, backup: Cluster) -> Result<()> {
+        let rotations =
+            self.simulation.mesh().iter_changes().filter(|it| it.kind == ChangeKind::KeyRotation);
+        let may_exceed_chain = rotations.count() >= KeyChain::MAX_LENGTH;
         for (machine, may_lack_keys) in self.simulation.machines.iter().zip(&mut self.may_lack_keys)
         {
-            // Release 0.1.0 has no key chain, and a long run can outgrow one.
+            // Release 0.1.0 has no key chain.
             *may_lack_keys |=
-                machine.is_locked_out() || machine.encoding == Encoding::V1 || self.time_scale > 1;
+                machine.is_locked_out() || machine.encoding == Encoding::V1 || may_exceed_chain;
         }
         self.simulation.restore_backup(backup)
     }
