@@ -160,10 +160,12 @@ mod tests {
 
     #[test]
     fn each_class_gets_its_share_of_an_overloaded_host_and_packets_get_the_rest() {
+        let duration = Duration::from_secs(2);
         for worker_count in [1, 8] {
-            let turns = list_turns(&WorkClass::ALL, worker_count, Duration::from_secs(2));
+            let turns = list_turns(&WorkClass::ALL, worker_count, duration);
             for class in WorkClass::ALL.into_iter().filter(|&class| class != WorkClass::Packets) {
-                let ratio = get_share(&turns, class) / class.get_guarantee().0;
+                let (share, burst) = class.get_guarantee();
+                let ratio = get_share(&turns, class) / (share + burst.div_duration_f64(duration));
                 assert!((0.9..1.1).contains(&ratio), "class={class:?} ratio={ratio}");
             }
         }
