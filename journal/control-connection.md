@@ -43,6 +43,46 @@ on loopback:
 | a rule change that replaces one rule | 287 bytes | 0.06 MB for 200 |
 | TLS handshake and enrollment | 2,981 bytes | each reconnect costs most of this again |
 
+## One implementation
+
+The simulation had its own admission loop, batch order, offline timer and reconnect, so three faults lived in code
+that no seed ran. Both ends are now state machines without I/O (`ceview-node/src/link.rs`, `ceview-session`). The
+first 400 seeds on them found a fourth fault: any traffic postponed the heartbeat, so a node with steady peering
+refusals never advanced over empty generations.
+
+## Prompts
+
+A metered node sends a heartbeat every 25 s, and counts as offline 10 s after its controller stops reporting.
+
+| option | result |
+|---|---|
+| a 5 s heartbeat | five times 0.9 MB a day; not built |
+| a standby connection to a second controller | twice the heartbeats and the controllers' descriptors; not built |
+| a datagram from the surviving replicas | 54 bytes, and only after a failure; built |
+
+A prompt is a second opinion and not an order. If it moved the node by itself, a replica that is slow for a second
+would cause the storm of `reconnect-collapse.md`. The node asks its own controller, which answers `Detached` if it has
+no leader or no disk. The election timeout is unchanged, so a busy machine has no more elections than before.
+
+The first version derived `Detached` from Raft's last contact. A single voter has none, and its nodes reconnected at
+each prompt. With batches every 500 ms, a leader out of disk kept its nodes for 1.5 s; the interval is now 250 ms.
+
+150 metered nodes that return during 12 s without a majority took up to 120 s, because unreachable dials counted as
+refusals. They are now live 2.2 s after the controllers restart. `metered-day.toml` costs 1.07 MB.
+
+A leader that can send but not receive still costs 2.7 s until `enforced`: its heartbeats suppress the election until
+it steps down. It could hand over the leadership earlier, but it cannot tell that fault from a lost majority.
+
+## Slow links
+
+Progress is read from TCP's counters, because one TLS record takes 8 s at 16 kbit/s. The node also sends heartbeats
+during a transfer, since a carrier's proxy hides the progress from the controller.
+
+A backlog could resume at a generation or at a byte offset. One generation can be megabytes, and an offset is void
+once a snapshot changes, which a hub's endpoints do all the time. Content-defined chunks cover both: the `Hello`
+lists the hashes that the node holds, and any controller skips those. Connections share equal chunks, which also bounds
+the memory of a large delta for many nodes. The chunks are not stored, so a restart of the agent loses them.
+
 ## Memory of a single node
 
 An idle agent had 19.4 MB resident, of which 8 MB were four huge pages that the allocator had asked for.
