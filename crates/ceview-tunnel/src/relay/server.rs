@@ -188,7 +188,8 @@ impl RelayServer {
         if let Some(location) = self.find_location(header.source, now)
             && location.timestamp >= timestamp
         {
-            return location.timestamp - timestamp < REORDER_WINDOW_NANOS;
+            // A node that restarts with an earlier clock usually keeps its address.
+            return location.hop == sender || location.timestamp - timestamp < REORDER_WINDOW_NANOS;
         }
         let location = Location { hop: sender, timestamp, heard_at: now };
         self.clients.entry(header.source).or_default().location = Some(location);

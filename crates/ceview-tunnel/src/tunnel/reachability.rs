@@ -70,6 +70,8 @@ pub(super) struct Arrival {
     /// A ping can arrive on a path that works in one direction only. Any other message shows that
     /// the peer has received on that path.
     pub is_ping: bool,
+    /// A packet or a handshake response, and no message that only probes or maintains the tunnel.
+    pub is_traffic: bool,
 }
 
 struct Probe {
@@ -109,13 +111,16 @@ impl Reachability {
 
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
-        let Arrival { path, is_newest, is_ping } = arrival;
+        let Arrival { path, is_newest, is_ping, is_traffic } = arrival;
+        let is_probing = self.probe.is_some();
         (self.unanswered_since, self.probes_at, self.probe) = (None, None, None);
         let is_adopted = match (self.path, path) {
             (None, _) => true,
             (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
-                self.path_heard_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
+                // The relayed copy of a probe can arrive long after the direct one was answered.
+                (is_traffic || is_probing)
+                    && self.path_heard_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
             }
             (Some(current), _) => is_newest || current == path,
         };

@@ -82,7 +82,7 @@ impl Tunnel {
 
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
-        let arrival = Arrival { path, is_newest, is_ping };
+        let arrival = Arrival { path, is_newest, is_ping, is_traffic: packet_length.is_some() };
         let has_switched_path = self.reachability.record_receive(arrival, now);
         self.advance_sessions(context, index, path, is_ping);
         self.needs_poll |= has_switched_path;

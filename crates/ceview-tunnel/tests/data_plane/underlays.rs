@@ -5,8 +5,9 @@ use std::time::Duration;
 use ceview_model::NodeId;
 use ceview_tunnel::relay::{Hop, NetworkFault};
 use ceview_tunnel::{DEFAULT_MTU, DataPlane, MAX_PACKET_SIZE};
+use rand::RngExt;
 
-use crate::support::NatKind::Symmetric;
+use crate::support::NatKind::{PortRestricted, Symmetric};
 use crate::support::packets::build_udp;
 use crate::support::{
     ECHO_PORT, Nat, Network, RELAY, RELAYS, get_old_address, millis, seconds, to_ipv6,
@@ -18,6 +19,7 @@ const MAX_GAP: Duration = seconds(2);
 enum Uplink {
     Ipv4,
     Nat,
+    ConeNat,
     Ipv6,
     NoUdp,
     Ipv6NoUdp,
@@ -33,7 +35,9 @@ fn create_network(uplinks: [Uplink; 2], is_metered: bool) -> Network {
     RELAYS.into_iter().for_each(|relay| network.restart_relay(relay));
     for (index, uplink) in uplinks.into_iter().enumerate() {
         let node = &mut network[index];
-        node.nat = (uplink == Uplink::Nat).then(|| Nat::new(Symmetric, index as u8));
+        let nat_kind = if uplink == Uplink::Nat { Symmetric } else { PortRestricted };
+        node.nat = matches!(uplink, Uplink::Nat | Uplink::ConeNat)
+            .then(|| Nat::new(nat_kind, index as u8));
         node.has_udp = !matches!(uplink, Uplink::NoUdp | Uplink::Ipv6NoUdp);
         let mut controller = RELAYS[index];
         if matches!(uplink, Uplink::Ipv6 | Uplink::Ipv6NoUdp) {
@@ -220,6 +224,28 @@ fn relayed_traffic_does_not_wait_for_the_arithmetic_of_a_rotation() {
         [accept, switch].into_iter().for_each(|operation| network.broadcast(operation));
     }
     assert_eq!(network.echo_for(seconds(10)).lost_count, 0);
+}
+
+#[test]
+fn a_slow_flow_keeps_its_direct_path_in_a_rotation_on_overloaded_hosts() {
+    let count_losses = |seed| {
+        let mut network = create_network([Uplink::ConeNat; 2], false);
+        network.rng = rand::SeedableRng::seed_from_u64(seed);
+        network.echo_for(seconds(1));
+        let plans = [0, 1].map(|index| network.generate_key(index));
+        plans.iter().for_each(|plan| network.broadcast(plan[0].clone()));
+        let switch_times = [(); 2].map(|()| network.rng.random_range(0..8));
+        network.delay = millis(network.rng.random_range(100..700));
+        let report = network.run_echoes(&[(0, 1)], seconds(1), seconds(40), |network, elapsed| {
+            network.step_time = millis(network.rng.random_range(0..3000));
+            for (plan, _) in plans.iter().zip(switch_times).filter(|it| it.1 == elapsed.as_secs()) {
+                network.broadcast(plan[1].clone());
+            }
+        });
+        (seed, report.lost_count)
+    };
+    let losses: Vec<_> = (0..200).map(count_losses).filter(|&(_, count)| count > 0).collect();
+    assert_eq!(losses, []);
 }
 
 #[test]
