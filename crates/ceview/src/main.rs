@@ -65,6 +65,11 @@ enum Command {
     Doctor(commands::doctor::Arguments),
     /// Send echo requests from the node on this machine to a peer
     Ping(commands::ping::Arguments),
+    /// Delete the interface, routes and firewall rules that a stopped `agent --tun` has left
+    RemoveTun {
+        #[arg(default_value = ceview_agent::apps::DEFAULT_INTERFACE_NAME)]
+        name: String,
+    },
     /// Create, run and administer controllers
     Controller(commands::controller::Arguments),
     /// Start local clusters, and run scenarios of traffic, changes and faults
@@ -94,6 +99,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => commands::status::run(arguments, &options),
         Command::Doctor(arguments) => commands::doctor::run(arguments, &options),
         Command::Ping(arguments) => commands::ping::run(arguments, &options),
+        Command::RemoveTun { name } => ceview_agent::apps::remove_interface(&name),
         Command::Controller(arguments) => commands::controller::run(arguments, &options),
         Command::Lab(arguments) => commands::lab::run(arguments, &options),
         Command::Demo(arguments) => commands::demo::run(arguments, &options),

@@ -329,7 +329,7 @@ fn dns_and_ping_follow_the_switch_step() {
     let old_address = get_address(&mesh.cluster, "server");
     assert_eq!(mesh.query_dns("Server"), (0, Some(old_address)));
     assert_eq!(mesh.query_dns("client"), (0, Some(get_address(&mesh.cluster, "client"))));
-    assert_eq!(mesh.query_dns("no-such-node"), (3, None));
+    assert_eq!(mesh.query_dns("no-such-node"), (5, None));
 
     mesh.cluster.submit_change(&["renumber", "100.64.0.0/10", "--manual-retire"], "enforced");
     let new_address = get_address(&mesh.cluster, "server");

@@ -183,10 +183,15 @@ fn dig_returns_the_old_address_before_the_switch_and_the_new_one_after_it() {
         |query: &str| run_dig(&format!("+short {query}")).trim().parse::<Ipv4Addr>().unwrap();
     let old_address = get_address(&cluster, "server");
     assert_eq!([get_answer("server"), get_answer("+tcp server.ceview.internal")], [old_address; 2]);
+    assert_eq!(run_dig(&format!("+short -x {old_address}")), "server.ceview.internal.\n");
     for (query, expected) in [
         ("server AAAA", "NOERROR"),
         ("absent.ceview.internal", "NXDOMAIN"),
         ("example.com", "REFUSED"),
+        ("com.", "REFUSED"),
+        ("localhost", "REFUSED"),
+        ("-x 10.10.9.9", "NXDOMAIN"),
+        ("-x 192.0.2.1", "REFUSED"),
     ] {
         assert!(run_dig(query).contains(&format!("status: {expected}")), "query={query}");
     }
@@ -200,6 +205,8 @@ fn dig_returns_the_old_address_before_the_switch_and_the_new_one_after_it() {
     let new_address =
         wait_until(|| get_address(&cluster, "server"), |&address| address != old_address);
     wait_until(|| get_answer("server"), |&address| address == new_address);
+    let names = run_dig(&format!("+short -x {old_address} -x {new_address}"));
+    assert_eq!(names, "server.ceview.internal.\n".repeat(2));
 }
 
 #[test]
@@ -213,10 +220,10 @@ fn kernel_connections_on_tun_survive_all_three_changes() {
     let expose = format!("--expose=tcp:7={}", start_echo_server());
     let _userspace_node =
         cluster.start_agent("userspace", &[&expose, &format!("--socks5={socks}")]);
-    let _kernel_node = cluster.start_agent("kernel", &["--tun", "--tun-route=10.10.0.0/16"]);
+    let _kernel_node = cluster.start_agent("kernel", &["--tun"]);
     let [old_local, old_peer] = ["kernel", "userspace"].map(|name| get_address(&cluster, name));
     let list_addresses = || run_program("ip -4 address show dev ceview0");
-    wait_until(|| run_program("ip route"), |routes| routes.contains("10.10.0.0/16"));
+    wait_until(|| run_program("ip route show table all"), |routes| routes.contains("10.10.0.0/16"));
 
     let listener = TcpListener::bind("0.0.0.0:80").unwrap();
     let inbound = connect_through_socks(socks, "kernel", 80).unwrap();

@@ -266,3 +266,36 @@ fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
     deployment.run_all_changes(CURRENT_RELEASE, 3);
     deployment.assert_no_node_resynced();
 }
+
+#[test]
+#[ignore = "needs the previous release"]
+fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release);
+    deployment.open_streams();
+    deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
+    deployment.run_current("controller status --wait");
+    wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+    deployment.agents[1].restart(CURRENT_RELEASE);
+    deployment.wait_for_agent_versions(["0.1.0", env!("CARGO_PKG_VERSION"), "0.1.0"]);
+    assert_streams_survive(&deployment.open_streams().each_ref(), || {
+        for (names, ending, state) in
+            [(&NAMES[1..], "abort", "aborted"), (&NAMES, "approve-retire", "complete")]
+        {
+            let id = &deployment.cluster.run_json(&["renumber", "100.64.0.0/10", "--staged"])["id"];
+            let mut streams = Vec::new();
+            for name in names {
+                deployment.run_current(&format!("change advance {id} --node {name}"));
+                streams.extend(deployment.open_streams());
+            }
+            let uses = deployment.run_current(&format!("change old-addresses {id} --json"));
+            assert_eq!(uses.matches("too old to report").count(), 2, "{uses}");
+            assert_streams_survive(&Vec::from_iter(&streams), || {
+                deployment.run_current(&format!(
+                    "change {ending} {id} --wait {state} --wait-timeout 40s"
+                ));
+            });
+        }
+    });
+    deployment.assert_no_node_resynced();
+}

@@ -9,6 +9,7 @@ mod instances;
 mod peering;
 mod policy_store;
 mod renumber;
+mod renumber_holds;
 mod revocation;
 mod rotation;
 mod rule_change;

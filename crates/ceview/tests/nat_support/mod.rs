@@ -39,7 +39,7 @@ impl Namespace {
         Self(File::open("/proc/thread-self/ns/net").unwrap())
     }
 
-    fn create() -> Self {
+    pub fn create() -> Self {
         let create_in_thread = || {
             enter_new_namespace();
             Self::open_current()
@@ -47,7 +47,7 @@ impl Namespace {
         std::thread::spawn(create_in_thread).join().unwrap()
     }
 
-    fn get_path(&self) -> String {
+    pub fn get_path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 

@@ -1,0 +1,197 @@
+//! Stages, listeners, collisions and held addresses (R24 to R27).
+
+use std::time::Duration;
+
+use ceview_model::*;
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+use crate::renumber::make_request;
+
+const SETTLE: Duration = Duration::from_secs(5);
+const NAMES: [&str; 3] = ["server-1", "scanner-1", "scanner-2"];
+const DATABASE: Listener = Listener { protocol: TCP, port: 5432 };
+
+fn start_renumber(fleet: &mut Fleet, is_staged: bool) -> ChangeId {
+    let deadline = Some(Duration::from_secs(10));
+    let request = RenumberRequest { is_staged, deadline, ..make_request("100.64.0.0/10", &[]) };
+    fleet.submit(Action::Renumber(request))
+}
+
+fn list_switched(fleet: &Fleet) -> Vec<&'static str> {
+    let is_switched = |name: &&str| fleet.get_record(name).addresses.active().octets()[0] == 100;
+    NAMES.into_iter().filter(is_switched).collect()
+}
+
+fn send_report(fleet: &mut Fleet, name: &str, report: AddressReport) {
+    let Head { epoch, generation, .. } = fleet.get_view(name).head;
+    fleet.report(name, Report::Addresses(AddressReport { epoch, generation, ..report }.into()));
+}
+
+fn report_interface(fleet: &mut Fleet, listeners: &[Listener], dependencies: &[Dependency]) {
+    let interface =
+        Some(InterfaceReport { listeners: listeners.into(), dependencies: dependencies.into() });
+    send_report(fleet, "server-1", AddressReport { interface, ..AddressReport::default() });
+}
+
+#[test]
+fn a_staged_renumber_switches_only_advanced_nodes_and_cuts_none_off_meanwhile() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-2");
+    let id = start_renumber(&mut fleet, true);
+    fleet.run_for(Duration::from_secs(120));
+    assert_eq!((fleet.get_state(id), list_switched(&fleet)), (ChangeState::Enforced, vec![]));
+    assert_eq!(fleet.get_node_state("scanner-2"), NodeState::Offline);
+
+    fleet.submit(Action::Advance { id, selection: NodeSelection::Tag("tag:scanner".into()) });
+    assert_eq!(list_switched(&fleet), ["scanner-1"]);
+    fleet.bring_online("scanner-2");
+    fleet.enroll("server-2").unwrap();
+    fleet.run_for(SETTLE);
+    assert_eq!(list_switched(&fleet), ["scanner-1", "scanner-2"]);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::Stage { node_count: 2 }));
+    let refusal = fleet.operate(Action::ApproveRetire(id)).unwrap_err();
+    assert!(refusal.message.ends_with("has not advanced server-1, server-2"), "{refusal:?}");
+
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    fleet.run_for(SETTLE);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::RetireApproval));
+    fleet.submit(Action::ApproveRetire(id));
+    assert_eq!((fleet.get_state(id), list_switched(&fleet)), (ChangeState::Complete, NAMES.into()));
+}
+
+#[test]
+fn a_listener_holds_its_node_until_it_is_gone_or_overridden() {
+    let releases: [fn(&mut Fleet, ChangeId); 3] = [
+        |fleet, _| report_interface(fleet, &[], &[]),
+        |fleet, id| {
+            fleet.submit(Action::Advance { id, selection: NodeSelection::Node("server-1".into()) });
+        },
+        // The agent restarts without a kernel interface.
+        |fleet, _| fleet.bring_online("server-1"),
+    ];
+    for release_hold in releases {
+        let mut fleet = Fleet::new_site();
+        report_interface(&mut fleet, &[DATABASE], &[]);
+        let id = start_renumber(&mut fleet, false);
+        fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+        fleet.run_for(Duration::from_secs(120));
+        assert_eq!(list_switched(&fleet), ["scanner-1", "scanner-2"]);
+        assert_eq!(fleet.mesh.list_listeners(), [(fleet.get_id("server-1"), &[DATABASE][..])]);
+        assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
+        release_hold(&mut fleet, id);
+        fleet.run_for(SETTLE);
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    }
+}
+
+#[test]
+fn a_listener_that_appears_after_the_switch_holds_the_retirement() {
+    let mut fleet = Fleet::new_site();
+    let id = start_renumber(&mut fleet, false);
+    report_interface(&mut fleet, &[DATABASE], &[]);
+    fleet.run_for(SETTLE);
+    assert_eq!(list_switched(&fleet), NAMES);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::Listeners));
+}
+
+#[test]
+fn a_wave_outdates_the_reports_of_its_audience() {
+    let mut fleet = Fleet::new_site();
+    let id = start_renumber(&mut fleet, true);
+    for name in NAMES {
+        let (instance, release) = (Default::default(), Box::new(Release::CURRENT));
+        fleet.report(name, Report::Identify { instance, release });
+    }
+    let list_reasons = |fleet: &Fleet| {
+        let nodes = fleet.mesh.iter_old_address_entries(id).unwrap();
+        Vec::from_iter(nodes.map(|(_, entries)| match entries.last()?.kind {
+            OldAddressKind::Unreported(reason) => Some(reason),
+            _ => None,
+        }))
+    };
+    let [unswitched, pending, offline] =
+        [UnreportedReason::NotSwitched, UnreportedReason::Pending, UnreportedReason::Offline]
+            .map(Some);
+    fleet.submit(Action::Advance { id, selection: NodeSelection::Tag("tag:scanner".into()) });
+    send_report(&mut fleet, "scanner-1", AddressReport::default());
+    assert_eq!(list_reasons(&fleet), [unswitched, None, pending]);
+
+    fleet.freeze("scanner-1");
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    NAMES.iter().for_each(|name| send_report(&mut fleet, name, AddressReport::default()));
+    fleet.take_offline("scanner-2");
+    assert_eq!(list_reasons(&fleet), [None, pending, offline]);
+}
+
+#[test]
+fn a_collision_is_refused_only_if_it_would_strand_a_node() {
+    for (kind, network, expected_cause) in [
+        (
+            DependencyKind::Controller,
+            "100.64.0.3/32",
+            Some("scanner-2 would get 100.64.0.3, the controller of every node"),
+        ),
+        (DependencyKind::Controller, "100.64.9.9/32", None),
+        (
+            DependencyKind::Resolver,
+            "100.64.0.2/32",
+            Some("scanner-1 would get 100.64.0.2, the resolver of server-1"),
+        ),
+        (DependencyKind::Resolver, "100.100.0.53/32", None),
+        (
+            DependencyKind::Subnet,
+            "100.0.0.0/8",
+            Some("server-1 would get 100.64.0.1, in subnet 100.0.0.0/8 of server-1"),
+        ),
+        (DependencyKind::Subnet, "100.70.0.0/30", None),
+        (
+            DependencyKind::Route,
+            "100.70.0.0/16",
+            Some("server-1 would lose its route to 100.70.0.0/16"),
+        ),
+        (DependencyKind::Route, "0.0.0.0/1", None),
+    ] {
+        let mut fleet = Fleet::new_site();
+        let dependency = Dependency { kind, network: network.parse().unwrap() };
+        report_interface(&mut fleet, &[], &[dependency]);
+        let plan = fleet.mesh.plan_renumber(&make_request("100.64.0.0/10", &[]));
+        let cause = plan.as_ref().err().map(|refusal| refusal.message.split_once(": ").unwrap().1);
+        assert_eq!(cause, expected_cause, "{dependency:?}");
+        if let Ok(plan) = plan {
+            let collisions = fleet.mesh.list_collisions(&plan);
+            assert_eq!(Vec::from_iter(collisions.iter().map(|it| it.dependency)), [dependency]);
+        }
+    }
+}
+
+#[test]
+fn a_retired_address_changes_its_owner_only_when_no_interface_can_hold_it() {
+    let mut fleet = Fleet::new_site();
+    report_interface(&mut fleet, &[], &[]);
+    start_renumber(&mut fleet, false);
+    fleet.run_for(SETTLE);
+    let get_refusal = |fleet: &Fleet| {
+        assert!(fleet.mesh.plan_renumber(&make_request("10.10.0.0/16", &[])).is_ok());
+        let swap = [("scanner-1", "10.10.0.3"), ("scanner-2", "10.10.0.2")];
+        fleet.mesh.plan_renumber(&make_request("10.10.0.0/16", &swap)).err().map(|it| it.message)
+    };
+    assert!(get_refusal(&fleet).unwrap().ends_with("server-1 has not listed all its flows"));
+
+    let (peer, local, remote) =
+        (fleet.get_id("scanner-1"), [10, 10, 0, 1].into(), [10, 10, 0, 2].into());
+    let flows =
+        vec![FlowSummary { is_inbound: true, peer, protocol: TCP, port: 22, local, remote }];
+    let interface = Some(InterfaceReport::default());
+    send_report(
+        &mut fleet,
+        "server-1",
+        AddressReport { flows, interface, ..AddressReport::default() },
+    );
+    let expected =
+        "scanner-2 would get 10.10.0.2, which a flow from scanner-1 to server-1 tcp:22 uses";
+    assert!(get_refusal(&fleet).unwrap().ends_with(expected));
+
+    report_interface(&mut fleet, &[], &[]);
+    assert_eq!(get_refusal(&fleet), None);
+}

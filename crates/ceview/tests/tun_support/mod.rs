@@ -1,0 +1,121 @@
+//! Nodes with `--tun`, each in its own network namespace, around a router that has the controller.
+#![allow(dead_code, reason = "each test file uses a part of this module")]
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::process::{Child, Command};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::nat_support::{Namespace, PUBLIC_IP, enter_new_namespace, run_script};
+use crate::support::{ALLOW_ALL, Agent, Cluster};
+
+/// A shell command that gets SIGINT when this is dropped.
+pub struct Process(pub Child);
+
+impl Process {
+    pub fn build_command(command_line: &str) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("exec {command_line}")]).current_dir("/");
+        command
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = kill_process(Pid::from_child(&self.0), Signal::INT);
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Host {
+    pub agent: Agent,
+    pub namespace: Namespace,
+}
+
+impl Host {
+    pub fn get_address(&self) -> Ipv4Addr {
+        self.agent.get_status()["addresses"][0].as_str().unwrap().parse().unwrap()
+    }
+
+    /// Runs a shell script that has to succeed, and returns its stdout.
+    pub fn run_script(&self, script: &str) -> String {
+        let output =
+            self.namespace.run(|| Command::new("sh").args(["-ec", script]).output()).unwrap();
+        assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+}
+
+pub struct Testbed {
+    _controller: Process,
+    pub cluster: Cluster,
+    host_count: u8,
+}
+
+impl Testbed {
+    /// Moves the calling thread into the router's namespace.
+    pub fn start() -> Self {
+        enter_new_namespace();
+        run_script(&format!(
+            "ip address add {PUBLIC_IP}/32 dev lo; echo 1 > /proc/sys/net/ipv4/ip_forward"
+        ));
+        let directory = tempfile::tempdir().unwrap();
+        let config = directory.path().join("config.toml");
+        let cluster = Cluster::attach(directory, &config);
+        let data_option = format!("--data-dir={}", cluster.get_path("controller").display());
+        cluster.run_ok(&[
+            "controller",
+            "init",
+            &data_option,
+            "--range=10.10.0.0/16",
+            "--host",
+            PUBLIC_IP,
+        ]);
+        let log = File::create(cluster.get_path("controller.log")).unwrap();
+        let mut command =
+            cluster.build_command(&["controller", "run", &data_option, "--node-threads=2"]);
+        let _controller = Process(command.stderr(log).spawn().unwrap());
+        cluster.run_ok(&["controller", "status", "--wait"]);
+        cluster.apply_policy(ALLOW_ALL, "complete");
+        Self { _controller, cluster, host_count: 0 }
+    }
+
+    /// Starts a node on the subnet `203.0.N.0/24`, where N counts from 1.
+    pub fn add_host(&mut self, name: &str, tag: &str) -> Host {
+        self.host_count += 1;
+        let (number, namespace) = (self.host_count, Namespace::create());
+        run_script(&format!(
+            "ip link add name port{number} up type veth peer name eth0 netns {}
+             ip address add 203.0.{number}.1/24 dev port{number}",
+            namespace.get_path()
+        ));
+        let token = self.cluster.create_token(tag);
+        let agent = namespace.run(|| {
+            run_script(&format!(
+                "ip address add 203.0.{number}.2/24 dev eth0; ip link set eth0 up
+                 ip route add default via 203.0.{number}.1"
+            ));
+            let options =
+                ["--listen", "0.0.0.0:0", "--token", &token, "--dns=127.0.0.1:53", "--tun"];
+            self.cluster.spawn_agent(name, &options)
+        });
+        agent.wait_until_forwarding();
+        Host { agent, namespace }
+    }
+
+    /// Runs a `ceview` command that has to succeed, and returns its JSON output.
+    #[track_caller]
+    pub fn run_json(&self, command_line: &str) -> Value {
+        self.cluster.run_json(&Vec::from_iter(command_line.split(' ')))
+    }
+
+    /// Runs a `ceview` command that has to be refused, and returns its stderr.
+    #[track_caller]
+    pub fn run_refused(&self, command_line: &str) -> String {
+        let output = self.cluster.run_command(&Vec::from_iter(command_line.split(' ')));
+        assert_eq!(output.status.code(), Some(1), "{command_line}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+}
