@@ -1,5 +1,6 @@
 //! The task that runs one node: it connects the pure [`Node`] to sockets, the disk and timers.
 
+mod bulk;
 mod commands;
 mod control_events;
 mod crypto;
@@ -21,6 +22,7 @@ use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Sleep;
 
+use self::bulk::BulkDetector;
 use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
 use self::packets::DriverDrops;
@@ -91,6 +93,7 @@ pub struct NodeTask {
     wakers: Wakers,
     socket: Arc<dyn DatagramSocket>,
     receive: ReceiveState,
+    outbound_bulk: BulkDetector,
     /// Started by the first bulk transfer.
     send_queues: Option<Box<SendQueues>>,
     control: ControlSockets,
@@ -135,6 +138,7 @@ impl NodeTask {
             config,
             socket: socket.into(),
             receive: ReceiveState::default(),
+            outbound_bulk: BulkDetector::default(),
             send_queues: None,
             commands,
             port: None,

@@ -106,8 +106,9 @@ impl Output {
         })
     }
 
-    pub fn count_transmits(&self) -> usize {
-        self.transmits.len()
+    /// Iterates over the destination of each transmit.
+    pub fn iter_destinations(&self) -> impl ExactSizeIterator<Item = SocketAddr> {
+        self.transmits.iter().map(|&(destination, ..)| destination)
     }
 
     pub fn count_datagram_bytes(&self) -> usize {

@@ -2,11 +2,12 @@
 
 mod support;
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use support::{ALLOW_ALL, Cluster, wait_until};
 
 /// Longer than any other message, and short enough for every path.
 const PACKET_SIZE: u16 = 400;
+const SOURCE_RANGE: std::ops::Range<usize> = 12..16;
 const PAYLOAD_OFFSET: usize = 28;
 const PEER_COUNT: usize = 4;
 
@@ -81,7 +83,7 @@ impl DatagramSocket for SlowSocket {
         let Self(socket, log) = self;
         let concurrent_count = log.concurrent_send_count.fetch_add(1, SeqCst) + 1;
         log.max_concurrent_send_count.fetch_max(concurrent_count, SeqCst);
-        std::thread::sleep(Duration::from_nanos(20) * transmit.contents.len() as u32);
+        std::thread::sleep(Duration::from_nanos(60) * transmit.contents.len() as u32);
         let refused_count = socket.send_transmit(transmit);
         let is_late = transmit.segment_size > PACKET_SIZE.into() && log.is_denying.load(SeqCst);
         log.late_transmit_count.fetch_add(is_late.into(), SeqCst);
@@ -91,16 +93,19 @@ impl DatagramSocket for SlowSocket {
 }
 
 #[derive(Default)]
-struct PeerLog {
-    newest_sequence: AtomicU64,
+struct DeliveryLog {
+    /// By source address.
+    newest_sequences: Mutex<HashMap<Vec<u8>, u64>>,
     packet_count: AtomicU64,
     reordered_count: AtomicU64,
 }
 
-impl PacketHandler for PeerLog {
+impl PacketHandler for DeliveryLog {
     fn handle_packet(&self, packet: &[u8], _: &mut PacketBatch) -> bool {
         let sequence = u64::from_be_bytes(*packet[PAYLOAD_OFFSET..].first_chunk().unwrap());
-        let is_reordered = self.newest_sequence.fetch_max(sequence, SeqCst) >= sequence;
+        let source = packet[SOURCE_RANGE].to_vec();
+        let is_reordered =
+            self.newest_sequences.lock().unwrap().insert(source, sequence) >= Some(sequence);
         self.reordered_count.fetch_add(is_reordered.into(), SeqCst);
         self.packet_count.fetch_add(1, SeqCst);
         true
@@ -118,18 +123,19 @@ fn push_packet(batch: &mut PacketBatch, source: Ipv4Addr, destination: Ipv4Addr,
     batch.push_zeroed(PACKET_SIZE.into())[..start.len()].copy_from_slice(&start);
 }
 
-/// Alternates batches that the hub hands to other workers with ones that it would send itself.
-async fn send_packets(hub: NodeHandle, peer_name: String) {
-    let destination = hub.resolve(PeerTarget::Name(peer_name.into())).await.unwrap();
-    let (source, mut sequences) = (hub.wait_until_enrolled().await.unwrap().active(), 1..);
+/// Alternates batches that `node` hands to other workers with ones that it would send itself.
+async fn send_packets(node: NodeHandle, peer_name: String) {
+    let destination = node.resolve(PeerTarget::Name(peer_name.into())).await.unwrap();
+    let (source, mut sequences) = (node.wait_until_enrolled().await.unwrap().active(), 1..);
     for length in [400, 1, 64, 2].into_iter().cycle() {
         let mut batch = PacketBatch::default();
         for sequence in sequences.by_ref().take(length) {
             push_packet(&mut batch, source, destination, sequence);
         }
-        if hub.get_packet_sender().send(batch).await.is_err() {
+        if node.get_packet_sender().send(batch).await.is_err() {
             return;
         }
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 
@@ -148,23 +154,26 @@ fn packets_keep_their_order_and_none_leaves_after_an_update_denies_it() {
     let (mut config, hub_log) = (create_config("hub"), Arc::<HubLog>::default());
     config.platform = Arc::new(SlowPlatform(hub_log.clone()));
     config.hooks.observer = Some(hub_log.clone());
+    let logs: [Arc<DeliveryLog>; 1 + PEER_COUNT] = Default::default();
+    config.hooks.packet_handler = Some(logs[0].clone());
     let hub = runtime.block_on(host.start_node(config)).unwrap();
-    let peer_logs: [Arc<PeerLog>; PEER_COUNT] = Default::default();
-    for (index, log) in peer_logs.iter().enumerate() {
+    runtime.block_on(hub.wait_until_forwarding()).unwrap();
+    for (index, log) in logs.iter().enumerate().skip(1) {
         let name = format!("peer-{index}");
         let mut config = create_config(&name);
         config.hooks.packet_handler = Some(log.clone());
         let peer = runtime.block_on(host.start_node(config)).unwrap();
         runtime.block_on(peer.wait_until_forwarding()).unwrap();
         runtime.spawn(send_packets(hub.clone(), name));
+        runtime.spawn(send_packets(peer, "hub".into()));
     }
 
-    let count_packets = || peer_logs.iter().map(|log| log.packet_count.load(SeqCst)).min();
+    let count_packets = || logs.iter().map(|log| log.packet_count.load(SeqCst)).min();
     wait_until(count_packets, |&count| count > Some(20_000));
     cluster.apply_policy("{}", "complete");
     runtime.block_on(hub.shut_down());
     assert!(hub_log.is_denying.load(SeqCst));
     assert!(hub_log.max_concurrent_send_count.load(SeqCst) > 1);
     assert_eq!(hub_log.late_transmit_count.load(SeqCst), 0);
-    assert_eq!(peer_logs.map(|log| log.reordered_count.load(SeqCst)), [0; PEER_COUNT]);
+    assert_eq!(logs.map(|log| log.reordered_count.load(SeqCst)), [0; 1 + PEER_COUNT]);
 }

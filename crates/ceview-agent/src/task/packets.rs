@@ -4,7 +4,6 @@ use ceview_node::Millis;
 use ceview_tunnel::Event;
 use tokio::sync::mpsc::error::TrySendError;
 
-use super::receive::MIN_PARALLEL_BYTE_COUNT;
 use super::send_queues::{SendQueues, SendRequest};
 use super::{NodeTask, TurnContext};
 use crate::clock::read_now;
@@ -88,9 +87,11 @@ impl NodeTask {
     }
 
     fn send_transmits(&mut self, turn: &mut TurnContext<'_>) {
-        let scheduler = &self.host.scheduler;
-        let is_bulk = turn.output.count_datagram_bytes() >= MIN_PARALLEL_BYTE_COUNT
-            || turn.output.count_transmits() >= MIN_PARALLEL_TRANSMIT_COUNT
+        let (scheduler, output) = (&self.host.scheduler, &*turn.output);
+        let is_bulk = self
+            .outbound_bulk
+            .record_batch(output.count_datagram_bytes(), output.iter_destinations())
+            || output.iter_destinations().len() >= MIN_PARALLEL_TRANSMIT_COUNT
             || self.receive.decryptions.count_pending() > 0;
         // A datagram must not overtake those in a queue.
         let is_idle = self.send_queues.as_ref().is_none_or(|queues| queues.is_idle());

@@ -14,6 +14,7 @@ use std::task::{Context, Poll};
 use ceview_tunnel::{DatagramBatch, DecryptedBatch, LoadShedder};
 use parking_lot::Mutex;
 
+use super::bulk::BulkDetector;
 use super::{BUFFERS, NodeTask, TurnContext};
 use crate::platform::DatagramSocket;
 use crate::scheduler::{JobResults, WorkClass};
@@ -24,8 +25,6 @@ use crate::wakers::Source;
 const MAX_DATAGRAMS_PER_TURN: usize = 256;
 const MAX_RESULTS_PER_TURN: usize = 16;
 
-/// Less than this is encrypted or decrypted faster than another worker wakes.
-pub(super) const MIN_PARALLEL_BYTE_COUNT: usize = 16 << 10;
 const JOB_BYTE_COUNT: usize = 250 << 10;
 /// A batch is full only after the datagram that passes `JOB_BYTE_COUNT`.
 const BATCH_CAPACITY: usize = JOB_BYTE_COUNT + 2048;
@@ -43,6 +42,7 @@ pub(super) struct ReceiveState {
     shared_socket: Option<Arc<SharedSocket>>,
     /// The socket has datagrams, and is read when a job ends.
     is_read_due: bool,
+    bulk: BulkDetector,
     shedder: Option<Box<LoadShedder>>,
 }
 
@@ -112,7 +112,9 @@ impl NodeTask {
                 return;
             }
             let mut reception = self.start_reception();
-            if buffer.count_bytes() >= MIN_PARALLEL_BYTE_COUNT && self.host.scheduler.is_parallel()
+            let sources = buffer.iter_datagrams().map(|(source, _)| source);
+            if self.receive.bulk.record_batch(buffer.count_bytes(), sources)
+                && self.host.scheduler.is_parallel()
             {
                 reception.fill_batches(buffer);
             } else {
