@@ -146,7 +146,7 @@ impl DataPlane {
         expires_at: Instant,
     ) -> Result<(), Failure> {
         if !context.view.local.addresses.contains(packet.source) {
-            return Err(self.classify_invalid_address(packet));
+            return Err(Failure::Refused(RefusalReason::AddressRetired));
         }
         let is_retired = self.directory.is_retired(packet.destination);
         let refusal = self.peerings.find_refusal(packet.destination, context.now);
@@ -186,7 +186,9 @@ impl DataPlane {
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }
-            Err(Denial::InvalidAddress) => return Err(self.classify_invalid_address(packet)),
+            Err(Denial::InvalidAddress) => {
+                return Err(Failure::Refused(RefusalReason::AddressRetired));
+            }
         };
         let wire_bytes = if packet.needs_translation(source, destination) {
             bytes.clone_into(&mut self.translation_buffer);
@@ -202,14 +204,5 @@ impl DataPlane {
             return Err(Failure::Dropped(DropReason::NoSession));
         }
         Ok(())
-    }
-
-    fn classify_invalid_address(&self, packet: &Packet) -> Failure {
-        if self.directory.is_retired(packet.source) || self.directory.is_retired(packet.destination)
-        {
-            Failure::Refused(RefusalReason::AddressRetired)
-        } else {
-            Failure::Dropped(DropReason::InvalidAddress)
-        }
     }
 }

@@ -206,3 +206,15 @@ fn connection_outlives_its_addresses_when_an_end_takes_its_peer_for_the_previous
         }
     }
 }
+
+#[test]
+fn connection_between_addresses_from_two_renumbers_ago_is_refused() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    renumber(&mut network, 0..3);
+    for index in 0..2 {
+        let addresses = Addresses::Single([172, 16, 0, 1 + index].into());
+        network.broadcast(Operation::SetAddresses(NodeId(index.into()), addresses));
+    }
+    network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
+    assert_eq!(network[0].take_refusals(), [RefusalReason::AddressRetired]);
+}

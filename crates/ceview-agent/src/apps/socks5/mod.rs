@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
@@ -55,13 +55,13 @@ async fn serve_association(
         ))
     };
     let (_permit, relay, mesh) = match bind_sockets.await {
-        Ok((permit, relay, mesh)) => (permit, relay, Arc::new(mesh)),
+        Ok(bound) => bound,
         Err(error) => return wire::write_failure(&mut control, ReplyCode::from(&error)).await,
     };
     wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
     let expected_client = SocketAddr::new(control.peer_addr()?.ip(), client_port);
     let association =
-        Association { relay, mesh, sockets, expected_client, client: OnceLock::new() };
+        Arc::new(Association { relay, mesh, sockets, expected_client, client: OnceLock::new() });
     tokio::select! {
         () = association.relay_requests() => Ok(()),
         result = association.relay_replies() => result,
@@ -71,7 +71,8 @@ async fn serve_association(
 
 struct Association {
     relay: UdpSocket,
-    mesh: Arc<ceview_stack::UdpSocket>,
+    /// For the targets that are addresses.
+    mesh: ceview_stack::UdpSocket,
     sockets: Sockets,
     /// Only the authenticated host may use the relay. Port 0 stands for any port.
     expected_client: SocketAddr,
@@ -82,10 +83,8 @@ struct Association {
 impl Association {
     /// Each target has its own queue, because resolving a name can wait for a controller, and that
     /// must not delay the datagrams for other targets (P3).
-    async fn relay_requests(&self) {
-        let start_session = |target, payloads| {
-            send_datagrams(self.sockets.clone(), self.mesh.clone(), target, payloads)
-        };
+    async fn relay_requests(self: &Arc<Self>) {
+        let start_session = |target, payloads| self.clone().run_session(target, payloads);
         run_sessions("SOCKS5 association", || self.receive_request(), |_| None, start_session)
             .await;
     }
@@ -109,32 +108,52 @@ impl Association {
 
     async fn relay_replies(&self) -> io::Result<()> {
         loop {
-            let reply = self.mesh.recv_from().await?;
-            if let Some(client) = self.client.get() {
-                // The header can make a datagram too long, which loses only that datagram.
-                let datagram = wire::encode_datagram(reply.source.into(), &reply.payload);
-                let _ = self.relay.send_to(&datagram, client).await;
+            self.relay_reply(&self.mesh).await?;
+        }
+    }
+
+    /// Cancellation loses a datagram only if the send buffer of `relay` is full.
+    async fn relay_reply(&self, mesh: &ceview_stack::UdpSocket) -> io::Result<()> {
+        let reply = mesh.recv_from().await?;
+        if let Some(client) = self.client.get() {
+            // The header can make a datagram too long, which loses only that datagram.
+            let datagram = wire::encode_datagram(reply.source.into(), &reply.payload);
+            let _ = self.relay.send_to(&datagram, client).await;
+        }
+        Ok(())
+    }
+
+    /// Relays until the idle timeout, or until `target` fails to resolve, which drops its queue.
+    async fn run_session(
+        self: Arc<Self>,
+        target: HostPort,
+        mut payloads: Payloads,
+    ) -> io::Result<()> {
+        // An address goes straight to the data plane, which keeps a flow to a retired one.
+        if let Ok(address) = target.host.parse() {
+            while let Ok(Some(payload)) = timeout(SESSION_IDLE_TIMEOUT, payloads.recv()).await {
+                send_datagram(&self.mesh, &payload, SocketAddrV4::new(address, target.port)).await;
+            }
+            return Ok(());
+        }
+        // A name has its own source port. On a shared one, it would join the flow of an earlier
+        // owner of its address, and a flow keeps its peer (R24).
+        let mesh = self.sockets.bind_udp(0)?;
+        loop {
+            tokio::select! {
+                Some(payload) = payloads.recv() => {
+                    let address = self.sockets.resolve(&target.host).await?;
+                    send_datagram(&mesh, &payload, SocketAddrV4::new(address, target.port)).await;
+                }
+                result = self.relay_reply(&mesh) => result?,
+                () = sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
             }
         }
     }
 }
 
-/// Sends until the idle timeout, or until `target` fails to resolve, which drops its queue.
-async fn send_datagrams(
-    sockets: Sockets,
-    mesh: Arc<ceview_stack::UdpSocket>,
-    target: HostPort,
-    mut payloads: Payloads,
-) -> io::Result<()> {
-    while let Ok(Some(payload)) = timeout(SESSION_IDLE_TIMEOUT, payloads.recv()).await {
-        // An address goes straight to the data plane, which keeps a flow to a retired one.
-        let address = match target.host.parse() {
-            Ok(address) => address,
-            Err(_) => sockets.resolve(&target.host).await?,
-        };
-        if let Err(error) = mesh.send_to(&payload, SocketAddrV4::new(address, target.port)).await {
-            tracing::debug!(%target, reason = %error, "datagram refused");
-        }
+async fn send_datagram(mesh: &ceview_stack::UdpSocket, payload: &[u8], target: SocketAddrV4) {
+    if let Err(error) = mesh.send_to(payload, target).await {
+        tracing::debug!(%target, reason = %error, "datagram refused");
     }
-    Ok(())
 }
