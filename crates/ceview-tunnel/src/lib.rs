@@ -43,14 +43,3 @@ pub const MAX_PACKET_SIZE: usize = 65_000;
 /// keys come from the network needs a secret seed.
 type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
-
-/// Experiment: reads a tuning value from the environment once.
-#[macro_export]
-macro_rules! read_variant {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -38,21 +38,16 @@ impl WorkClass {
     ///
     /// An initiation causes up to three times its own cost in `Responses`. A host that started
     /// handshakes faster than it finishes them would let them expire in its queues.
-    fn get_guarantee(self) -> (f64, Duration) {
+    const fn get_guarantee(self) -> (f64, Duration) {
         const SHORT_BURST: Duration = Duration::from_micros(250);
         match self {
-            Self::Updates => (
-                ceview_tunnel::read_variant!("UPDATE_SHARE", 0.1),
-                Duration::from_secs_f64(ceview_tunnel::read_variant!("UPDATE_BURST", 0.02)),
-            ),
+            Self::Updates => (0.1, Duration::from_millis(20)),
             Self::Packets => (0.1, SHORT_BURST),
             Self::Acks => (0.05, SHORT_BURST),
             Self::Renewals => (0.05, SHORT_BURST),
-            Self::Responses => (ceview_tunnel::read_variant!("RESPONSE_SHARE", 0.15), SHORT_BURST),
+            Self::Responses => (0.15, SHORT_BURST),
             Self::Connections => (0.01, SHORT_BURST),
-            Self::Background => {
-                (ceview_tunnel::read_variant!("BACKGROUND_SHARE", 0.003), SHORT_BURST)
-            }
+            Self::Background => (0.003, SHORT_BURST),
         }
     }
 }

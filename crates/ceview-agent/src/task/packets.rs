@@ -91,11 +91,7 @@ impl NodeTask {
         let is_bulk = self
             .outbound_bulk
             .record_batch(output.count_datagram_bytes(), output.iter_destinations())
-            || output.iter_destinations().len()
-                >= ceview_tunnel::read_variant!(
-                    "PARALLEL_TRANSMITS",
-                    MIN_PARALLEL_TRANSMIT_COUNT as f64
-                ) as usize
+            || output.iter_destinations().len() >= MIN_PARALLEL_TRANSMIT_COUNT
             || self.receive.decryptions.count_pending() > 0;
         // A datagram must not overtake those in a queue.
         let is_idle = self.send_queues.as_ref().is_none_or(|queues| queues.is_idle());

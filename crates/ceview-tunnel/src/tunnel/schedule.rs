@@ -287,9 +287,7 @@ impl Tunnel {
         let remote_delay = get_upgrade_delay(&context.peer.record.keys, false);
         let due_at = upgrade.needed_at + local_delay.max(remote_delay);
         if is_busier_end {
-            let spread = crate::read_variant!("UPGRADE_DELAY", 0.0)
-                + crate::read_variant!("UPGRADE_SPREAD", 0.0) * upgrade.jitter;
-            return deadline.has_passed(due_at + Duration::from_secs_f64(spread));
+            return deadline.has_passed(due_at);
         }
         let delay = TAKEOVER_DELAY + TAKEOVER_DELAY_PER_PEER * self.remote_peer_count.unwrap_or(0);
         let delay = delay.min(MAX_TAKEOVER_DELAY).mul_f64(1.0 + upgrade.jitter);
