@@ -60,6 +60,35 @@ peers restart 1 s before the end.
 The set of peer addresses is built only under a backlog of more than 64, so idle nodes do not pay
 for it. An attacker who forges a peer's address can take that peer's four slots, and no others.
 
+### Cookies
+
+Those four slots were enough to lock that peer out, so the lanes are gone. With 64 unproven initiations waiting,
+a node now demands WireGuard's cookie, which proves an address and port. Proven sources take turns: each peer's
+endpoint by itself, and all others by IP address or /64. WireGuard's fixed rate for each IP address was the part that
+failed a site behind one NAT, and turns need none. In `tests/data_plane/floods.rs`, peers restart under 20 times the
+node's capacity with gaps under 100 ms, also when the flood forges their endpoint or has cookies from behind their NAT.
+400 nodes on unknown ports of one address connect in the hub's computing time plus 50 ms.
+
+The first version forgot the cookie with each new initiation. The saturated hub of the next section then answered 50%
+of its echoes, and 67% once an attempt inherited the previous cookie.
+
+## A hub that restarts
+
+A peer learned of a restart only by losing a packet, so a flow with a 2 s interval needed up to 4 s however fast the hub
+was. Resending that packet would have kept a copy for each tunnel. A restarted node now offers each peer a session.
+With 9,000 peers, 50 ms of link delay and a crash in a rotation, the last flow was back after 2.7 s, of which up to 2 s are
+its own interval. It was 12-20 s. The offer was not measured apart from the faster engine.
+
+## Key changes on a hub
+
+A key change used to poll every tunnel in one call. It now counts up a version, which a tunnel compares before each use, and a
+sweep visits 128 tunnels at a time. A retired key therefore still carries nothing after the call. With 8,000 changed records
+the call takes 3.6-6.0 ms instead of 12-20 ms. The rest is the index of keys.
+
+Delaying each tunnel's key change by 0.5-2.5 s was tried in `freight.toml`, one run each. The rotation was `enforced` after
+2.1 s instead of 2.6 s, but the last key retired 7.3 s after the gateways' return instead of 2.5 s, so it lost. The commit
+"Try scheduler shares and delayed key changes" has the switch.
+
 ## Congestion collapse
 
 On 100 real machines, a hub with 9,475 peers on a starved machine needed 4 minutes until every peer

@@ -69,9 +69,31 @@ guarantee is one turn in 10 ms for the whole host, so a saturated host probably 
 not traced. A higher lane for renewals near their expiry is the next thing to try. The same scenario passes
 on 110 machines.
 
+## Guaranteed shares
+
+That guess was right. With guarantees counted in turns, a host renewed 100 sessions a second whatever it needed.
+Each class now has a share of the workers' time, as a token bucket that carries debt, which the first attempt at shares
+lacked. Renewals are a class of their own.
+
+A host with 4,200 nodes and 24,000 tunnels that used two cores was confined to one for 240 s. Release 0.1.0 answered 24% of
+its probes once sessions expired. Now 99.96% of probes and replies arrived in each of two runs. They were up to 5 s late, which the checker
+counts against P3: 3,811 times, and 1,113 times once probes and retransmissions allowed for the node's own queueing delay
+and the shares below had changed. Other work shared that machine.
+
+Large shares were a wrong guess. A shortened `freight.toml` on an idle machine, one run each, with the switches of the
+commit "Try scheduler shares and delayed key changes":
+
+| share of updates; of responses | longest gap, ms | rule change in a transition, worst p99, ms | rotation `enforced`, s |
+|---|---|---|---|
+| 35%; 30% | 291 | 409 | 3.0 |
+| 35%; 12% | 320 | 360 | 2.6 |
+| the same, with hubs that send on one core | 405 | 349 | 2.5 |
+| 60%; 12% | 463 | 306 | 2.7 |
+
+Release 0.1.0 had gaps of 160-220 ms and a p99 of 390-432 ms with a far smaller guarantee, so updates now get 10% and responses 15%.
+
 ## What is left
 
-The longest gap is nearly always on the largest hub. Each key step polls all its tunnels in one call,
-which takes 25-35 ms for 8,000 tunnels in `cargo bench -p ceview-tunnel`, and longer among saturated cores.
-The probe interval adds 20 ms, and the lab's own sender was up to 36-49 ms late. Spreading that call over
-several turns would leave sessions on a retired key alive after the ack, so it was not done.
+In the first 2.5 s of a rotation the 32 cores are 8% idle. X25519 is 7% of them, Ed25519 about 7%, the controllers 21% and disk
+commits 5%. Most of the rest is the scenario's probes. A host's profile under probes alone is flat: 40% kernel, and no function
+of ours above 3%. No order of turns can shorten both the gaps and the rule changes while the cores are full.
