@@ -102,6 +102,10 @@ struct DeliveryLog {
 
 impl PacketHandler for DeliveryLog {
     fn handle_packet(&self, packet: &[u8], _: &mut PacketBatch) -> bool {
+        // A sender gets an ICMP error for each packet that the update denies.
+        if packet.len() != usize::from(PACKET_SIZE) {
+            return true;
+        }
         let sequence = u64::from_be_bytes(*packet[PAYLOAD_OFFSET..].first_chunk().unwrap());
         let source = packet[SOURCE_RANGE].to_vec();
         let is_reordered =
