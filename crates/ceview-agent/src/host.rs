@@ -16,6 +16,7 @@ use ceview_proto::{EnrollmentToken, create_private_directory};
 use ceview_tunnel::Entropy;
 use parking_lot::Mutex;
 use smol_str::SmolStr;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use crate::budget::CryptoBudget;
@@ -45,6 +46,10 @@ pub struct Host(Arc<HostState>);
 pub(crate) struct HostState {
     pub store: Store,
     pub scheduler: Scheduler,
+    /// Without one, jobs share the queues and the workers of the nodes.
+    job_scheduler: Option<Scheduler>,
+    /// Whether a job can run beside the node that started it.
+    pub is_parallel: bool,
     pub dialer: Arc<Dialer>,
     data_directory: PathBuf,
     instance: InstanceId,
@@ -71,6 +76,14 @@ impl Drop for NameClaim {
 impl Host {
     /// Creates or opens `data_directory` and locks it. Call it inside a tokio runtime.
     pub fn open(data_directory: &Path) -> Result<Self, AgentError> {
+        Self::open_with_job_runtime(data_directory, None)
+    }
+
+    /// A busy node hands handshakes and bulk traffic to `job_runtime`, or else to the current one.
+    pub(crate) fn open_with_job_runtime(
+        data_directory: &Path,
+        job_runtime: Option<&Handle>,
+    ) -> Result<Self, AgentError> {
         let path = data_directory.to_owned();
         let to_storage_error = |cause: String| AgentError::Storage { path: path.clone(), cause };
         let is_locked = |error: &_| matches!(error, TryLockError::WouldBlock);
@@ -88,6 +101,11 @@ impl Host {
             store,
             dialer: Arc::new(Dialer::new(CryptoBudget::new(worker_count))),
             scheduler: Scheduler::start(worker_count),
+            job_scheduler: job_runtime.map(|runtime| {
+                let _guard = runtime.enter();
+                Scheduler::start(runtime.metrics().num_workers())
+            }),
+            is_parallel: worker_count > 1 || job_runtime.is_some(),
             instance,
             data_directory: path,
             stored_names: Mutex::new(names.into_iter().collect()),
@@ -232,6 +250,10 @@ impl Host {
 }
 
 impl HostState {
+    pub fn get_job_scheduler(&self) -> &Scheduler {
+        self.job_scheduler.as_ref().unwrap_or(&self.scheduler)
+    }
+
     /// Returns whether the next problem is logged as a warning, and counts it.
     pub fn should_warn(&self) -> bool {
         let mut warnings = self.warnings.lock();

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use rustix::thread::{CapabilitySet, capabilities, capability_is_in_ambient_set, set_capabilities};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::apps::{self, AppArgs};
@@ -36,8 +36,8 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     if options.apps.tun.is_none() {
         drop_network_capability().context("cannot drop CAP_NET_ADMIN")?;
     }
-    let runtime = build_runtime(options.thread_count, options.nodes.len())?;
-    let result = runtime.block_on(run_nodes(options));
+    let (runtime, job_runtime) = build_runtimes(&options)?;
+    let result = runtime.block_on(run_nodes(options, job_runtime.as_ref().map(Runtime::handle)));
     // Dropping the runtime would wait for a host name lookup that has not returned.
     runtime.shutdown_timeout(Duration::from_millis(500));
     result
@@ -56,23 +56,30 @@ fn drop_network_capability() -> std::io::Result<()> {
     Ok(())
 }
 
-fn build_runtime(thread_count: Option<usize>, node_count: usize) -> std::io::Result<Runtime> {
+/// Returns the runtime of the nodes and their applications, and that of their jobs if it is another.
+///
+/// A node, its userspace stack and its proxies pass each packet along in turn, which is fastest on
+/// one thread. `--tun` has writers that run in parallel (`journal/multi-core-hub.md`).
+fn build_runtimes(options: &AgentOptions) -> std::io::Result<(Runtime, Option<Runtime>)> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let useful_count = node_count.div_ceil(NODES_PER_THREAD).max(MIN_THREAD_COUNT);
-    match thread_count.unwrap_or(useful_count.min(core_count)) {
-        1 => Builder::new_current_thread().enable_all().build(),
-        thread_count => {
-            Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+    let useful_count = options.nodes.len().div_ceil(NODES_PER_THREAD).max(MIN_THREAD_COUNT);
+    let build_single = || Builder::new_current_thread().enable_all().build();
+    let build_pool = |count| Builder::new_multi_thread().worker_threads(count).enable_all().build();
+    Ok(match options.thread_count.unwrap_or(useful_count.min(core_count)) {
+        1 => (build_single()?, None),
+        count if options.nodes.len() == 1 && options.apps.tun.is_none() => {
+            (build_single()?, Some(build_pool(count - 1)?))
         }
-    }
+        count => (build_pool(count)?, None),
+    })
 }
 
-async fn run_nodes(mut options: AgentOptions) -> anyhow::Result<()> {
+async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     // With a handler, a write past the file size limit fails instead of ending the process.
     drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
-    let host = Host::open(&options.data_directory)?;
+    let host = Host::open_with_job_runtime(&options.data_directory, job_runtime)?;
     let backoff =
         options.nodes.first().map(|node| RestartBackoff::load(host.data_directory(), node));
     let delay = backoff.as_ref().map_or(Duration::ZERO, |it| it.get_delay(SystemTime::now()));

@@ -67,10 +67,6 @@ impl Scheduler {
         Self { runners: runners.collect(), queue }
     }
 
-    pub fn is_parallel(&self) -> bool {
-        self.runners.len() > 1
-    }
-
     /// Queues `job` for any runner. Like a turn, it should take well under a millisecond.
     pub fn spawn_job(&self, class: WorkClass, job: impl FnOnce() + Send + 'static) {
         let mut queue = self.queue.lock();

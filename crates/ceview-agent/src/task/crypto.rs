@@ -71,7 +71,8 @@ impl NodeTask {
             if jobs.count_pending() == 0 && !self.node.has_handshakes(class) {
                 return self.node.finish_handshakes(batch.compute_results(), turn.now, turn.output);
             }
-            let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+            let (scheduler, waker) =
+                (self.host.get_job_scheduler(), self.wakers.clone_waker(Source::Jobs));
             jobs.spawn_job(scheduler, source.get_class(), waker, || batch.compute_results());
         }
     }

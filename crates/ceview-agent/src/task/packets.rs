@@ -87,7 +87,7 @@ impl NodeTask {
     }
 
     fn send_transmits(&mut self, turn: &mut TurnContext<'_>) {
-        let (scheduler, output) = (&self.host.scheduler, &*turn.output);
+        let (scheduler, output) = (self.host.get_job_scheduler(), &*turn.output);
         let is_bulk = self
             .outbound_bulk
             .record_batch(output.count_datagram_bytes(), output.iter_destinations())
@@ -95,7 +95,7 @@ impl NodeTask {
             || self.receive.decryptions.count_pending() > 0;
         // A datagram must not overtake those in a queue.
         let is_idle = self.send_queues.as_ref().is_none_or(|queues| queues.is_idle());
-        if is_idle && !(is_bulk && scheduler.is_parallel()) {
+        if is_idle && !(is_bulk && self.host.is_parallel) {
             turn.output.encrypt_transmits();
             for transmit in turn.output.iter_transmits() {
                 self.drops.send_failed += self.socket.send_transmit(transmit) as u64;

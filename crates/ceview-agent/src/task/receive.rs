@@ -114,7 +114,7 @@ impl NodeTask {
             let mut reception = self.start_reception();
             let sources = buffer.iter_datagrams().map(|(source, _)| source);
             if self.receive.bulk.record_batch(buffer.count_bytes(), sources)
-                && self.host.scheduler.is_parallel()
+                && self.host.is_parallel
             {
                 reception.fill_batches(buffer);
             } else {
@@ -179,7 +179,8 @@ impl NodeTask {
             });
             reception
         };
-        let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+        let (scheduler, waker) =
+            (self.host.get_job_scheduler(), self.wakers.clone_waker(Source::Jobs));
         self.receive.reads.spawn_job(scheduler, WorkClass::Packets, waker, job);
     }
 
@@ -194,7 +195,8 @@ impl NodeTask {
         let Some(data_plane) = self.node.data_plane() else { return };
         for mut batch in reception.batches {
             data_plane.attach_keys(&mut batch);
-            let (scheduler, waker) = (&self.host.scheduler, self.wakers.clone_waker(Source::Jobs));
+            let (scheduler, waker) =
+                (self.host.get_job_scheduler(), self.wakers.clone_waker(Source::Jobs));
             let job = || batch.decrypt_datagrams();
             self.receive.decryptions.spawn_job(scheduler, WorkClass::Packets, waker, job);
         }
