@@ -35,12 +35,7 @@ impl ChannelBinding {
 
 /// A node's private identity key. Clones share it.
 #[derive(Clone)]
-pub struct IdentityKeyPair(Arc<ExpandedKey>);
-
-struct ExpandedKey {
-    seed: Zeroizing<[u8; 32]>,
-    key_pair: Ed25519KeyPair,
-}
+pub struct IdentityKeyPair(Arc<Ed25519KeyPair>);
 
 impl IdentityKeyPair {
     pub fn generate() -> Self {
@@ -49,21 +44,18 @@ impl IdentityKeyPair {
 
     /// Expands `seed`, which is the stored form of the key. Any 32 bytes are valid.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("the seed has 32 bytes");
-        Self(Arc::new(ExpandedKey { seed: Zeroizing::new(seed), key_pair }))
-    }
-
-    pub fn get_seed(&self) -> &[u8; 32] {
-        &self.0.seed
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&*Zeroizing::new(seed))
+            .expect("the seed has 32 bytes");
+        Self(Arc::new(key_pair))
     }
 
     pub fn get_public_key(&self) -> IdentityKey {
-        let bytes = self.0.key_pair.public_key().as_ref();
+        let bytes = self.0.public_key().as_ref();
         IdentityKey(bytes.try_into().expect("an Ed25519 public key has 32 bytes"))
     }
 
     pub fn create_proof(&self, binding: &ChannelBinding) -> IdentityProof {
-        let signature = self.0.key_pair.sign(&binding.to_proof_message()).as_ref().to_vec();
+        let signature = self.0.sign(&binding.to_proof_message()).as_ref().to_vec();
         IdentityProof { key: self.get_public_key(), signature }
     }
 
@@ -97,7 +89,7 @@ impl SigningKey for IdentityKeyPair {
 
 impl Signer for IdentityKeyPair {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
-        Ok(self.0.key_pair.sign(message).as_ref().to_vec())
+        Ok(self.0.sign(message).as_ref().to_vec())
     }
 
     fn scheme(&self) -> SignatureScheme {

@@ -353,3 +353,47 @@ fn data_directory_keeps_its_node_under_any_name_and_no_token() {
     }
     assert_eq!(cluster.run_json(&["node", "list"]).as_array().unwrap().len(), 1);
 }
+
+#[test]
+fn copy_of_a_data_directory_is_refused_and_then_replaces_a_silent_original() {
+    let pair = Pair::start(&[]);
+    let cluster = &pair.cluster;
+    send_signal(pair.server.get_pid(), Signal::STOP);
+    fs::create_dir(cluster.get_path("copy")).unwrap();
+    fs::copy(cluster.get_path("server/nodes.redb"), cluster.get_path("copy/nodes.redb")).unwrap();
+    send_signal(pair.server.get_pid(), Signal::CONT);
+    let copy = cluster.spawn_agent("copy", &[]);
+    copy.wait_for_status(|status| status["stop_reason"] == "duplicate");
+    assert!(cluster.run_ok(&["events"]).contains("server has a duplicate"));
+    pair.connect().unwrap();
+
+    send_signal(pair.server.get_pid(), Signal::STOP);
+    copy.wait_until_forwarding();
+    let id = cluster.submit_change(&["node", "revoke", "client"], "enforced")["id"].to_string();
+    let show_change = || cluster.run_json(&["change", "show", &id]);
+    wait_until(show_change, |change| change["stragglers"]["nodes"][0]["name"] == "server~earlier");
+    cluster.run_ok(&["node", "confirm-down", "server~earlier"]);
+    wait_until(show_change, |change| change["state"] == "complete");
+    let server = cluster.get_node("server");
+    assert_eq!([&server["state"], &server["agent_version"]], ["live", env!("CARGO_PKG_VERSION")]);
+}
+
+#[test]
+fn offline_start_tags_reach_a_running_node_without_waiting_for_its_next_renewal() {
+    let mut pair = Pair::start(&[]);
+    let get_lease_end =
+        || pair.cluster.get_node("server")["lease_expires_unix_ms"].as_u64().unwrap();
+    let first_lease_end = get_lease_end();
+    pair.cluster.run_ok(&[
+        "settings",
+        "set",
+        "offline_start_tags=tag:server",
+        "offline_deadline=48h",
+    ]);
+    wait_until(get_lease_end, |&lease_end| lease_end > first_lease_end + 3_600_000);
+    // The acknowledgement of a later generation shows that the lease is on disk.
+    pair.cluster.apply_policy(ALLOW_ECHO, "enforced");
+    pair.signal_controller(Signal::STOP);
+    pair.server.restart();
+    pair.server.wait_until_forwarding();
+}

@@ -204,6 +204,17 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
             deployment.run_all_changes(CURRENT_RELEASE, 2 * index + 2);
         }
         assert!(!deployment.is_state_upgraded());
+        let lines = [
+            "token create --tag tag:node",
+            "token create --operator ada",
+            "settings set grace=20s",
+            "node tag dock --add tag:dock",
+            "controller backup backup",
+        ];
+        lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
+        let staged = deployment.cluster.run_command(&["renumber", "10.99.0.0/16", "--staged"]);
+        assert!(!staged.status.success());
+        assert!(!deployment.run_previous("change list").contains("10.99.0.0"));
 
         // The previous release reads what this one has stored so far.
         let stages =

@@ -111,11 +111,11 @@ async fn write_log(path: &Path, version: FormatVersion) -> LogContents {
     LogContents { vote: Some(vote), committed, last_purged: Some(purged), entries: kept.into() }
 }
 
-/// Returns the path of a committed sample. With `CEVIEW_WRITE_SAMPLES=1`, a missing one is first
-/// created from `current`.
+/// Returns the path of a committed sample. `CEVIEW_WRITE_SAMPLES=1` first replaces one of the
+/// newest version by `current`.
 fn locate_sample(name: &str, current: &Path) -> PathBuf {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name);
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() && !path.exists() {
+    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() && name.starts_with("v2/") {
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::copy(current, &path).unwrap();
     }
@@ -123,18 +123,22 @@ fn locate_sample(name: &str, current: &Path) -> PathBuf {
 }
 
 #[tokio::test]
-async fn a_new_log_and_the_version_1_sample_reopen_with_every_write() {
+async fn a_new_log_and_each_sample_reopen_with_every_write() {
     let directory = TempDir::new().unwrap();
-    let (path, sample_copy) = (directory.path().join("log"), directory.path().join("sample"));
+    let path = directory.path().join("log");
     let expected = write_log(&path, FormatVersion::V2).await;
     redb::Database::open(&path).unwrap().compact(Default::default()).unwrap();
-    std::fs::copy(locate_sample("v1/log.redb", &path), &sample_copy).unwrap();
-    for path in [path, sample_copy] {
+    let copies = ["v1", "v2"].map(|version| {
+        let copy = directory.path().join(version);
+        std::fs::copy(locate_sample(&format!("{version}/log.redb"), &path), &copy).unwrap();
+        copy
+    });
+    for path in copies.into_iter().chain([path]) {
         let (mut file, identity, contents) = LogFile::open(&path).unwrap();
         assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
 
         // The first command of the upgraded state converts the previous release's file.
-        let tick = encode_command(Command::Tick, FormatVersion(3)).unwrap();
+        let tick = encode_command(Command::Tick, FormatVersion::V3).unwrap();
         let tick = build_command_entry(build_log_id(2, 5), tick);
         file.write(&[LogWrite::Append(vec![tick.clone()])]).unwrap();
         drop(file);
@@ -145,13 +149,17 @@ async fn a_new_log_and_the_version_1_sample_reopen_with_every_write() {
 }
 
 #[test]
-fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
+fn each_snapshot_sample_opens_and_any_damage_is_detected() {
+    ["v1/snapshot", "v2/snapshot"].into_iter().for_each(check_snapshot_sample);
+}
+
+fn check_snapshot_sample(name: &str) {
     let last_applied = Some(build_log_id(2, 4));
     let membership = StoredMembership::new(last_applied, build_membership());
     let expected = ClusterState { last_applied, membership, ..build_empty_cluster() };
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, encode_snapshot(&expected, &Mesh::default())).unwrap();
-    let sample = std::fs::read(locate_sample("v1/snapshot", file.path())).unwrap();
+    let sample = std::fs::read(locate_sample(name, file.path())).unwrap();
 
     // The mesh has its own version and sample.
     let (cluster, _) = split_snapshot(&sample).unwrap();
@@ -164,6 +172,34 @@ fn the_version_1_snapshot_opens_and_any_damage_is_detected() {
             split_snapshot(&damaged).is_err() && split_snapshot(&sample[..offset]).is_err(),
             "offset={offset}"
         );
+    }
+}
+
+#[test]
+fn a_version_2_state_gets_only_what_the_previous_release_decodes() {
+    use ceview_model::{InstanceId, NodeId, Release};
+    use ceview_rollout::{ReplicaId, Report};
+
+    let propose = |command: &Command, version| {
+        encode_command(command.clone(), version).map(|bytes| decode_command(&bytes).unwrap())
+    };
+    let build_batch = |reports: &[Report]| {
+        let reports = reports.iter().map(|report| (NodeId(1), report.clone())).collect();
+        Command::Reports { replica: ReplicaId(1), sequence: 1, reports }
+    };
+    let identify = Report::Identify { instance: InstanceId(1), release: Release::CURRENT.into() };
+    let batch = build_batch(&[identify, Report::Online]);
+    assert_eq!(propose(&batch, FormatVersion::V2), Ok(build_batch(&[Report::Online])));
+    assert_eq!(propose(&batch, FormatVersion::V3), Ok(batch));
+
+    let action = Action::SetDeadline { id: Default::default(), deadline: Duration::ZERO };
+    let with_new_variant = Request::new(1, "admin", action);
+    let mut with_new_field = Request::new(1, "admin", Action::Revoke("gateway".into()));
+    with_new_field.message = Some("stolen".into());
+    for command in [with_new_variant, with_new_field].map(|it| Command::Operate(it.into())) {
+        let refusal = propose(&command, FormatVersion::V2).unwrap_err();
+        assert!(refusal.message.contains("needs every controller"), "{refusal}");
+        assert_eq!(propose(&command, FormatVersion::V3), Ok(command));
     }
 }
 

@@ -155,7 +155,7 @@ fn a_session_bounds_each_report_and_loses_no_item() {
     }
     let mut item_count = 0;
     for report in &output.reports {
-        let byte_count = postcard::to_vec(&(peers[0], report)).unwrap().len();
+        let byte_count = ceview_model::encoding::Encoding::V2.encode(&(peers[0], report)).len();
         assert!(byte_count <= Report::MAX_ENCODED_BYTES, "byte_count={byte_count}");
         match report {
             Report::Idle(items) | Report::ConfirmKeys { owners: items, .. } => {

@@ -11,8 +11,6 @@ use ceview_rollout::*;
 
 use crate::fleet::{Fleet, make_keys};
 
-const SAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/entries-v1.bin");
-
 fn list_reports() -> Vec<Report> {
     let (generation, keys) = (Generation(7), make_keys(1));
     let endpoints = Endpoints {
@@ -131,16 +129,20 @@ fn list_entries() -> Vec<Entry> {
 /// Version 2 of the mesh state added one action.
 #[test]
 fn the_upgrade_action_keeps_its_encoding() {
-    assert_eq!(postcard::from_bytes::<Action>(&[19]).unwrap(), Action::UpgradeToVersion2);
+    assert_eq!(Encoding::V1.decode::<Action>(&[19]).unwrap(), Action::UpgradeToVersion2);
 }
 
-/// Run with `CEVIEW_WRITE_SAMPLES=1` when adding a format version. A released sample never changes.
+/// `CEVIEW_WRITE_SAMPLES=1` writes the newest sample. A released sample never changes.
 #[test]
-fn the_version_1_entries_decode_to_the_same_commands() {
+fn the_entries_of_each_version_decode_to_the_same_commands() {
     let expected = list_entries();
+    let get_path =
+        |version| format!("{}/tests/samples/entries-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        std::fs::write(SAMPLE_PATH, Encoding::V1.encode(&expected)).unwrap();
+        std::fs::write(get_path(2), Encoding::V2.encode(&expected)).unwrap();
     }
-    let sample = std::fs::read(SAMPLE_PATH).unwrap();
-    assert_eq!(Encoding::V1.decode::<Vec<Entry>>(&sample).unwrap(), expected);
+    for (version, encoding) in [(1, Encoding::V1), (2, Encoding::V2)] {
+        let sample = std::fs::read(get_path(version)).unwrap();
+        assert_eq!(encoding.decode::<Vec<Entry>>(&sample).unwrap(), expected);
+    }
 }
