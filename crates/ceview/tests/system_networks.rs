@@ -176,7 +176,7 @@ fn a_node_with_only_its_control_connection_is_failing_until_udp_returns() {
     wait_until(|| cluster.get_node("gateway"), |node| node["error"].is_null());
 }
 
-/// `CEVIEW_IDLE_SECONDS=1200` spans whole periods of every timer but the lease's.
+/// `CEVIEW_IDLE_SECONDS=600` spans whole periods of every timer but the lease's.
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn an_idle_metered_gateway_stays_within_its_daily_budget() {
@@ -189,13 +189,13 @@ fn an_idle_metered_gateway_stays_within_its_daily_budget() {
         let site = Site::create(1, SYMMETRIC);
         configure(&site);
         let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &["--metered"]);
-        let connection = TcpStream::connect(FORWARD_ADDRESS).unwrap();
-        exchange_echo(&connection).unwrap();
+        let connect = || exchange_echo(&TcpStream::connect(FORWARD_ADDRESS).unwrap()).unwrap();
+        connect();
         // The retries that follow a start and a first connection are no idle traffic.
         std::thread::sleep(Duration::from_secs(15));
         let byte_count = site.measure_traffic(Duration::from_secs(idle_s));
         println!("uplink={uplink} bytes_per_day={}", byte_count * 86_400 / idle_s);
-        exchange_echo(&connection).unwrap();
+        connect();
         let max_byte_count = DAILY_BUDGET_BYTES * idle_s / 86_400 + MARGIN_BYTES;
         assert!(
             (1..max_byte_count).contains(&byte_count),
