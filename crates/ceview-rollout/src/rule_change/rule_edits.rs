@@ -131,29 +131,37 @@ fn send_edits<'a>(
     delta: &'a RuleDelta,
     [previous_rules, rules]: [&'a [Rule]; 2],
 ) {
-    let needed: HashSet<_> = groups.iter().flat_map(|(keys, _)| keys).copied().collect();
-    let by_holder = |rules: &'a [Rule], to_key: fn(&'a Selector) -> EditKey<'a>| {
-        rules.iter().flat_map(move |rule| list_holders(rule).map(move |it| (to_key(it), rule)))
+    let keys = groups.iter().flat_map(|(keys, _)| keys);
+    let mut edits: HashMap<_, _> = keys.map(|&key| (key, RuleDelta::default())).collect();
+    // One lookup serves all rules between two selectors.
+    let iter_runs = |rules: &'a [Rule]| {
+        rules.chunk_by(|first, second| {
+            (&first.source, &first.destination) == (&second.source, &second.destination)
+        })
     };
-    let by_pair = rules.iter().flat_map(|rule @ Rule { source, destination, .. }| {
-        [
-            (EditKey::Restored(source, destination), rule),
-            (EditKey::Restored(destination, source), rule),
-        ]
-    });
-    let by_pair = by_pair.filter(|(_, rule)| list_holders(rule).count() == 2);
+    let by_holder = |rules: &'a [Rule], to_key: fn(&'a Selector) -> EditKey<'a>| {
+        iter_runs(rules).flat_map(move |run| list_holders(&run[0]).map(move |it| (to_key(it), run)))
+    };
+    let by_pair =
+        iter_runs(rules).filter(|run| list_holders(&run[0]).count() == 2).flat_map(|run| {
+            let Rule { source, destination, .. } = &run[0];
+            [
+                (EditKey::Restored(source, destination), run),
+                (EditKey::Restored(destination, source), run),
+            ]
+        });
     let removed =
         by_holder(&delta.removed, EditKey::Kept).chain(by_holder(previous_rules, EditKey::Lost));
     let added = by_holder(&delta.added, EditKey::Kept).chain(by_holder(rules, EditKey::Gained));
-    let mut edits: HashMap<_, RuleDelta> = HashMap::default();
-    for (key, rule) in removed.filter(|(key, _)| needed.contains(key)) {
-        edits.entry(key).or_default().removed.push(rule.clone());
+    for (key, run) in removed {
+        edits.entry(key).and_modify(|edit| edit.removed.extend_from_slice(run));
     }
-    for (key, rule) in added.chain(by_pair).filter(|(key, _)| needed.contains(key)) {
-        edits.entry(key).or_default().added.push(rule.clone());
+    for (key, run) in added.chain(by_pair) {
+        edits.entry(key).and_modify(|edit| edit.added.extend_from_slice(run));
     }
+    let edits = edits.into_iter().filter(|(_, edit)| !edit.is_empty());
     let operations: HashMap<_, _> =
-        edits.into_iter().map(|(key, edit)| (key, Operation::EditRules(Arc::new(edit)))).collect();
+        edits.map(|(key, edit)| (key, Operation::EditRules(Arc::new(edit)))).collect();
     // The recipients follow from `delta` and from the record edits, which the hash covers too.
     draft.add_to_hash(delta);
     for (keys, node_ids) in groups {
