@@ -105,6 +105,10 @@ impl ControlSockets {
 
     /// Replaces the open connection with `dialed`, and queues the `Hello` of `node`.
     pub fn open_connection(&mut self, dialed: Dialed, node: &mut Node, now: Now) {
+        let statistics = dialed.controller.stream.get_ref().get_ref().0.read_statistics();
+        if statistics.is_ok_and(|it| node.decline_dial(it.min_round_trip_time, now)) {
+            return;
+        }
         self.close_connection();
         self.connection = Some(Box::new(Connection::open(dialed, node, now)));
     }

@@ -9,7 +9,8 @@ use crate::IdentityKey;
 /// Follows the type numbers of WireGuard messages and relay frames. An incompatible version takes
 /// a new number.
 const TYPE: [u8; 4] = 0x90u32.to_le_bytes();
-const BODY_SIZE: usize = 22;
+const BODY_SIZE: usize = 24;
+const NO_SUBJECT: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prompt {
@@ -17,6 +18,8 @@ pub struct Prompt {
     pub time: (u64, u64),
     /// The index of the sender in [`crate::control::ClusterInfo::controllers`].
     pub sender_index: u16,
+    /// The index of the controller that has gone silent, or `None` if the sender has recovered.
+    pub subject_index: Option<u16>,
 }
 
 impl Prompt {
@@ -26,7 +29,9 @@ impl Prompt {
 
     pub fn encode(self, key: IdentityKey) -> Vec<u8> {
         let (epoch, clock) = (self.time.0.to_le_bytes(), self.time.1.to_le_bytes());
-        let mut datagram = [&TYPE[..], &epoch, &clock, &self.sender_index.to_le_bytes()].concat();
+        let indexes =
+            [self.sender_index, self.subject_index.unwrap_or(NO_SUBJECT)].map(u16::to_le_bytes);
+        let mut datagram = [&TYPE[..], &epoch, &clock, indexes.as_flattened()].concat();
         datagram.extend(*compute_tag(&datagram, key).as_bytes());
         datagram
     }
@@ -34,10 +39,12 @@ impl Prompt {
     pub fn decode(datagram: &[u8], key: IdentityKey) -> Option<Self> {
         let (body, tag) = datagram.split_at_checked(BODY_SIZE)?;
         let (epoch, rest) = body.strip_prefix(&TYPE)?.split_first_chunk()?;
-        let (clock, sender_index) = rest.split_first_chunk()?;
+        let (clock, rest) = rest.split_first_chunk()?;
+        let (&[sender_index, subject_index], []) = rest.as_chunks() else { return None };
         let prompt = Self {
             time: (u64::from_le_bytes(*epoch), u64::from_le_bytes(*clock)),
-            sender_index: u16::from_le_bytes(sender_index.try_into().ok()?),
+            sender_index: u16::from_le_bytes(sender_index),
+            subject_index: Some(u16::from_le_bytes(subject_index)).filter(|&it| it != NO_SUBJECT),
         };
         (compute_tag(body, key) == *tag).then_some(prompt)
     }
@@ -54,7 +61,10 @@ mod tests {
 
     #[test]
     fn only_an_unchanged_prompt_for_the_same_key_decodes() {
-        let (prompt, key) = (Prompt { time: (3, 4000), sender_index: 2 }, IdentityKey([7; 32]));
+        let (prompt, key) = (
+            Prompt { time: (3, 4000), sender_index: 2, subject_index: Some(1) },
+            IdentityKey([7; 32]),
+        );
         let datagram = prompt.encode(key);
         assert_eq!(Prompt::decode(&datagram, key), Some(prompt));
         assert_eq!(Prompt::decode(&datagram, IdentityKey([8; 32])), None);

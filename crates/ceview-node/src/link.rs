@@ -198,6 +198,16 @@ impl ControlLink {
         }
     }
 
+    /// Ends the dial in progress if it is an optional move to a controller that proves farther.
+    pub fn decline_dial(&mut self, round_trip_time: Duration, now: Instant) -> bool {
+        let (Some(open), Some(dial)) = (&self.open, &self.dial) else { return false };
+        self.selector.record_round_trip(&dial.address, round_trip_time);
+        let is_declined = dial.is_move
+            && !self.selector.is_overloaded(&open.address, now)
+            && self.selector.is_farther(&dial.address, &open.address);
+        self.dial.take_if(|_| is_declined).is_some()
+    }
+
     /// Makes the dial in progress the open connection, in place of any other.
     pub fn open_connection(&mut self, info: ConnectionInfo, now: Instant) {
         let address = self.dial.take().expect("only a dial opens a connection").address;
@@ -266,6 +276,7 @@ impl ControlLink {
     pub fn record_received(&mut self, client: &ControlClient, kind: MessageKind, now: Instant) {
         let Some(open) = &mut self.open else { return };
         open.liveness.record_received(kind, now);
+        let is_prompted = open.liveness.is_prompted();
         if client.is_established() {
             self.error = None;
             self.transfer.discard_held_chunks();
@@ -274,7 +285,7 @@ impl ControlLink {
             }
         }
         // The controller was only slow.
-        self.cancel_dial(|dial| !dial.is_move && kind != MessageKind::Detached);
+        self.cancel_dial(|dial| !dial.is_move && !is_prompted);
     }
 
     pub fn record_progress(&mut self, now: Instant) {
@@ -321,8 +332,16 @@ impl ControlLink {
             client.keys().iter().find_map(|pair| Prompt::decode(datagram, pair.identity_key));
         let Some(prompt) = prompt.filter(|prompt| prompt.time > self.prompt_time) else { return };
         self.prompt_time = prompt.time;
-        let sender = client.cluster().controllers.get(usize::from(prompt.sender_index));
+        let get_address = |index| client.cluster().controllers.get(usize::from(index));
+        let (sender, subject) =
+            (get_address(prompt.sender_index), prompt.subject_index.and_then(get_address));
         if let Some(open) = &mut self.open {
+            // The node has moved, and the sender has not heard of that yet.
+            if subject.is_some_and(|address| *address != open.address)
+                && client.cluster().controllers.contains(&open.address)
+            {
+                return;
+            }
             open.liveness.record_prompt(now);
             self.request_heartbeat(now);
         } else {

@@ -46,11 +46,13 @@ impl Prompter {
         }
     }
 
-    /// Returns the prompts to send now.
+    /// Returns the prompts to send now. `silent_leader` is the address of a leader that this replica
+    /// no longer hears, whose nodes can then move during the election.
     pub fn poll_prompts(
         &mut self,
         mesh: &Mesh,
         health: Health,
+        silent_leader: Option<&str>,
         now: Instant,
     ) -> Vec<AddressedPrompt> {
         let has_changed = std::mem::replace(&mut self.health, health) != health;
@@ -61,7 +63,7 @@ impl Prompter {
             // These nodes may be in a long backoff, because this replica has refused them.
             self.rounds = [None, Some(self.replica)].map(|it| (it, schedule_round(0, now))).into();
         }
-        self.detect_silent_replicas(mesh, now);
+        self.detect_silent_replicas(mesh, silent_leader, now);
         if !self.last_batches.contains_key(&self.replica) {
             return Vec::new();
         }
@@ -78,17 +80,19 @@ impl Prompter {
             .collect()
     }
 
-    fn detect_silent_replicas(&mut self, mesh: &Mesh, now: Instant) {
+    fn detect_silent_replicas(&mut self, mesh: &Mesh, silent_leader: Option<&str>, now: Instant) {
         let previous = std::mem::take(&mut self.last_batches);
         for (replica, sequence) in mesh.iter_replica_sequences() {
             let unchanged = previous.get(&replica).filter(|last| last.0 == sequence);
             self.last_batches.insert(replica, unchanged.copied().unwrap_or((sequence, now)));
         }
         let Some(&(_, committed_at)) = self.last_batches.get(&self.replica) else { return };
-        let is_silent = |replica| {
-            self.last_batches
-                .get(&replica)
-                .is_some_and(|last| committed_at >= last.1 + SILENCE_TIMEOUT)
+        let is_silent = |replica: ReplicaId| {
+            silent_leader.is_some_and(|address| replica.has_address(address))
+                || self
+                    .last_batches
+                    .get(&replica)
+                    .is_some_and(|last| committed_at >= last.1 + SILENCE_TIMEOUT)
         };
         self.rounds
             .retain(|&target, _| target.is_none_or(|it| it == self.replica || is_silent(it)));
@@ -103,13 +107,14 @@ impl Prompter {
         target: Option<ReplicaId>,
         round_index: usize,
     ) -> Vec<AddressedPrompt> {
-        let controllers = &mesh.cluster().controllers;
-        let Some(sender_index) = controllers.iter().position(|it| self.replica.has_address(it))
-        else {
-            return Vec::new();
+        let find_index = |replica: ReplicaId| {
+            let index = mesh.cluster().controllers.iter().position(|it| replica.has_address(it))?;
+            u16::try_from(index).ok()
         };
+        let Some(sender_index) = find_index(self.replica) else { return Vec::new() };
+        let subject_index = target.filter(|&it| it != self.replica).and_then(find_index);
         let prompt =
-            Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index: sender_index as u16 };
+            Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index, subject_index };
         let is_reporting = |&&replica: &&ReplicaId| {
             replica == self.replica || !self.rounds.contains_key(&Some(replica))
         };

@@ -94,7 +94,11 @@ async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>)
     loop {
         tokio::time::sleep(Prompter::INTERVAL).await;
         let (health, now) = (server.committer.get_health(), Instant::now());
-        let prompts = server.state.try_read().map(|mesh| prompter.poll_prompts(&mesh, health, now));
+        let leader = server.replica.find_silent_leader();
+        let prompts = server
+            .state
+            .try_read()
+            .map(|mesh| prompter.poll_prompts(&mesh, health, leader.as_deref(), now));
         for (count, prompt) in (1..).zip(prompts.unwrap_or_default()) {
             // The relay stops only when the process shuts down.
             let _ = relay.send(prompt).await;

@@ -147,6 +147,14 @@ impl Replica {
         self.is_detached.load(Ordering::Relaxed)
     }
 
+    /// Returns the node address of the last leader, if this replica no longer hears it.
+    pub fn find_silent_leader(&self) -> Option<String> {
+        let leader = self.working_leader.borrow().filter(|&leader| leader != self.id)?;
+        let is_silent = self.is_detached() && self.log.get_disk_error().is_none();
+        let cluster = is_silent.then(|| self.machine.read_cluster())?;
+        Some(cluster.membership.get_node(&leader)?.addresses.node_address.clone())
+    }
+
     /// Holds the leader while this replica is caught up with it and keeps applying its entries.
     pub fn watch_leader(&self) -> watch::Receiver<Option<ControllerId>> {
         self.working_leader.subscribe()

@@ -30,8 +30,9 @@ pub(crate) enum MessageKind {
     Welcome,
     /// An update or a heartbeat, after which the node is at the controller's head.
     Head,
-    /// The controller is up, but confirms any prompt about it.
+    /// Answers a heartbeat, and refutes no prompt.
     Detached,
+    /// Refutes no prompt, because a controller without a leader sends these too.
     Other,
 }
 
@@ -96,7 +97,8 @@ impl Liveness {
             self.last_head_received = now;
         }
         self.probe_sent_at = (!self.is_welcomed).then_some(now);
-        self.prompted_at = self.prompted_at.filter(|_| kind == MessageKind::Detached);
+        self.prompted_at =
+            self.prompted_at.filter(|_| matches!(kind, MessageKind::Detached | MessageKind::Other));
         (self.last_received, self.is_receiving) = (now, false);
     }
 
@@ -114,6 +116,10 @@ impl Liveness {
     pub fn record_probe(&mut self, now: Instant) {
         self.probe_sent_at.get_or_insert(now);
         self.last_sent = now;
+    }
+
+    pub fn is_prompted(&self) -> bool {
+        self.prompted_at.is_some()
     }
 
     pub fn record_prompt(&mut self, now: Instant) {
@@ -198,6 +204,19 @@ mod tests {
         }
         liveness.set_ack_pending(false, at(19));
         assert_eq!(liveness.get_heartbeat_time(), Some(at(43)));
+    }
+
+    #[test]
+    fn only_an_answer_with_the_head_refutes_a_prompt() {
+        let now = Instant::now();
+        let mut liveness = create_welcomed(true, Duration::ZERO, now);
+        liveness.record_prompt(now);
+        for kind in [MessageKind::Detached, MessageKind::Other] {
+            liveness.record_received(kind, now);
+            assert_eq!(liveness.get_failover_time(), Some(now + PROMPTED_REPLY_TIMEOUT));
+        }
+        liveness.record_received(MessageKind::Head, now);
+        assert_eq!(liveness.get_failover_time(), None);
     }
 
     #[test]

@@ -75,6 +75,12 @@ impl ControllerSelector {
         self.overloaded = Some((address.into(), now + OVERLOAD_DURATION));
     }
 
+    pub fn is_overloaded(&self, address: &str, now: Instant) -> bool {
+        self.overloaded
+            .as_ref()
+            .is_some_and(|(overloaded, until)| overloaded == address && now < *until)
+    }
+
     /// Returns whether `address` is known to be significantly farther than `other`.
     pub fn is_farther(&self, address: &str, other: &str) -> bool {
         let round_trips = self.round_trips.get(address).zip(self.round_trips.get(other));
@@ -89,9 +95,9 @@ impl ControllerSelector {
         random: &mut Xoshiro256PlusPlus,
         now: Instant,
     ) -> Option<String> {
-        let avoided = self.overloaded.as_ref().filter(|(_, until)| now < *until).map(|it| &it.0);
-        let is_candidate =
-            |address: &&String| Some(*address) != avoided && self.is_farther(current, address);
+        let is_candidate = |address: &&String| {
+            !self.is_overloaded(address, now) && self.is_farther(current, address)
+        };
         self.select_nearest(controllers.iter().filter(is_candidate), random)
     }
 

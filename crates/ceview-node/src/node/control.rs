@@ -28,6 +28,12 @@ impl Node {
         self.link.get_connection()
     }
 
+    /// Returns whether the caller closes the connection that it has just dialed, and keeps the open
+    /// one. Otherwise it calls [`Self::handle_connect`].
+    pub fn decline_dial(&mut self, min_round_trip_time: Duration, now: Now) -> bool {
+        self.link.decline_dial(min_round_trip_time, now.instant)
+    }
+
     /// Reports that the dial in progress succeeded, and returns the first message to send. The
     /// caller closes its earlier connection, and passes in no more of that connection's messages.
     ///

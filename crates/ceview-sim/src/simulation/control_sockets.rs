@@ -90,6 +90,8 @@ impl ControlSockets {
         } else {
             replica.check_dial(now_ms)
         };
+        let min_round_trip_time =
+            Duration::from_millis(machine.attachment.round_trips_ms[dial.replica_index]);
         match result {
             Err(DialFailure::Unreachable | DialFailure::HandshakeTimeout)
                 if now_ms < dial.started_ms + DIAL_TIMEOUT_MS =>
@@ -99,6 +101,7 @@ impl ControlSockets {
             Err(failure) => {
                 node.handle_dial_failure(failure, &format!("{failure:?}"), machine.get_now())
             }
+            Ok(()) if node.decline_dial(min_round_trip_time, machine.get_now()) => {}
             Ok(()) => {
                 self.close_stream(environment);
                 let attachment = &machine.attachment;
@@ -107,11 +110,9 @@ impl ControlSockets {
                     local: attachment.get_local_address(machine.slot),
                     remote: attachment.family.get_controller_address(dial.replica_index),
                     round_trip_time: Duration::from_millis(dial.round_trip_ms),
-                    min_round_trip_time: Duration::from_millis(
-                        attachment.round_trips_ms[dial.replica_index],
-                    ),
+                    min_round_trip_time,
                 };
-                let stream = Stream::open([machine.encoding, replica.encoding]);
+                let stream = Stream::open(machine.encoding);
                 let hello = node.handle_connect(info, machine.get_now(), create_proof);
                 stream.borrow_mut().to_controller.send_message(environment, &hello);
                 replica.accept_stream(machine, dial.tls_key, stream.clone(), now_ms);

@@ -7,7 +7,6 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use ceview_model::NodeId;
-use ceview_model::encoding::Encoding;
 use ceview_node::DialFailure;
 use ceview_rollout::{Mesh, Notice, ReplicaId};
 use ceview_session::{Batcher, ChunkStore, Health, Prompter, Redirects};
@@ -25,8 +24,6 @@ pub(super) struct Replica {
     pub id: ReplicaId,
     pub mesh: Mesh,
     pub applied_count: usize,
-    /// The newest encoding of the replica's release.
-    pub encoding: Encoding,
     /// The machine has no power until this time.
     pub down_until_ms: u64,
     /// The process is stopped until this time, while its kernel accepts connections.
@@ -57,7 +54,6 @@ impl Replica {
             id,
             mesh: Mesh::default(),
             applied_count: 0,
-            encoding: Encoding::default(),
             down_until_ms: 0,
             paused_until_ms: 0,
             isolated_until_ms: 0,

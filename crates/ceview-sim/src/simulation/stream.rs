@@ -93,10 +93,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// Negotiates the older of the ends' `encodings`.
-    pub fn open(encodings: [Encoding; 2]) -> SharedStream {
-        let encoding =
-            if encodings[0] == Encoding::default() { encodings[1] } else { encodings[0] };
+    pub fn open(encoding: Encoding) -> SharedStream {
         Rc::new(Self { to_controller: Pipe::new(encoding), to_node: Pipe::new(encoding) }.into())
     }
 

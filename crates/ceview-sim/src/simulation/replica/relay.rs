@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ceview_model::encoding::Encoding;
 use ceview_model::{Endpoints, Keys, NodeId};
 use ceview_rollout::{Mesh, NodeState, Notice};
 use ceview_tunnel::Output;
@@ -54,18 +53,15 @@ impl Replica {
                 &mut output,
             );
         }
-        // Release 0.1.0 sends no prompts.
-        if self.encoding != Encoding::V1 {
-            let local = list_controller_addresses(self.index)[0];
-            for prompt in self.prompter.poll_prompts(&self.mesh, self.batcher.health(), now) {
-                self.relay.send_to_node(
-                    (prompt.node_id, &prompt.endpoints),
-                    local,
-                    &prompt.datagram,
-                    now,
-                    &mut output,
-                );
-            }
+        let local = list_controller_addresses(self.index)[0];
+        for prompt in self.prompter.poll_prompts(&self.mesh, self.batcher.health(), None, now) {
+            self.relay.send_to_node(
+                (prompt.node_id, &prompt.endpoints),
+                local,
+                &prompt.datagram,
+                now,
+                &mut output,
+            );
         }
         output
     }
