@@ -48,6 +48,10 @@ Key pairs were found by the generation of their request, which a restore reuses.
 and a node erases unnamed pairs of an earlier one. In 1 of 12,000 seeds an offer committed after the new epoch had
 started, and peers switched to a key that its owner had erased. A new epoch now repeats every open request.
 
+Two more faults took 50,000 seeds. The key in use signed each new one, so the chain lacked a key that a resync had
+committed and the node had never seen in a view; the newest key now signs. And a backup could say that a resynced
+node still held an old key for its peers, so the node found an erased key in its view and reconnected for ever.
+
 ## Evidence
 
 The model check has a counterexample without each of the gates `EarlierInstance`, `FirstInstance` and `LostHistory`.

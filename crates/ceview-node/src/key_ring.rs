@@ -126,12 +126,13 @@ impl KeyRing {
         self.get_persisted().iter().any(|pair| pair.wireguard_key == key)
     }
 
-    /// Adds `pair` as the successor of the active one. A full ring, which takes several interrupted
+    /// Adds `pair` as the successor of the newest one. A full ring, which takes several interrupted
     /// resyncs, drops the oldest pair that `view` does not name.
     pub fn add_pair(&mut self, mut pair: KeyPair, epoch: u64, view: Option<&NodeView>) {
         pair.epoch = Some(epoch);
-        if let Some(active) = self.find_active(view) {
-            pair.chain = active.chain.sign_successor(&active.secrets.identity, pair.identity_key);
+        // A backup can have a key that this node offered and never saw in a view.
+        if let Some(newest) = self.pairs.last() {
+            pair.chain = newest.chain.sign_successor(&newest.secrets.identity, pair.identity_key);
         }
         if self.pairs.len() >= Self::MAX_PAIR_COUNT {
             let is_named = |pair: &KeyPair| {

@@ -503,3 +503,19 @@ fn keys_of_a_lost_epoch_answer_no_request_and_are_erased() {
     harness.persist();
     assert_eq!(harness.list_stored_keys(), [FIRST_KEY, WireguardKey([3; 32])]);
 }
+
+#[test]
+fn key_chain_includes_an_offered_key_that_no_view_named() {
+    let mut harness = Harness::start(false);
+    for request in [5, 6] {
+        harness.connect();
+        let (reason, key_request) = (ResyncReason::CutOff, Some(Generation(request)));
+        harness.receive(ControllerMessage::ResyncRequired { reason, key_request, epoch: Some(0) });
+        harness.persist();
+    }
+    let [earlier @ .., newest] = harness.client.keys() else { panic!() };
+    assert_eq!(earlier.len(), 2);
+    for key in earlier.iter().map(|pair| pair.identity_key) {
+        assert_eq!(newest.chain.find_predecessor(newest.identity_key, |it| *it == key), Some(key));
+    }
+}

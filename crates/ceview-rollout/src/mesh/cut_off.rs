@@ -136,7 +136,7 @@ impl Mesh {
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
         if !common.version.ignores_lost_history() {
             common.members.start_recovery(generation, now);
-            self.rotations.renew_key_requests(generation);
+            self.rotations.start_recovery_epoch(generation);
             for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
                 self.restart_deadline(id);
             }

@@ -165,8 +165,11 @@ impl Rotations {
     }
 
     /// Asks again, as `request`, for the keys that no view names yet. A node erases those in a new
-    /// epoch (R21), so no earlier offer may count.
-    pub fn renew_key_requests(&mut self, request: Generation) {
+    /// epoch (R21), so no earlier offer may count. Also drops the old keys of resynced nodes, which
+    /// the lost history may have retired.
+    pub fn start_recovery_epoch(&mut self, request: Generation) {
+        iter_ids(&self.resynced.clone())
+            .for_each(|node_id| self.set_phase(node_id, KeyPhase::Stable));
         for rotation in Vec::from_iter(self.iter_ids()) {
             let open = &self.open[&rotation];
             for node_id in iter_ids(&(&open.generating | &open.offered)) {

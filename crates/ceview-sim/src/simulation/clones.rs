@@ -24,6 +24,8 @@ impl Simulation {
         let (original, mut machine) = (&mut self.machines[slot], Machine::new(slot));
         (machine.disk, machine.instance) = (original.disk.clone(), InstanceId(self.last_id));
         machine.attachment = original.attachment.clone();
+        (machine.unix_offset_ms, machine.clock_rate) =
+            (original.unix_offset_ms, original.clock_rate);
         original.cloned_until_ms = original.cloned_until_ms.max(until_ms);
         self.clones.push(ClonedMachine { machine, until_ms });
     }

@@ -264,7 +264,8 @@ impl Machine {
             None if environment.now_ms < self.down_until_ms => return Ok(()),
             None => self.start_process(environment)?,
         };
-        if self.is_locked_out() {
+        // A duplicate backs off, so it returns later than a node after any other fault.
+        if self.is_locked_out() || self.rejection == Some(Rejection::Duplicate) {
             self.locked_out_at_ms = environment.now_ms;
         }
         process.sockets.run_actions(environment, self, &mut process.node);
