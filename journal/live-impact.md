@@ -1,0 +1,53 @@
+# Showing which connections a change would end
+
+## Problem
+
+A dry run listed the pairs that could talk. At 200 changes a day an operator needs the ones that do, within a second,
+without a cost to rule changes or to metered links.
+
+## Options
+
+| option | cost when nobody asks | freshness | result |
+|---|---|---|---|
+| Nodes push periodic reports to their controller | 40,000 reports for each interval, and a table that a controller loses when it restarts | one interval old, so it misses new connections | Not built |
+| Stage the policy on the nodes, as Calico does | none | sees only traffic after the staging | Not built |
+| Nodes keep a record, and a dry run asks for it | none | current | Chosen |
+
+The price is that a pair of offline nodes cannot be asked, and that an agent forgets its record when it restarts. The
+output names both kinds of node. Writing the record to disk was left out: the other end still has it.
+
+A flow's entry has the time of its last packet. It is folded into a list for its peer when it leaves the table, so the
+packet path has one more store and no lookup. That list keeps 256 services; a port scan shortens the period that the
+node reports as complete, and takes no more memory.
+
+## Whom to ask
+
+Asking both ends of a removed `* -> tag:central` would be a fan-out to 40,000 nodes, like the change itself, and would
+reach every metered gateway. Either end knows a flow, so there are up to three rounds:
+
+1. The smaller side of each removed rule, here 200 servers.
+2. The other side, where a node of the first did not answer or has a short record.
+3. Metered nodes that have a peer which nobody heard from, or that a rule relates to another metered node. The query
+   lists the peers that have reported already.
+
+Known offline nodes cost no wait. A silent one costs its round 600 ms.
+
+`--max-ended` refuses when neither end of an affected live pair answered. Letting the change through would turn a
+frozen controller into a pass. It ignores pairs with an offline end that nobody reported, because one site is usually cut off.
+
+## Measurements
+
+`freight.toml` and `freight-impact.toml` ran alternately on an idle 32-core machine, with 40,000 nodes and new seeds.
+In all 84 dry runs, the number of pairs for each service and every example matched the scenario's flows.
+
+| | without dry runs | with one before each change |
+|---|---|---|
+| dry run on the settled mesh | | 36-87 ms |
+| dry run in a rotation or renumber | | 44-293 ms |
+| p99 of the median change to every node | 127, 110, 98 ms | 112, 104, 109 ms |
+
+A metered agent sent no byte beyond its heartbeat during 100 dry runs and usage queries. With its server stopped, each dry
+run cost it 106 bytes in two segments.
+
+An earlier set of runs named no flow at all: a merge had dropped the node's handler for the query. The dry run then lists
+every node as unheard, which is true, and the operator tests fail on it.
