@@ -258,6 +258,17 @@ impl Filter {
         if addresses.wire != input && self.flows.get(ports).iter().any(is_merged) {
             addresses.wire = input;
         }
+        // Nor must the replacement of a retired address, after which replies would go astray.
+        let is_shadowed = |other: &Flow| {
+            other.addresses.application == addresses.application
+                && other.addresses.wire != addresses.wire
+                && other.is_open(context.now)
+        };
+        if (direction, ports.protocol) == (Direction::Inbound, TCP)
+            && self.flows.get(ports).iter().any(is_shadowed)
+        {
+            return Err(Denial::InvalidAddress);
+        }
         let origins: &[Direction] = match kind {
             SegmentKind::EchoReply => &[],
             // A local server may resume a connection whose entry was lost. The client's filter

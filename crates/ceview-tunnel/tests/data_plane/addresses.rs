@@ -218,3 +218,14 @@ fn connection_between_addresses_from_two_renumbers_ago_is_refused() {
     network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
     assert_eq!(network[0].take_refusals(), [RefusalReason::AddressRetired]);
 }
+
+#[test]
+fn late_connection_to_a_retired_address_does_not_displace_one_on_its_ports() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    renumber(&mut network, 0..2);
+    let (client, server) = ((get_new_address(0), 40_000), (get_new_address(1), 22));
+    assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
+    network.apply(1, [0, 1].map(|index| Network::plan_renumber(index)[2].clone()).into());
+    network.transfer(0, 1, &build_tcp(get_client(), get_server(), "S", 7777, None));
+    assert_passes(&mut network, 1, &build_tcp(server, client, "S", 500, Some(101)));
+}
