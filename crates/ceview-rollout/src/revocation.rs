@@ -71,7 +71,12 @@ impl Revocations {
     pub fn is_enforced(&self, id: ChangeId, awaited: &RoaringBitmap, common: &Common) -> bool {
         let (revoked, generation) = self.open[&id];
         // A peer whose peering was dropped before the revocation is not in that change's audience.
-        let mut peers = common.peerings.get(revoked).keys();
+        // An earlier instance of a peer is not live, so it holds only `complete`.
+        let mut peers = common
+            .peerings
+            .get(revoked)
+            .keys()
+            .filter(|&&peer| common.members[peer].acked < generation);
         common.generations.get_pending(generation).is_disjoint(awaited)
             && !peers
                 .any(|&peer| awaited.contains(peer.0) && may_accept_revoked(peer, revoked, common))

@@ -82,6 +82,12 @@ impl Members {
         }
     }
 
+    /// Gives a node that returns from a cut-off `grace` to acknowledge its snapshot. The deadline
+    /// that cut it off would otherwise do so again at once.
+    pub fn restart_grace_period(&mut self, node_id: NodeId, now: ClusterTime) {
+        self.nodes[node_id].failover_ends_at = now;
+    }
+
     /// Records that `replica` serves `node_id`, which ends any failover.
     pub fn connect(
         &mut self,

@@ -117,6 +117,9 @@ impl Mesh {
                 Readmission::RotationOwed => owed_rotations.push(node_id),
             }
             self.common.members.activate(node_id);
+            if !self.common.version.counts_all_lateness() {
+                self.common.members.restart_grace_period(node_id, self.common.clock.now());
+            }
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
         }
         draft.add_to_hash(&node_id);

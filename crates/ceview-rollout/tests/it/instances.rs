@@ -154,6 +154,7 @@ fn removal_waits_for_an_earlier_instance_until_it_is_known_to_have_stopped() {
         let server = fleet.mesh.find_node("server").unwrap();
         assert!(fleet.mesh.find_earlier_instance_hold(id, server).is_some());
         assert!(fleet.list_awaited(id).contains(&"server"));
+        assert_eq!(fleet.get_state(id), ChangeState::Enforced);
 
         remedy(&mut fleet);
         assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
@@ -239,6 +240,25 @@ fn deadline_from_the_backup_cuts_off_no_node_that_is_finding_the_new_controllers
     connect_server(&mut fleet, 1, 1).unwrap();
     assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
     assert!(!fleet.get_record("server").keys.contains(get_server_keys(1).wireguard));
+}
+
+#[test]
+fn node_that_resyncs_past_a_deadline_gets_time_to_acknowledge() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|settings| settings.grace = Duration::from_secs(3));
+    ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+    let request = fleet.make_policy_request(&KEEP_HTTPS);
+    fleet.submit(Action::ApplyPolicy(PolicyRequest {
+        deadline: Some(Duration::from_secs(1)),
+        ..request
+    }));
+    fleet.run_for(SETTLE_TIME);
+    assert!(matches!(fleet.get_node_state("server"), NodeState::CutOff(_)));
+    let held_keys = vec![get_server_keys(0).identity];
+    let resync = Resync { incarnation: 1, held_keys, instance: InstanceId(1), ..Resync::default() };
+    fleet.report("server", Report::Resync(resync.into()));
+    fleet.run_for(Duration::from_secs(2));
+    assert_eq!(fleet.get_node_state("server"), NodeState::Offline);
 }
 
 #[test]
