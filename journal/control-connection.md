@@ -67,10 +67,14 @@ no leader or no disk. The election timeout is unchanged, so a busy machine has n
 The first version derived `Detached` from Raft's last contact. A single voter has none, and its nodes reconnected at
 each prompt. With batches every 500 ms, a leader out of disk kept its nodes for 1.5 s; the interval is now 250 ms.
 
+At 40,000 nodes on 56 machines, a paused or partitioned leader added 1.9 s: the election, and then 8,000 handshakes.
+Followers now prompt a silent leader's nodes before the election. That run also showed that a `Ping` from the failed
+controller cancelled a node's move.
+
 150 metered nodes that return during 12 s without a majority took up to 120 s, because unreachable dials counted as
 refusals. They are now live 2.2 s after the controllers restart. `metered-day.toml` costs 1.07 MB.
 
-A leader that can send but not receive still costs 2.7 s until `enforced`: its heartbeats suppress the election until
+A leader that can send but not receive cost 1.3 and 2.7 s until `enforced` in two runs of 2,000 nodes: its heartbeats suppress the election until
 it steps down. It could hand over the leadership earlier, but it cannot tell that fault from a lost majority.
 
 ## Slow links

@@ -42,6 +42,17 @@ The push is the commit "Push small updates as datagrams, with TCP behind them". 
 adds a second path into the view, and does not reach nodes behind NAT. It was not run with the wider window. Deferred
 acks move the cost to `enforced`. A window over 900 would not fit the usual queue of 1,000 packets.
 
+## At 40,000 nodes
+
+`freight.toml` on the same 56 machines of 8 cores, one run each, with the other changes of this release:
+
+| | 0.1.0 | paced |
+|---|---|---|
+| rule change for every node, p99: median and range of 12 | 432 ms (349-867) | 231 ms (208-270) |
+| packets dropped by each controller, enrollment included | 92,000-115,000 | 7,000-18,000 |
+
+That is the bare paced TCP broadcast's time on 50 machines, and over the target of 200 ms. More replicas would shorten it.
+
 ## Two wrong versions
 
 A fixed window is slow for distant nodes: 900 messages for each 90 ms. The pacer therefore also assumes a drain rate,

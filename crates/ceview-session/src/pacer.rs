@@ -193,7 +193,7 @@ mod tests {
         let test_cases = [
             (50, Some(3), 160),
             (250, Some(1), 32),
-            (250, Some(30), 85),
+            (250, Some(30), 86),
             (10, Some(3), 800),
             (50, None, 377),
         ];

@@ -115,8 +115,11 @@ impl NodeTask {
             ControlEvent::Disconnected(cause) => self.node.handle_disconnect(&cause, now),
             ControlEvent::Dialed(dialed) => {
                 self.control.open_connection(*dialed, &mut self.node, now);
-                self.update_second_address(turn);
-                self.mark_disconnected();
+                // The node stays established if it has declined the new connection.
+                if !self.node.client().is_established() {
+                    self.update_second_address(turn);
+                    self.mark_disconnected();
+                }
             }
             ControlEvent::DialFailed(failure, cause) => {
                 self.node.handle_dial_failure(failure, &cause, now)
