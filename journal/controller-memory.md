@@ -18,3 +18,19 @@ Huge pages stay on in hosts of many nodes, where they are worth time (`fan-out.m
 
 Not tried: storing each edit once in a pending generation and letting deltas refer to it by index. It
 would shrink the mid-rotation snapshot several times, and changes the stored format.
+
+## Toward 300 MB
+
+Storing each edit once halved the mid-rotation snapshot (`transition-steps.md`), and the peak stayed: 529 MB in `freight.toml` and 810 MB
+on the cellular day. `freight-field.toml` reached 876 MB with only 4,000 nodes. We suspected state for each of its 300 open changes. A heap
+profile showed 105 MB. Each change had a client waiting for it, each client read the state after every entry, and one that found it locked
+took a thread, which keeps a heap of its own.
+
+| change, one run each | `freight.toml`, MB | cellular day, MB |
+|---|---|---|
+| before | 529 | 810 |
+| freed memory returned at once, in every process, by itself | 400, and a renumber took 2.4 s and not 1.6 | |
+| returned after 0.2 s and not 4 s; long polls wake only for events; 16 blocking threads; one thread applies entries; a connection's task holds it once; peerings of 16 bytes | 404-423 (three runs) | 448 |
+
+The last row's changes were not measured one by one. Outside transitions a controller has 290-325 MB. By the heap profile, TLS takes about
+6 KB for each of its 8,000 connections. The target is missed.

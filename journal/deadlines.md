@@ -14,7 +14,8 @@ abort and a frozen controller each cut off healthy nodes. It was also too lenien
 | Lateness adds up over the steps | Chosen. A hub that stalls for 3 s and then for 6 s survives |
 
 The second gives up a strict bound. A node that is first asked after the deadline, because a peer returned at the last moment,
-gets its own grace period. A bound and "only for its own lateness" cannot both hold for it.
+gets its own grace period. A bound and "only for its own lateness" cannot both hold for it. A resync starts a new grace period
+too: one simulated node was cut off again each time before it could acknowledge its snapshot.
 
 We expected the first design to end the flapping rotation on time. It did not, because a node that drops off between its
 acknowledgement and its confirmation counts as connected for 10 s, and a connected node was never late for a confirmation: its
@@ -24,7 +25,7 @@ peer may be the silent one.
 |---|---|
 | Charge the end with fewer peers, if it has used its grace period ("End a rotation on time although a late node still counts as connected") | 2 of 6. It also cut off a peer that had confirmed, after every resync |
 | Send both ends a generation that changes nothing, and charge the one that leaves it unacknowledged | 4 of 8, in 24-26 s. The others took 32-73 s |
-| Also accept one end's confirmation, if the other has acknowledged the switch | Chosen |
+| Also accept one end's confirmation, if the other has acknowledged the switch | 8 of 8, in 23-25 s. Chosen |
 
 In the slow runs the flapping node had confirmed, and the hub still held its half of the old session. Nobody was late, and nobody
 could use that session.
@@ -48,4 +49,5 @@ aborted it, and the superseded key outlived a complete rotation.
 
 Moving a node from the open rotation to the new one would complete the first with its key unretired. Its new keys may also
 predate the emergency. The node therefore finishes the first rotation and rotates again. That loses no security, because the same
-offline peers keep an exposed key valid either way, and the new deadline applies to them.
+offline peers keep an exposed key valid either way, and the new deadline applies to them. That second key satisfies every rotation that was
+queued by then; a simulated node had worked through 25 in turn.

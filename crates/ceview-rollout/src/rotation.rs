@@ -44,6 +44,10 @@ pub(crate) struct Rotation {
     /// The nodes owe this rotation to an earlier one, which did not wait for them.
     #[serde(with = "ceview_model::encoding::added")]
     is_owed: bool,
+    /// The queued nodes whose earlier rotation asked for keys after this one started. Those keys
+    /// satisfy this one too.
+    #[serde(with = "ceview_model::encoding::added")]
+    covered: RoaringBitmap,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +173,7 @@ impl Rotations {
             retire_waves: Vec::new(),
             queued: RoaringBitmap::new(),
             is_owed: false,
+            covered: RoaringBitmap::new(),
         };
         self.open.insert(id, rotation);
         for &node_id in &node_ids {

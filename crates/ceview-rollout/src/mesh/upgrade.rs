@@ -41,6 +41,11 @@ use crate::{
 
 /// Each predicate names one way in which version 2 behaves differently.
 impl FormatVersion {
+    /// One wave of a rotation takes every node that is ready.
+    pub(crate) fn has_unbounded_waves(self) -> bool {
+        self == Self::V2
+    }
+
     /// A pending generation holds a copy of each record edit for each recipient.
     pub(crate) fn stores_whole_deltas(self) -> bool {
         self == Self::V2

@@ -10,6 +10,25 @@ use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Gate, PublicKeys};
 
+/// Bounds the time for which a wave delays other entries (`journal/transition-steps.md`).
+const MAX_WAVE_NODE_COUNT: usize = 8192;
+
+/// Takes the nodes of the next wave from `ready`. A larger step continues in the next entries, so
+/// that a rule change waits for one part of it. The nodes with the most peers go together, which
+/// gives every other node two updates for the step and not one for each part.
+fn take_wave(ready: &mut RoaringBitmap, common: &Common) -> RoaringBitmap {
+    if ready.len() <= MAX_WAVE_NODE_COUNT as u64 || common.version.has_unbounded_waves() {
+        return std::mem::take(ready);
+    }
+    let mut node_ids = Vec::from_iter(
+        iter_ids(ready).map(|id| (std::cmp::Reverse(common.peerings.get(id).len()), id.0)),
+    );
+    node_ids.select_nth_unstable(MAX_WAVE_NODE_COUNT);
+    let wave = RoaringBitmap::from_iter(node_ids[..MAX_WAVE_NODE_COUNT].iter().map(|it| it.1));
+    *ready -= &wave;
+    wave
+}
+
 impl Rotations {
     /// Asks the queued nodes that have finished their earlier rotation for new keys.
     pub fn draft_request_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
@@ -20,6 +39,10 @@ impl Rotations {
             .for_each(|set| ready -= set);
         if ready.is_empty() {
             return None;
+        }
+        self.get_rotation_mut(id).covered -= &ready;
+        for (_, later) in self.open.range_mut(id..).skip(1) {
+            later.covered |= &later.queued & &ready;
         }
         let request = common.generations.get_next_generation();
         for node_id in iter_ids(&ready) {
@@ -40,14 +63,17 @@ impl Rotations {
         {
             return None;
         }
-        rotation.accept_timer.record_wave(now);
+        let nodes = take_wave(&mut rotation.offered, common);
+        if rotation.offered.is_empty() {
+            rotation.accept_timer.record_wave(now);
+        }
         rotation.accepting.push(AcceptWave {
             generation: common.generations.get_next_generation(),
             timeout_at: now + step_timeout,
             nodes: RoaringBitmap::new(),
         });
         let mut draft = Draft::default();
-        for node_id in iter_ids(&std::mem::take(&mut rotation.offered)) {
+        for node_id in iter_ids(&nodes) {
             let new_keys = self.get_new_keys(node_id);
             self.set_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
             self.draft_record_keys(&mut draft, node_id, common);
@@ -101,11 +127,19 @@ impl Rotations {
         {
             return None;
         }
-        rotation.retire_timer.record_wave(now);
+        let nodes = take_wave(&mut rotation.confirmed, common);
+        if rotation.confirmed.is_empty() {
+            rotation.retire_timer.record_wave(now);
+        }
         rotation.retire_waves.push(common.generations.get_next_generation());
-        rotation.retired_count += rotation.confirmed.len();
+        rotation.retired_count += nodes.len();
+        for (_, later) in self.open.range_mut(id..).skip(1) {
+            let finished = &later.covered & &later.queued & &nodes;
+            later.retired_count += finished.len();
+            later.queued -= finished;
+        }
         let mut draft = Draft::default();
-        for node_id in iter_ids(&std::mem::take(&mut rotation.confirmed)) {
+        for node_id in iter_ids(&nodes) {
             self.set_keys(node_id, NodeKeys::new(self.get_new_keys(node_id), now));
             self.draft_record_keys(&mut draft, node_id, common);
         }

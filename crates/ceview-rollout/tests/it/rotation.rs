@@ -203,3 +203,50 @@ fn a_node_that_was_cut_off_after_its_switch_resumes_with_both_keys() {
         assert_eq!(fleet.get_record("scanner-1").is_cut_off, is_superseded);
     }
 }
+
+#[test]
+fn one_new_key_satisfies_every_rotation_that_was_queued_before_it() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let ids = [(); 5].map(|()| rotate(&mut fleet, NodeSelection::Node("scanner-1".into()), None));
+    let first_generation = fleet.mesh.head().generation.0;
+    fleet.bring_online("scanner-1");
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Complete; 5]);
+    // Three steps of the first rotation, and four of the second.
+    assert_eq!(fleet.mesh.head().generation.0 - first_generation, 7);
+}
+
+#[test]
+fn a_large_step_continues_in_the_next_entry() {
+    let mut fleet = Fleet::new(&[]);
+    let token_hash = fleet.create_token(TokenScope::Enroll {
+        allows_other_names: false,
+        tags: vec!["tag:scanner".into()],
+        user: None,
+        remaining_uses: None,
+    });
+    let enroll = |id: u32| Enrollment {
+        token_hash,
+        name: format!("scanner-{id}").into(),
+        keys: make_keys(u128::from(id) + 1),
+    };
+    fleet.apply(Command::Enroll((0..8200).map(enroll).collect()));
+    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
+    let request = fleet.mesh.head().generation;
+    let offer = |id: u32| {
+        (
+            ceview_model::NodeId(id),
+            Report::OfferKeys { request, keys: Box::new(make_keys(u128::from(id) + 10_000)) },
+        )
+    };
+    fleet.apply(Command::Reports {
+        replica: crate::fleet::REPLICA,
+        sequence: 0,
+        reports: (0..8200).map(offer).collect(),
+    });
+    for expected_count in [8192, 8200] {
+        assert_eq!(fleet.mesh.get_progress(id).steps[1].done_count, expected_count);
+        fleet.apply(Command::Tick);
+    }
+}

@@ -282,3 +282,19 @@ fn a_removal_goes_first_to_the_nodes_that_cover_its_pairs() {
     let recipients = Vec::from_iter(notices.iter().map(|&(node_id, _)| node_id));
     assert_eq!(recipients, ["server-1", "scanner-1", "scanner-2"].map(|name| fleet.get_id(name)));
 }
+
+#[test]
+fn a_resynced_end_of_an_open_flow_gets_time_to_acknowledge_its_snapshot() {
+    let (mut fleet, removal) = isolate_removal();
+    fleet.run_for(Duration::from_secs(22));
+    assert!(fleet.get_record("scanner-1").is_cut_off);
+    let held_keys = vec![ceview_model::IdentityKey(fleet.get_record("scanner-1").keys.active().0)];
+    fleet.report(
+        "scanner-1",
+        Report::Resync(Box::new(Resync { incarnation: 1, held_keys, ..Resync::default() })),
+    );
+    fleet.run_for(Duration::from_secs(9));
+    assert!(!fleet.get_record("scanner-1").is_cut_off);
+    fleet.load_snapshot("scanner-1");
+    assert_eq!(fleet.get_state(removal), ChangeState::Complete);
+}

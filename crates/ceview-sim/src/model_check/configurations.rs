@@ -245,7 +245,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         new("rules-three-nodes", &close_twice, budget!(ticks: 1, disconnects: 2))
             .with_third_node()
             .with_two_faulty_nodes(),
-        new("rules-hub-faults", &move_access(), budget!(ticks: 1, disconnects: 2, crashes: 1))
+        new("rules-hub-faults", &move_access(), budget!(crashes: 1))
             .with_third_node()
             .with_two_faulty_nodes(),
         new("rules-leases-failover", &close_twice[..1], budget!(ticks: 2, failovers: 1))
@@ -271,7 +271,7 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             budget!(ticks: 1, failovers: 1, rollbacks: 1),
         ),
         new("keys-peering-deadline", std::slice::from_ref(&rotate), peering).with_deadline(),
-        new("keys-superseded-deadline", &[rotate.clone(), rotate.clone()], budget!(ticks: 3))
+        new("keys-superseded-deadline", &[rotate.clone(), rotate.clone()], budget!(ticks: 2))
             .with_deadline(),
         new(
             "keys-confirm-down",

@@ -1,0 +1,54 @@
+# Time spent inside `apply`
+
+## Problem and roofline
+
+Entries are applied in order, so a rule change waits for whatever is ahead of it. At 40,000 nodes a rotation's wave took up to
+300 ms on saturated cores, and the search for open flows ran ahead of the next rule change.
+
+A rule change needs a few bitmap operations and one notice for each node, about 0.1 ms before the first notice. A transition's step
+reads 660,000 peering ends (11 MB), writes four bytes for each, and edits 40,000 records: about 10 ms at one core's memory
+bandwidth and a few cache misses for each node. Rule changes are now near their limit. Steps take four to ten times theirs, spread over
+key indexes, allocations and hashing, with no function above 9%.
+
+## Each change by itself
+
+`cargo bench -p ceview-rollout --bench scale`, ms, three alternating runs on a busy machine. Each column adds to the one before.
+The benchmark builds every node's delta; a replica builds a fifth of them.
+
+| entry | before | delta table, hashed key index, removals in order | tag index, packed peerings |
+|---|---|---|---|
+| rule change for every node, to the first notice | 2.3-3.9 | 7.4-9.2 | 0.5-0.7 |
+| renumber: accept | 65-100 | 54-76 | 56-70 |
+| renumber: acks and switch | 47-63 | 33-45 | 38-46 |
+| rotation: offers and accept | 210-278 | 67-104 | 85-100 |
+| rotation: acks and switch | 106-151 | 72-117 | 74-94 |
+| rotation: confirmations and retire | 138-227 | 93-133 | 102-130 |
+| snapshot in mid-rotation, MB | 85 | 43 | 43 |
+
+The renumber rows show the delta table alone. Ordering removals made the first row slower, because it reads each node's tags for a rule
+from `*`; the tag index, which an earlier round had judged not worth its invariant, more than repaid that. Classifying a renumber's
+nodes only by rules that name addresses does not show here, since the benchmark has none.
+
+`freight.toml`, one run each, with other work landing between the first two:
+
+| median; worst, ms | removals in order | later, with the tag index | and waves of 8,192 nodes |
+|---|---|---|---|
+| every node: removal closed | 25; 38 | 18; 22 | 15; 26 |
+| every node: p99 | 82; 104 | 116; 150 | 109; 158 |
+| one site: p99 | 20; 37 | 14; 33 | 13; 22 |
+| one site: `enforced` | 40; 284 | 36; 236 | 36; 294 |
+| longest entry of the rotation | 236 | 299 | 57 |
+| rotation `enforced` | 2,837 | 3,485 | 2,625 |
+| worst p99 during a transition | 498 | 547 | 378 |
+
+We expected bounded waves to slow the rotation, because each node gets two updates for a step. In that run they did not. A node would
+get one update for each wave if they were cut by ID, so the nodes with the most peers go together. The rise of the second row was not
+bisected.
+
+## What remains
+
+- A rule change that is submitted with a rotation takes 130-290 ms to be saved, and no entry ahead of it takes over 31 ms. All
+  38,000 nodes generate, sign and persist keys on the controllers' cores and disk then. Pacing the key requests was not built: on
+  separate machines most of that contention does not exist.
+- A renumber's accept step is one generation, because rules and addresses change together (R10). It takes 130-260 ms under load.
+  `enforced` then needs two rounds of delivery, group commit and acknowledgement, and a rule change's single round takes 270 ms.
