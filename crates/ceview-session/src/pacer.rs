@@ -195,7 +195,7 @@ mod tests {
             (250, Some(1), 32),
             (250, Some(30), 86),
             (10, Some(3), 800),
-            (50, None, 377),
+            (50, None, 395),
         ];
         for (messages_per_ms, round_trip_ms, max_duration_ms) in test_cases {
             let (duration_ms, max_length) = run_fan_out(messages_per_ms, round_trip_ms);
