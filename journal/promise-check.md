@@ -178,3 +178,33 @@ wait for a machine that was replaced before the revocation. It now does neither.
 On commit 6fb0617, seeds 202, 208 and 209 pass, and so do `audit-charging.toml` with seed 20270305 and
 `audit.toml` with seed 20270306. Over the last three runs of the former, the longest gap on TCP, whose connections cross up to two
 lossy links, was 1,737, 1,997 and 1,589 ms, so P3 holds there with no margin.
+
+## Kernel interfaces, address reuse, restores and mixed releases
+
+Nothing ran `--tun` under random faults, and every renumber went to an unused range, so an address never had two
+owners. The check now puts each agent in a network namespace. Ownership comes from each renumber's address map.
+
+Two choices keep the clients from hiding a fault. A socket that has worked is given up only after 4 s of silence,
+twice the limit of P3; reconnecting sooner would turn a dead flow into a short gap. And a misdelivered payload is
+excused only if a fault or a rule had ended its flow since the sender resolved the name.
+
+| finding | cause |
+|---|---|
+| A connected UDP socket to a 0.1.0 agent lost its replies at every switch, and one-way UDP died at retirement | The data plane did not yet tell old peers from new ones |
+| A connection to an address from two renumbers ago hung, in 3 of 4 seeds | Only the last retired address was refused; older ones were dropped |
+| Datagrams sent by name reached another node until the end of the run, in one seed | An aborted shuffle had left an idle flow with the same addresses and ports. Each name of a SOCKS5 association now has its own source port |
+| A connection hung when another reused its source port during a retirement | The receiver replaced the retired addresses of the late one, which merged the two. It now drops the late one |
+
+The check's own faults showed only on an overloaded machine: servers that read one datagram in each turn of the event
+loop never drained a backlog, and the event loop stalled for up to 1.3 s. Without full garbage collections,
+and with fewer sockets for denied flows, its longest stall in eight runs was 0.4 s, at a lower load.
+
+Three reports were not faults of this release, and the check allows them:
+
+- A 0.1.0 agent resets a connection when another reuses its source port toward the node's other address. All six
+  resets followed such a dial within 0.2 s. The check does not reuse ports toward that agent.
+- A node that was cut off replaces its key after its resync, in a change that no operator requested.
+- After a restore, a node that rotated since the backup has no traffic with resynced peers until it has rejoined.
+
+A shuffle into a range that open kernel flows still use is refused (R24), so only some seeds reassign an address.
+The summary line counts them.

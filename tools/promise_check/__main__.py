@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import shutil
 import sys
 import tempfile
@@ -9,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from .history import History
+from .network import enter_private_network
 from .run import record_run
 from .self_test import find_undetected_falsifications
 from .verdict import find_violations, summarize_run
@@ -19,6 +21,9 @@ MAX_PRINTED_PER_PROMISE = 8
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.promise_check", description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/ceview"))
+    parser.add_argument(
+        "--previous-binary", type=Path, help="the last release, which one agent then runs"
+    )
     parser.add_argument("--seed", type=int, default=1, help="selects the changes and the faults")
     parser.add_argument("--duration", type=float, default=60, help="seconds of changes and faults")
     parser.add_argument("--history", type=Path, help="judge this history.json instead of running")
@@ -54,8 +59,13 @@ def main() -> int:
         return 0 if report_verdict(history, str(arguments.history), arguments.self_test) else 1
     label = f"seed {arguments.seed}"
     directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{arguments.seed}-"))
+    binary = arguments.binary.resolve()
+    previous_binary = (arguments.previous_binary or binary).resolve(strict=True)
+    enter_private_network()
+    # A full collection visits the whole history, and stops all traffic for 0.3 s or more.
+    gc.set_threshold(20_000, 10, 1_000_000)
     history = asyncio.run(
-        record_run(arguments.binary.resolve(), directory, arguments.seed, arguments.duration)
+        record_run(binary, previous_binary, directory, arguments.seed, arguments.duration)
     )
     history.save(directory / "history.json")
     if not report_verdict(history, label, arguments.self_test):

@@ -7,15 +7,17 @@ import select
 import shutil
 import signal
 import subprocess
-import tomllib
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
-from .fleet import NODES, PORTS, get_fixed_tags
+from .clients import DNS_PORT, SOCKS5_PORT
+from .fleet import METERED_NODES, NODES, PORTS, PREVIOUS_RELEASE_NODE, TUN_NODES, get_fixed_tags
 from .history import Call, History, Observation, get_time
+from .network import CONTROLLER_HOSTS, Machine
 
-SOCKS5_PORT = 1080
+FINAL_STATES = ("complete", "aborted")
 # Longer than any fault, so every operator command must get a definite answer.
 COMMAND_TIMEOUT_SECONDS = 60
 
@@ -27,19 +29,24 @@ class RunError(Exception):
 class Process:
     """A restartable process. Signals go through a pidfd, so they never reach a reused PID."""
 
-    def __init__(self, command: list[str], data_directory: Path, pid: int | None = None) -> None:
+    def __init__(
+        self, command: list[str], data_directory: Path, machine: Machine | None = None
+    ) -> None:
         self.command = command
         self.data_directory = data_directory
         self.copy_directory = data_directory.with_suffix(".copy")
-        self.is_expected_to_run = pid is not None
+        self.is_expected_to_run = False
+        self._machine = machine
         self._child: subprocess.Popen[bytes] | None = None
-        self._pidfd = None if pid is None else os.pidfd_open(pid)
+        self._pidfd: int | None = None
 
     def start(self, *arguments: str) -> None:
         with self.data_directory.with_suffix(".log").open("ab") as log:
             log.write(f"-- started at {get_time():.3f} s\n".encode())
             log.flush()
-            self._child = subprocess.Popen([*self.command, *arguments], stdout=log, stderr=log)
+            command = [*self.command, "--data-dir", str(self.data_directory), *arguments]
+            with self._machine.enter() if self._machine else nullcontext():
+                self._child = subprocess.Popen(command, stdout=log, stderr=log)
         self._pidfd = os.pidfd_open(self._child.pid)
 
     def is_running(self) -> bool:
@@ -49,7 +56,7 @@ class Process:
         return self._pidfd is not None and not poller.poll(0)
 
     def get_exit_status(self) -> int | None:
-        """Negative for a signal. None while it runs, and for a process that `lab up` started."""
+        """Negative for a signal, and None while it runs."""
         return self._child.poll() if self._child is not None else None
 
     def send_signal(self, number: signal.Signals) -> None:
@@ -83,42 +90,65 @@ class Process:
 
 
 def _replace_directory(source: Path, destination: Path) -> None:
-    shutil.rmtree(destination, ignore_errors=True)
-    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.sock"))
+    """Keeps `destination` itself, as a rollback of the disk would."""
+    for path in filter(Path.is_file, list(destination.rglob("*"))):
+        path.unlink()
+    shutil.copytree(
+        source, destination, ignore=shutil.ignore_patterns("*.sock"), dirs_exist_ok=True
+    )
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path, history: History) -> None:
+    def __init__(
+        self, binary: Path, previous_binary: Path, directory: Path, history: History
+    ) -> None:
         self.binary = str(binary)
+        self._previous_binary = str(previous_binary)
         self.directory = directory
         self.history = history
-        self.controllers: list[Process] = []
+        self.controllers = [
+            Process([self.binary, "controller", "run"], directory / f"controller-{index}")
+            for index in range(len(CONTROLLER_HOSTS))
+        ]
         self.agents: dict[str, Process] = {}
-        self.hosts: dict[str, str] = {}
+        self.machines = {name: Machine(index) for index, name in enumerate([*NODES, "clone"])}
+        # Clients close the sockets that are older, and look their destinations up again.
+        self.applications_restarted_at = 0.0
         # The newest value of each subject of an Observation.
         self.latest: dict[str, Any] = {}
-        self._environment = dict(os.environ)
+        self._config_path = directory / "operator.toml"
+        self._environment = os.environ | {"CEVIEW_CONFIG": str(self._config_path)}
 
-    async def start_controllers(self) -> None:
-        await self.require_call("lab", "up", "--dir", str(self.directory), "--nodes", "0")
-        lab = json.loads((self.directory / "lab.json").read_text())
-        self._environment["CEVIEW_CONFIG"] = lab["config"]
-        self.controllers = [
-            Process(entry["command"], Path(entry["data_dir"]), entry["pid"])
-            for entry in lab["controllers"]
-        ]
-        # The lab owns one /24 of 127.0.0.0/8, and its controllers use the first addresses.
-        prefix = read_listeners(self.controllers[0])["api"].rsplit(".", 1)[0]
-        self.hosts = {node: f"{prefix}.{100 + index}" for index, node in enumerate(NODES)}
+    async def start_controllers(self, *setup_arguments: str) -> None:
+        """Creates the first controller with `init` or `restore`, and joins the others."""
+        self._config_path.unlink(missing_ok=True)
+        for controller in self.controllers:
+            await self.set_up_controller(controller, *setup_arguments)
+            controller.start()
+            controller.is_expected_to_run = True
+            setup_arguments = ("join",)
+        await self.require_call("controller", "status", "--wait")
+
+    async def set_up_controller(self, controller: Process, *arguments: str) -> None:
+        host = self.get_host(controller)
+        options = [f"--data-dir={controller.data_directory}", f"--host={host}"]
+        for port, name in enumerate(("node", "peer", "api"), start=7100):
+            options.append(f"--{name}-listen={host}:{port}")
+        await self.require_call("controller", *arguments, *options)
+
+    def get_host(self, controller: Process) -> str:
+        return CONTROLLER_HOSTS[self.controllers.index(controller)]
 
     async def enroll_agent(self, node: str) -> None:
-        host, data_directory = self.hosts[node], self.directory / node
-        command = [self.binary, "agent", "--data-dir", str(data_directory), "--name", node]
-        command += ["--listen", f"{host}:0", "--socks5", f"{host}:{SOCKS5_PORT}"]
-        for port in PORTS:
-            for protocol in ("tcp", "udp"):
-                command += ["--expose", f"{protocol}:{port}={host}:{port}"]
-        self.agents[node] = Process(command, data_directory)
+        binary = self._previous_binary if node == PREVIOUS_RELEASE_NODE else self.binary
+        command = [binary, "agent", "--name", node] + ["--metered"] * (node in METERED_NODES)
+        if node in TUN_NODES:
+            command += ["--tun", f"--dns=127.0.0.1:{DNS_PORT}"]
+        else:
+            command.append(f"--socks5=127.0.0.1:{SOCKS5_PORT}")
+            for port in PORTS:
+                command += [f"--expose={name}:{port}=127.0.0.1:{port}" for name in ("tcp", "udp")]
+        self.agents[node] = Process(command, self.directory / node, self.machines[node])
         tags = [f"--tag={tag}" for tag in get_fixed_tags(node)]
         token = await self.require_call("token", "create", *tags)
         self.agents[node].start("--token", token["token"])
@@ -181,10 +211,36 @@ class Cluster:
     async def observe_status(self, node: str) -> Any:
         return await self.observe(node, "status", "--data-dir", str(self.directory / node))
 
+    def get_last_read(self, subject: str) -> Observation:
+        return [read for read in self.history.observations if read.subject == subject][-1]
+
+    async def wait_until_ended(self, change_id: int | None) -> None:
+        start = get_time()
+
+        def has_ended() -> bool:
+            listing = self.get_last_read("changes")
+            states = [row["state"] for row in listing.value if row["id"] == change_id]
+            return listing.start > start and any(state in FINAL_STATES for state in states)
+
+        await self.wait_until(f"change {change_id}", has_ended)
+
+    async def wait_until_applied(self, change_id: int | None) -> None:
+        """Waits until the change has ended, and every node has acknowledged it."""
+        await self.wait_until_ended(change_id)
+        ended_at = get_time()
+
+        def is_acknowledged() -> bool:
+            listing = self.get_last_read("nodes")
+            return listing.start > ended_at and all(row["lag"] == 0 for row in listing.value)
+
+        await self.wait_until(f"the acknowledgements of change {change_id}", is_acknowledged)
+
+    async def wait_until(self, description: str, is_done: Callable[[], bool]) -> None:
+        deadline = get_time() + COMMAND_TIMEOUT_SECONDS
+        while not is_done():
+            if get_time() > deadline:
+                raise RunError(f"waited {COMMAND_TIMEOUT_SECONDS} s for {description}")
+            await asyncio.sleep(0.1)
+
     def list_processes(self) -> list[Process]:
         return [*self.controllers, *self.agents.values()]
-
-
-def read_listeners(controller: Process) -> dict[str, str]:
-    config = tomllib.loads((controller.data_directory / "controller.toml").read_text())
-    return {name: config[name]["listen"] for name in ("node", "peer", "api")}

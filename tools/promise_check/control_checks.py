@@ -1,14 +1,13 @@
 """Judges the replies of the operator commands and of `ceview status`."""
 
 from collections.abc import Iterator
-from ipaddress import ip_address, ip_network
 from itertools import pairwise
 from typing import Any
 
-from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, STABLE_PAIRS
-from .history import Violation
+from .cluster import FINAL_STATES
+from .fleet import FLOWS, NODES, ONE_WAY_PORT, SHORT_LEASE_NODE, STABLE_PAIRS
+from .history import Submission, Violation
 from .timeline import Timeline
-from .workload import FINAL_STATES
 
 STATES = ("queued", "running", "enforced", *FINAL_STATES)
 # With healthy controllers, a node is live and current this long after its fault ends.
@@ -41,8 +40,9 @@ def check_durability(timeline: Timeline) -> Iterator[Violation]:
                 yield Violation("P1", f"change {old['id']}: went from {old} to {new}")
     saved_ids = [request.change_id for request in saved]
     for change in timeline.changes.values():
-        # A replacement token revokes the old node by itself.
-        if change["kind"] != "revocation" and saved_ids.count(change["id"]) != 1:
+        # A replacement token revokes the old node by itself, and a resync can rotate its keys.
+        is_automatic = change["kind"] == "revocation" or "after a resync" in change["description"]
+        if not is_automatic and saved_ids.count(change["id"]) != 1:
             yield Violation("P1", f"change {change['id']}: not the result of exactly one request")
     generations = [version.generation for version in timeline.versions]
     if generations != sorted(generations):
@@ -51,6 +51,15 @@ def check_durability(timeline: Timeline) -> Iterator[Violation]:
         newest = [request for request in saved if request.marker and request.end < read.start][-1]
         if read.value["id"] != newest.change_id or not read.value["text"].startswith(newest.marker):
             yield Violation("P1", f"policy get: missed change {newest.change_id}")
+
+
+def check_queueing(timeline: Timeline) -> Iterator[Violation]:
+    """R9: only a change with --no-overlap heads the queue."""
+    arguments = {request.change_id: request.arguments for request in timeline.history.submissions}
+    for listing in timeline.observations["changes"]:
+        queued = [change["id"] for change in listing.value if change["state"] == "queued"]
+        if queued and "--no-overlap" not in arguments.get(min(queued), []):
+            yield Violation("R9", f"change {min(queued)}: queued at {listing.start:.2f} s")
 
 
 def check_generations(timeline: Timeline) -> Iterator[Violation]:
@@ -94,9 +103,14 @@ def check_retirement(timeline: Timeline) -> Iterator[Violation]:
         for peer in [fault.target, *peers] if listings else []:
             for key in ("addresses", "public_keys"):
                 first, last = listings[0][peer][key], listings[-1][peer][key]
-                # An abort may retire a range that the node never switched to. Ranges ascend.
+                # An abort may retire a range that the node never switched to.
                 own = listings[0][fault.target][key][0]
-                if key == "addresses" and int(ip_address(first[0])) > int(ip_address(own)) | 255:
+                if any(
+                    it.is_aborted
+                    and it.addresses.get(peer) == first[0]
+                    and it.addresses.get(fault.target) != own
+                    for it in timeline.renumbers
+                ):
                     continue
                 # The node went down before the peer's switch from `first[0]`.
                 if first[0] not in last:
@@ -172,18 +186,28 @@ def check_effects(timeline: Timeline) -> Iterator[Violation]:
         before = [listing for listing in listings if listing.end < request.start][-1]
         after = next((rows for rows in listings if rows.start > timeline.ended[change["id"]]), None)
         old_rows = {row["name"]: row for row in before.value}
+        last_rows = {row["name"]: row for row in listings[-1].value}
         for row in after.value if after else []:
+            # A node that was cut off replaces its key after its resync, in a change of its own.
+            if request.kind == "key_rotation" and any(
+                before.start <= listing.start <= timeline.ended[change["id"]]
+                and other["state"] == "cut_off"
+                for listing, other in timeline.iterate_rows(row["name"])
+            ):
+                row = last_rows[row["name"]]
             if row["state"] in ("live", "offline") and _has_old_value(
-                request.arguments, old_rows[row["name"]], row
+                timeline, request, old_rows[row["name"]], row
             ):
                 yield Violation("P6", f"{row['name']}: missed by complete change {change['id']}")
 
 
-def _has_old_value(arguments: list[str], before: Any, after: Any) -> bool:
-    if arguments[0] == "renumber":
-        # Ranges ascend, and a later renumber may already have started.
-        lowest = ip_network(arguments[1]).network_address
-        return any(int(ip_address(address)) < int(lowest) for address in after["addresses"])
+def _has_old_value(timeline: Timeline, request: Submission, before: Any, after: Any) -> bool:
+    arguments = request.arguments
+    if request.kind == "renumber":
+        # A later renumber may already have started.
+        plans = [it.addresses for it in timeline.renumbers if it.start >= request.start]
+        planned = {plan.get(after["name"], before["addresses"][0]) for plan in plans}
+        return not planned.issuperset(after["addresses"])
     selections = ["--all", f"--node={after['name']}", *(f"--tag={t[4:]}" for t in after["tags"])]
     return (
         arguments[0] == "key"
@@ -195,11 +219,12 @@ def _has_old_value(arguments: list[str], before: Any, after: Any) -> bool:
 def check_load(timeline: Timeline) -> Iterator[Violation]:
     """A run that did not exercise the promises does not pass."""
     completed = {c["kind"] for c in timeline.changes.values() if c["state"] in FINAL_STATES}
-    protocols = {FLOWS[delivery.flow_index].protocol for delivery in timeline.history.deliveries}
+    flows = {FLOWS[delivery.flow_index] for delivery in timeline.history.deliveries}
     for name, is_present in {
         "each kind of change": completed >= {"policy", "renumber", "key_rotation"},
-        "TCP and UDP deliveries": protocols == {"tcp", "udp"},
+        "TCP and UDP deliveries": {flow.protocol for flow in flows} == {"tcp", "udp"},
         "forbidden probes": timeline.history.forbidden_sent_count > 0,
+        "one-way deliveries": ONE_WAY_PORT in {flow.port for flow in flows},
         "faults": bool(timeline.history.faults),
     }.items():
         if not is_present:

@@ -5,8 +5,8 @@ import shutil
 import signal
 from random import Random
 
-from .cluster import Cluster, Process, RunError, read_listeners
-from .fleet import FAULT_TARGETS
+from .cluster import Cluster, Process, RunError
+from .fleet import FAULT_TARGETS, PREVIOUS_RELEASE_NODE
 from .history import Fault, get_time
 from .workload import submit_change
 
@@ -15,9 +15,10 @@ DURATIONS_SECONDS = (0.1, 1, 3, 8, 12)
 # The longest also outlasts the 15 s after which peers drop their sessions with a silent node.
 AGENT_DURATIONS_SECONDS = (*DURATIONS_SECONDS, 24)
 HEARTBEAT_TIMEOUT_SECONDS = 10
+CLONE_SECONDS = 6
 AGENT_FAULTS = (
-    *("pause", "kill", "old_disk") * 2,
-    *("terminate", "empty_disk", "confirm_down", "revoke"),
+    *("pause", "kill", "old_disk", "control_partition") * 2,
+    *("terminate", "empty_disk", "confirm_down", "revoke", "partition"),
 )
 # The kind, and how many of the three controllers it affects. At most one disk is old or empty.
 CONTROLLER_FAULTS = (
@@ -45,6 +46,24 @@ class Faults:
         self._cluster = cluster
         self._faulty_nodes: set[str] = set()
 
+    async def run_clone(self, random: Random) -> None:
+        """Runs a copy of a connected node on another machine. The first copy has to stay (R28), so
+        no controller may fail meanwhile."""
+        cluster, start = self._cluster, get_time()
+        node = random.choice([node for node in FAULT_TARGETS if node != PREVIOUS_RELEASE_NODE])
+        self._faulty_nodes.add(node)
+        agent = cluster.agents[node]
+        clone = Process(agent.command, cluster.directory / "clone", cluster.machines["clone"])
+        await agent.save_copy_while_running()
+        shutil.copytree(agent.copy_directory, clone.data_directory)
+        clone.start()
+        try:
+            await asyncio.sleep(CLONE_SECONDS)
+        finally:
+            await clone.stop()
+        cluster.history.faults.append(Fault("clone", node, start, get_time()))
+        self._faulty_nodes.remove(node)
+
     async def inject_controller_fault(self, random: Random) -> None:
         await asyncio.sleep(random.uniform(2, 12))
         kind, count = random.choice(CONTROLLER_FAULTS)
@@ -52,9 +71,10 @@ class Faults:
         targets = random.sample(self._cluster.controllers, 3)
         # A second old disk before the first has caught up would exceed what R20 tolerates.
         status = await self._cluster.require_call("controller", "status", "--wait")
-        ids = {row["api_address"]: row["id"] for row in status["controllers"]}
+        ids_by_host = {row["api_address"].split(":")[0]: row["id"] for row in status["controllers"]}
+        ids = {target: ids_by_host[self._cluster.get_host(target)] for target in targets}
         if prefers_leader:
-            targets.sort(key=lambda target: ids[read_listeners(target)["api"]] != status["leader"])
+            targets.sort(key=lambda target: ids[target] != status["leader"])
         targets = targets[:count]
 
         start = get_time()
@@ -63,7 +83,7 @@ class Faults:
         if kind == "old_disk":
             targets[0].restore_copy()
         elif kind == "empty_disk":
-            await self._replace_controller(targets[0], ids[read_listeners(targets[0])["api"]])
+            await self._replace_controller(targets[0], ids[targets[0]])
         elif kind != "pause" and prefers_leader:
             targets[0].save_copy()
         scope = "controllers" if count == 3 else "controller"
@@ -76,11 +96,8 @@ class Faults:
                 target.is_expected_to_run = True
 
     async def _replace_controller(self, controller: Process, controller_id: int) -> None:
-        arguments = ["--data-dir", str(controller.data_directory), f"--replace={controller_id}"]
-        for name, address in read_listeners(controller).items():
-            arguments += [f"--{name}-listen={address}", f"--{name}-address={address}"]
         shutil.rmtree(controller.data_directory)
-        await self._cluster.require_call("controller", "join", *arguments)
+        await self._cluster.set_up_controller(controller, "join", f"--replace={controller_id}")
         controller.save_copy()
 
     async def inject_agent_fault(self, random: Random) -> None:
@@ -95,6 +112,8 @@ class Faults:
             # The agent keeps running, and sends for as long as it can.
             agent.is_expected_to_run = False
             await submit_change(self._cluster, "revocation", ["node", "revoke", node])
+        elif kind.endswith("partition"):
+            self._set_partition(node, kind, is_active=True)
         else:
             await interrupt_process(agent, kind)
         if kind == "confirm_down":
@@ -110,8 +129,17 @@ class Faults:
         await self._resume_agent(node, kind)
         self._faulty_nodes.remove(node)
 
+    def _set_partition(self, node: str, kind: str, is_active: bool) -> None:
+        if kind == "partition":
+            self._cluster.machines[node].set_partitioned(is_active)
+        else:
+            self._cluster.machines[node].set_controllers_blocked(is_active)
+
     async def _resume_agent(self, node: str, kind: str) -> None:
         agent = self._cluster.agents[node]
+        if kind.endswith("partition"):
+            self._set_partition(node, kind, is_active=False)
+            return
         if kind == "pause":
             agent.send_signal(signal.SIGCONT)
             return

@@ -9,15 +9,22 @@ CORE_NODES = NODES[:3]
 # The first two nodes get no faults, so that some flows must survive the whole run.
 FAULT_TARGETS = NODES[2:]
 SHORT_LEASE_NODE = NODES[-1]
+# The others run the userspace stack.
+TUN_NODES = ("n0", "n1", "n3", "n5", "n7")
+METERED_NODES = ("n3", "n4")
+PREVIOUS_RELEASE_NODE = "n6"
 SHORT_LEASE_SECONDS = 6
 GRACE_SECONDS = 5
 VARIABLE_TAGS = ("tag:red", "tag:green", "tag:blue")
 
-# Every policy allows STABLE_PORT to and from CORE_NODES, and none allows FORBIDDEN_PORT.
+# Every policy allows STABLE_PORTS to and from CORE_NODES, and none allows FORBIDDEN_PORT.
 STABLE_PORT = 7000
+# Its receivers never reply, as with syslog.
+ONE_WAY_PORT = 7003
+STABLE_PORTS = (STABLE_PORT, ONE_WAY_PORT)
 VARIABLE_PORTS = (7001, 7002)
 FORBIDDEN_PORT = 7009
-PORTS = (STABLE_PORT, *VARIABLE_PORTS, FORBIDDEN_PORT)
+PORTS = (*STABLE_PORTS, *VARIABLE_PORTS, FORBIDDEN_PORT)
 
 
 class Flow(NamedTuple):
@@ -32,7 +39,9 @@ class Flow(NamedTuple):
 
 # Source selector, destination selector and port. A selector is `*`, a tag or a node name.
 Rule = tuple[str, str, int]
-STABLE_RULES: tuple[Rule, ...] = (("*", "tag:core", STABLE_PORT), ("tag:core", "*", STABLE_PORT))
+STABLE_RULES: tuple[Rule, ...] = tuple(
+    rule for port in STABLE_PORTS for rule in (("*", "tag:core", port), ("tag:core", "*", port))
+)
 
 PAIRS = tuple(permutations(NODES, 2))
 STABLE_PAIRS = tuple(pair for pair in PAIRS if set(pair) & set(CORE_NODES))
@@ -41,6 +50,10 @@ FLOWS = (
     *(Flow(source, destination, STABLE_PORT, "tcp") for source, destination in STABLE_PAIRS[::2]),
     *(Flow(source, destination, VARIABLE_PORTS[0], "tcp") for source, destination in PAIRS[::3]),
 )
+# The history that the restore loses rotates their keys.
+LOST_KEY_NODES = ("n2", "n5")
+# Only that history allows it.
+LOST_FLOW = Flow("n3", "n4", VARIABLE_PORTS[0], "udp")
 
 
 def get_fixed_tags(node: str) -> list[str]:

@@ -2,13 +2,13 @@
 
 import json
 import time
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any, NamedTuple, get_args, get_type_hints
 
 from .fleet import Rule
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _ORIGIN = time.monotonic()
 
 
@@ -46,8 +46,9 @@ class Submission(NamedTuple):
 
 
 class Observation(NamedTuple):
-    """A successful read. `subject` is `changes`, `nodes`, `policy`, a node's name for its status,
-    or a probe of keys: `handshake`, `disk`, `retired_key` or `retired_identity`."""
+    """A successful read. `subject` is `changes`, `nodes`, `policy`, `open_flows`, `address_map`,
+    a node's name for its status, or a probe of keys: `handshake`, `disk`, `retired_key` or
+    `retired_identity`."""
 
     subject: str
     start: float
@@ -62,6 +63,17 @@ class Delivery(NamedTuple):
     sent: float
     received: float
     is_reply: bool
+
+
+class Misdelivery(NamedTuple):
+    """A payload that reached another node than the one that its sender looked up at `resolved`."""
+
+    flow_index: int
+    resolved: float
+    sent: float
+    received: float
+    is_reply: bool
+    receiver: str
 
 
 class Reset(NamedTuple):
@@ -82,15 +94,30 @@ class Dial(NamedTuple):
     end: float
     responder: str | None
     error: str
+    # The source port, if it is that of an open connection.
+    reused_port: int = 0
 
 
 class Fault(NamedTuple):
-    """`target` is a node's name, `controller` for some controllers, or `controllers` for all."""
+    """`target` is a node's name, `controller` for some controllers, `controllers` for all, or
+    `clone` for a second copy of the node `kind`, which excuses nothing."""
 
     target: str
     kind: str
     start: float
     end: float
+
+
+class Restore(NamedTuple):
+    """`change_id` is the first rule change afterwards. The ends of the flow `flow_index`, which
+    only the lost history allows, could not reach the new controllers until `returned`."""
+
+    start: float
+    restored: float
+    rejoined: float
+    returned: float
+    change_id: int | None
+    flow_index: int
 
 
 class Stall(NamedTuple):
@@ -106,6 +133,8 @@ class History:
     submissions: list[Submission] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
+    misdeliveries: list[Misdelivery] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
     resets: list[Reset] = field(default_factory=list)
     dials: list[Dial] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
@@ -113,7 +142,18 @@ class History:
     # Violations that need no analysis, such as a corrupt payload or a process that exits.
     violations: list[Violation] = field(default_factory=list)
     forbidden_sent_count: int = 0
+    # The end of the random changes and faults, and of their convergence. The restore follows it.
     end: float = 0.0
+
+    def truncate_before_restore(self) -> "History":
+        return replace(
+            self,
+            submissions=[row for row in self.submissions if row.end <= self.end],
+            observations=[row for row in self.observations if row.end <= self.end],
+            deliveries=[row for row in self.deliveries if row.received <= self.end],
+            resets=[row for row in self.resets if row.time <= self.end],
+            dials=[row for row in self.dials if row.end <= self.end],
+        )
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"version": FORMAT_VERSION, **vars(self)}))
@@ -121,10 +161,10 @@ class History:
     @classmethod
     def load(cls, path: Path) -> "History":
         document = json.loads(path.read_text())
-        if document.pop("version") != FORMAT_VERSION:
-            raise ValueError(f"{path} is not a history of format version {FORMAT_VERSION}")
+        if document.pop("version") not in (1, FORMAT_VERSION):
+            raise ValueError(f"{path} is not a history of format version 1 or {FORMAT_VERSION}")
         annotations = get_type_hints(cls)
         for name in (member.name for member in fields(cls)):
             for row_type in get_args(annotations[name]):
-                document[name] = [row_type(*row) for row in document[name]]
+                document[name] = [row_type(*row) for row in document.get(name, [])]
         return cls(**document)

@@ -6,21 +6,24 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from .cluster import Cluster, RunError
+from .cluster import FINAL_STATES, Cluster, RunError
 from .faults import Faults, save_copies
 from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
 from .history import History, Stall, Violation, get_time
+from .restore import restore_backup
 from .script import Script, scan_disks
 from .traffic import Traffic
-from .workload import FINAL_STATES, Workload, submit_change
+from .workload import FIRST_RANGE, Workload, submit_change
 
 CONVERGENCE_TIMEOUT_SECONDS = 40
 COOLDOWN_SECONDS = 8
 
 
-async def record_run(binary: Path, directory: Path, seed: int, duration: float) -> History:
+async def record_run(
+    binary: Path, previous_binary: Path, directory: Path, seed: int, duration: float
+) -> History:
     history = History()
-    cluster = Cluster(binary, directory, history)
+    cluster = Cluster(binary, previous_binary, directory, history)
     try:
         await _start_cluster(cluster)
         workload = Workload(cluster, seed)
@@ -31,17 +34,18 @@ async def record_run(binary: Path, directory: Path, seed: int, duration: float) 
             await script.play()
             await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
             await _wait_until_converged(cluster)
-            # Few writes follow this retirement, so none overwrites an old key by chance.
-            await submit_change(cluster, "key_rotation", ["key", "rotate", "--all"])
-            await _wait_until_converged(cluster)
             await asyncio.sleep(COOLDOWN_SECONDS)
+            await cluster.record_call("events", "--limit=10000")
             history.end = get_time()
+            await restore_backup(cluster, workload)
+            # Few writes follow this retirement, so none overwrites an old key by chance.
+            rotation = ["key", "rotate", "--all"]
+            await cluster.wait_until_applied(await submit_change(cluster, "key_rotation", rotation))
+            await asyncio.sleep(1)
             background.cancel()
-        await cluster.record_call("events", "--limit=10000")
         await asyncio.gather(*(agent.stop() for agent in cluster.agents.values()))
         await scan_disks(cluster, NODES)
     except* RunError as errors:
-        history.end = get_time()
         history.violations += [Violation("run", repr(error)) for error in errors.exceptions]
     finally:
         await asyncio.gather(*(process.stop() for process in cluster.list_processes()))
@@ -49,7 +53,7 @@ async def record_run(binary: Path, directory: Path, seed: int, duration: float) 
 
 
 async def _start_cluster(cluster: Cluster) -> None:
-    await cluster.start_controllers()
+    await cluster.start_controllers("init", f"--range={FIRST_RANGE}")
     await cluster.require_call(
         *("settings", "set", f"grace={GRACE_SECONDS}s"),
         f"offline_deadline_by_tag.tag:short-lease={SHORT_LEASE_SECONDS}s",
@@ -57,8 +61,15 @@ async def _start_cluster(cluster: Cluster) -> None:
     for node in NODES:
         await cluster.enroll_agent(node)
     await save_copies(cluster)
-    while await cluster.observe("nodes", "node", "list") is None:
-        await cluster.require_call("controller", "status", "--wait")
+    for noun in "node", "change":
+        while await cluster.observe(f"{noun}s", noun, "list") is None:
+            await cluster.require_call("controller", "status", "--wait")
+
+
+async def _observe_open_flows(cluster: Cluster) -> None:
+    for row in cluster.latest["changes"]:
+        if (row["kind"], row["state"]) == ("policy", "enforced"):
+            await cluster.observe("open_flows", "change", "show", str(row["id"]))
 
 
 async def _repeat_action(
@@ -77,6 +88,7 @@ async def _run_background_jobs(cluster: Cluster, seed: int) -> None:
             (partial(cluster.observe, "changes", "change", "list", "--limit=10000"), 0.1),
             (partial(cluster.observe, "nodes", "node", "list"), 0.2),
             *((partial(cluster.observe_status, node), 0.5) for node in NODES),
+            (partial(_observe_open_flows, cluster), 1),
             (partial(_monitor_processes, cluster), 0),
         ]:
             tasks.create_task(_repeat_action(action, interval))
@@ -103,11 +115,13 @@ async def _apply_changes_and_faults(
             workload.change_rules,
             workload.rotate_keys,
             workload.renumber_nodes,
-            partial(faults.inject_controller_fault, Random(f"{seed} controllers")),
             partial(faults.inject_agent_fault, Random(f"{seed} agents 1")),
             partial(faults.inject_agent_fault, Random(f"{seed} agents 2")),
         ):
             tasks.create_task(_repeat_action(action, end=end))
+        await faults.run_clone(Random(f"{seed} clone"))
+        action = partial(faults.inject_controller_fault, Random(f"{seed} controllers"))
+        await _repeat_action(action, end=end)
 
 
 async def _confirm_replaced_machines_down(cluster: Cluster) -> None:

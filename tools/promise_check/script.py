@@ -3,14 +3,13 @@
 import asyncio
 import shutil
 import signal
-from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 
-from .cluster import COMMAND_TIMEOUT_SECONDS, Cluster, RunError
+from .cluster import Cluster, RunError
 from .fleet import FLOWS, VARIABLE_PORTS, Flow, Rule
 from .history import Fault, Observation, get_time
 from .wireguard import find_private_keys, is_handshake_answered
-from .workload import FINAL_STATES, Workload, submit_change
+from .workload import Workload, submit_change
 
 # STRAGGLER is paused in the middle of its own rotation, and then its peer OWNER rotates.
 OWNER, STRAGGLER, PEER = "n2", "n5", "n0"
@@ -64,24 +63,26 @@ class Script:
         # ABSENT_NODE is a peer that is down, so STRAGGLER is not switched for `step_timeout`.
         straggler_change_id = await self._rotate_key(STRAGGLER)
         latest = self._cluster.latest
-        await self._wait_until(
+        await self._cluster.wait_until(
             "the straggler's new key",
             lambda: any(len(row["public_keys"]) > 1 for row in latest["nodes"]),
         )
         straggler, paused_at = self._cluster.agents[STRAGGLER], get_time()
         straggler.send_signal(signal.SIGSTOP)
-        await self._wait_until("a listing", lambda: self._get_listing().start > paused_at + 0.1)
+        await self._cluster.wait_until(
+            "a listing", lambda: self._cluster.get_last_read("nodes").start > paused_at + 0.1
+        )
         change_id = await self._rotate_key(OWNER)
         await self._restart_without_majority(killed_at)
-        await self._wait_until("the owner's switch", self._has_owner_switched)
+        await self._cluster.wait_until("the owner's switch", self._has_owner_switched)
         await asyncio.sleep(max(0, paused_at + MIN_PAUSE_SECONDS - get_time()))
         await asyncio.sleep(RETIREMENT_SECONDS)
         await self._probe_old_key(STRAGGLER, OWNER)
         self._cluster.history.faults.append(Fault(STRAGGLER, "pause", paused_at, get_time()))
         straggler.send_signal(signal.SIGCONT)
-        await self._wait_until_applied(change_id)
+        await self._cluster.wait_until_applied(change_id)
         self._search_old_key()
-        await self._wait_until_applied(straggler_change_id)
+        await self._cluster.wait_until_applied(straggler_change_id)
         await self._probe_old_key(PEER, OWNER)
         await self._probe_old_key(OWNER, PEER)
         await self._probe_key(PEER, OWNER, latest[OWNER]["public_keys"][0])
@@ -98,16 +99,18 @@ class Script:
         rules: list[Rule] = [(source, other, port) for source in nodes for other in nodes]
         kept_rules: list[Rule] = [(STRAGGLER, ABSENT_NODE, port)]
         change_id = await self._workload.submit_policy(rules + kept_rules, {}, [])
-        await self._wait_until_applied(change_id)
+        await self._cluster.wait_until_applied(change_id)
         flows = {FLOWS.index(Flow(nodes[0], node, port, "udp")) for node in nodes[1:]}
         deliveries = self._cluster.history.deliveries
-        await self._wait_until("the flows", lambda: flows <= {row.flow_index for row in deliveries})
+        await self._cluster.wait_until(
+            "the flows", lambda: flows <= {row.flow_index for row in deliveries}
+        )
         for node in ROLLED_BACK_NODES:
             await self._cluster.agents[node].save_copy_while_running()
         killed_at = get_time()
         await self._cluster.agents[ABSENT_NODE].stop()
         change_id = await self._workload.submit_policy(kept_rules, {}, [])
-        await self._wait_until("the removal", lambda: self._has_ended(change_id))
+        await self._cluster.wait_until_ended(change_id)
         return killed_at
 
     async def _restart_without_majority(self, killed_at: float) -> None:
@@ -155,7 +158,8 @@ class Script:
         await self._probe_key(initiator, responder, self._public_keys[responder])
 
     async def _probe_key(self, initiator: str, responder: str, responder_key: str) -> None:
-        start, listen = get_time(), self._cluster.latest[responder]["listen"]
+        start, port = get_time(), self._cluster.latest[responder]["listen"].rpartition(":")[2]
+        listen = f"{self._cluster.machines[responder].host}:{port}"
         is_answered = await is_handshake_answered(
             self._private_keys[initiator], responder_key, listen
         )
@@ -172,30 +176,5 @@ class Script:
     def _record(self, subject: str, start: float, value: object) -> None:
         self._cluster.history.observations.append(Observation(subject, start, get_time(), value))
 
-    def _get_listing(self) -> Observation:
-        return [read for read in self._cluster.history.observations if read.subject == "nodes"][-1]
-
     def _has_owner_switched(self) -> bool:
         return bool(self._cluster.latest[OWNER]["public_keys"][0] != self._public_keys[OWNER])
-
-    def _has_ended(self, change_id: int | None) -> bool:
-        changes = self._cluster.latest.get("changes", [])
-        return any(row["id"] == change_id and row["state"] in FINAL_STATES for row in changes)
-
-    async def _wait_until_applied(self, change_id: int | None) -> None:
-        """Waits until the change has ended, and every node has acknowledged it."""
-        await self._wait_until(f"change {change_id}", lambda: self._has_ended(change_id))
-        ended_at = get_time()
-
-        def is_acknowledged() -> bool:
-            listing = self._get_listing()
-            return listing.start > ended_at and all(row["lag"] == 0 for row in listing.value)
-
-        await self._wait_until(f"the acknowledgements of change {change_id}", is_acknowledged)
-
-    async def _wait_until(self, description: str, is_done: Callable[[], bool]) -> None:
-        deadline = get_time() + COMMAND_TIMEOUT_SECONDS
-        while not is_done():
-            if get_time() > deadline:
-                raise RunError(f"waited {COMMAND_TIMEOUT_SECONDS} s for {description}")
-            await asyncio.sleep(0.1)

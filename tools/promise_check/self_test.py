@@ -2,11 +2,20 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from itertools import chain
+from math import inf
 from typing import Any
 
-from . import control_checks, key_checks, restart_checks, traffic_checks
+from . import (
+    address_checks,
+    control_checks,
+    key_checks,
+    restart_checks,
+    restore_checks,
+    traffic_checks,
+)
 from .fleet import FLOWS, FORBIDDEN_PORT, STABLE_PORT, VARIABLE_PORTS, Flow
-from .history import Delivery, Dial, Fault, History, Observation, Reset, Violation
+from .history import Delivery, Dial, Fault, History, Misdelivery, Observation, Reset, Violation
 from .script import ROLLED_BACK_NODES
 from .timeline import Timeline
 
@@ -35,6 +44,8 @@ def _falsify_reads(history: History) -> Iterator[tuple[Check, str, History]]:
     stale, untagged = {"generation": 1}, {"tags": list[str]()}
     yield checks.check_generations, "P5", _edit_last_read(history, "n0", lambda s: s | stale)
     yield checks.check_atomicity, "P6", _edit_last_read(history, "n0", lambda s: s | untagged)
+    queued = _edit_last_rows(history, "changes", state="queued")
+    yield checks.check_queueing, "R9", queued
     yield checks.check_cut_offs, "P4", _edit_last_rows(history, "nodes", state="cut_off")
     yield checks.check_convergence, "P6", _edit_last_rows(history, "nodes", public_keys=["old"])
     yield checks.check_load, "run", replace(history, forbidden_sent_count=0)
@@ -62,13 +73,39 @@ def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
     yield checks.check_resets, "P3", replace(history, resets=[Reset(STABLE_FLOW, end - 1, end)])
     faults = [Fault("controllers", "kill 3", 0, end)]
     yield checks.check_stopped_nodes, "R17", replace(history, faults=faults)
-    current = Timeline(history).observations["n1"][-1].value["addresses"][0]
-    dial = Dial("n0", "n1", current, end - 3, end - 2, None, "")
+    # The script's second policy removes this flow. The read lists no pair, and predates its end.
+    removal = Timeline(history).versions[2]
+    start = removal.earliest_start
+    read = Observation("open_flows", start, start, {"id": removal.change_id, "open_flows": []})
+    flow_index = FLOWS.index(Flow(*ROLLED_BACK_NODES, VARIABLE_PORTS[0], "udp"))
+    leak = [Delivery(flow_index, start + 1e-6, start + 2e-6, is_reply=False)]
+    unlisted = replace(history, deliveries=leak, observations=[read, *history.observations])
+    yield checks.check_open_flows, "R9", unlisted
+
+
+def _falsify_addresses(history: History) -> Iterator[tuple[Check, str, History]]:
+    checks, end, timeline = address_checks, history.end, Timeline(history)
+    current = timeline.observations["n1"][-1].value["addresses"][0]
+    dial = Dial("n0", "n1", current, end - 6, end - 5, None, "")
     yield checks.check_dials, "P4", replace(history, dials=[dial])
-    yield checks.check_dials, "P2", replace(history, dials=[dial._replace(responder="n2")])
-    retired = next(iter(checks.find_retirements(Timeline(history))))
-    dial = dial._replace(address=retired, responder="n1")
+    yield checks.check_dials, "P2", replace(history, dials=[dial._replace(responder="clone")])
+    assignments = checks.list_assignments(timeline)
+    owned = (address for address, rows in assignments.items() for it in rows if it.node == "n1")
+    dial = dial._replace(address=next(it for it in owned if it != current), responder="n1")
     yield checks.check_dials, "R16", replace(history, dials=[dial])
+    stray = Misdelivery(STABLE_FLOW, end - 3, end - 2, end - 2, False, "n2")
+    yield checks.check_misdeliveries, "R24", replace(history, misdeliveries=[stray])
+    stray = stray._replace(flow_index=FORBIDDEN_FLOW)
+    yield checks.check_misdeliveries, "P2", replace(history, misdeliveries=[stray])
+
+
+def _falsify_restores(history: History) -> Iterator[tuple[Check, str, History]]:
+    check = restore_checks.check_restores
+    for restore in history.restores:
+        yield check, "R21", replace(history, restores=[restore._replace(returned=inf)])
+        yield check, "P2", replace(history, restores=[restore._replace(flow_index=STABLE_FLOW)])
+        kept = [row for row in history.deliveries if abs(row.received - restore.restored) > 1]
+        yield check, "P3", replace(history, deliveries=kept)
 
 
 def _edit_read(history: History, read: Observation, **values: object) -> History:
@@ -109,10 +146,14 @@ def _falsify_restarts(history: History) -> Iterator[tuple[Check, str, History]]:
 
 
 def find_undetected_falsifications(history: History) -> Iterator[Violation]:
-    falsifiers = [_falsify_reads, _falsify_traffic]
-    # An earlier version of this program recorded histories without the script.
-    if any(read.subject == "handshake" for read in history.observations):
-        falsifiers += [_falsify_keys, _falsify_restarts]
-    for check, promise, falsified in (case for f in falsifiers for case in f(history)):
+    cases = chain(
+        *(
+            falsify(history.truncate_before_restore())
+            for falsify in (_falsify_reads, _falsify_traffic, _falsify_addresses, _falsify_restarts)
+        ),
+        _falsify_keys(history),
+        _falsify_restores(history),
+    )
+    for check, promise, falsified in cases:
         if not any(violation.promise == promise for violation in check(Timeline(falsified))):
             yield Violation("self-test", f"{check.__name__} missed a violation of {promise}")

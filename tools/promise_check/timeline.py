@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from math import inf
 from typing import Any, NamedTuple
 
+from .cluster import FINAL_STATES
 from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS, get_fixed_tags, is_allowed
 from .history import Fault, History, Observation
-from .workload import FINAL_STATES
 
 # Until this long after a controller fault, first contact and lease renewals may still fail.
 FAILOVER_SECONDS = 6
@@ -18,11 +18,21 @@ class Version(NamedTuple):
     """A rule set with its tags. It started after `earliest_start`, and no older one is in force
     after `exclusive_from`."""
 
+    change_id: int
     generation: float
     earliest_start: float
     exclusive_from: float
     tags: dict[str, list[str]]
     verdicts: list[bool]
+
+
+class Renumber(NamedTuple):
+    """It was requested at `start`, and had ended by `end`. `addresses` has each new one."""
+
+    start: float
+    end: float
+    is_aborted: bool
+    addresses: dict[str, str]
 
 
 class Timeline:
@@ -38,8 +48,9 @@ class Timeline:
         self._last_queued: dict[int, float] = {}
         self._index_changes()
         self.versions = self._build_versions()
+        self.renumbers = list(self._iterate_renumbers())
         self._reports = {node: self._list_reported_generations(node) for node in NODES}
-        self.outages = [fault for fault in history.faults if fault.target not in NODES]
+        self.outages = [fault for fault in history.faults if fault.target.startswith("controller")]
         self.impairments = {node: self._list_impairments(node) for node in NODES}
 
     def _index_changes(self) -> None:
@@ -55,7 +66,7 @@ class Timeline:
 
     def _build_versions(self) -> list[Version]:
         tags = {node: get_fixed_tags(node) for node in NODES}
-        versions = [Version(0, -inf, -inf, tags, [False] * len(FLOWS))]
+        versions = [Version(0, 0, -inf, -inf, tags, [False] * len(FLOWS))]
         requests = [request for request in self.history.submissions if request.kind == "policy"]
         for request in requests:
             change = self.changes.get(request.change_id or 0)
@@ -71,6 +82,7 @@ class Timeline:
                 versions[-1] = versions[-1]._replace(exclusive_from=exclusive_from)
             tags = tags | request.retags
             version = Version(
+                change["id"],
                 change["generation"] or inf,
                 max(request.start, self._last_queued.get(change["id"], 0)),
                 self.ended.get(change["id"], inf),
@@ -79,6 +91,14 @@ class Timeline:
             )
             versions.append(version)
         return versions
+
+    def _iterate_renumbers(self) -> Iterator[Renumber]:
+        starts = {request.change_id: request.start for request in self.history.submissions}
+        for read in self.observations["address_map"]:
+            change_id = read.value["id"]
+            is_aborted = self.changes.get(change_id, {}).get("state") == "aborted"
+            end = self.ended.get(change_id, inf)
+            yield Renumber(starts[change_id], end, is_aborted, read.value["addresses"])
 
     def iterate_rows(self, node: str) -> Iterator[tuple[Observation, Any]]:
         """Yields the row of `node` in each `node list`."""

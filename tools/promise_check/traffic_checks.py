@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
-from .fleet import FLOWS, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
-from .history import Dial, Violation
+from .fleet import FLOWS, ONE_WAY_PORT, PAIRS, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
+from .history import Violation
 from .timeline import Timeline
 
 MAX_GAP_SECONDS = 2
@@ -15,7 +15,7 @@ START_TIMEOUT_SECONDS = 7
 
 
 def check_isolation(timeline: Timeline) -> Iterator[Violation]:
-    """P2 and P5: a delivery needs a rule set in force, and none older than either end reported."""
+    """P2 and R9: a delivery needs a rule set in force, and none older than either end reported."""
     for flow_index, sent, received, _ in timeline.history.deliveries:
         flow, versions = FLOWS[flow_index], timeline.list_versions(sent, received)
         allowing = [index for index, version in enumerate(versions) if version.verdicts[flow_index]]
@@ -26,7 +26,28 @@ def check_isolation(timeline: Timeline) -> Iterator[Violation]:
             for node in flow[:2]:
                 if timeline.get_reported_generation(str(node), sent) >= denied_from:
                     message = f"passed at {sent:.2f} s, after {node} had reported {denied_from}"
-                    yield Violation("P5", f"{flow}: {message}")
+                    yield Violation("P2", f"{flow}: {message}")
+
+
+def check_open_flows(timeline: Timeline) -> Iterator[Violation]:
+    """R9: an `enforced` change names each pair on which a flow that it removed still passes."""
+    unlisted_since: dict[tuple[int, str, str], float] = {}
+    for read in timeline.observations["open_flows"]:
+        listed = {(row["source"], row["destination"]) for row in read.value["open_flows"]}
+        listed = {(source.split("~")[0], other.split("~")[0]) for source, other in listed}
+        for source, destination in set(PAIRS) - listed:
+            unlisted_since.setdefault((read.value["id"], source, destination), read.end)
+    for flow_index, sent, received, _ in timeline.history.deliveries:
+        flow, versions = FLOWS[flow_index], timeline.list_versions(sent, received)
+        if versions[-1].verdicts[flow_index]:
+            continue
+        removals = [
+            after.change_id
+            for before, after in pairwise(versions)
+            if before.verdicts[flow_index] and not after.verdicts[flow_index]
+        ]
+        if removals and all(unlisted_since.get((it, *flow[:2]), inf) < sent for it in removals):
+            yield Violation("R9", f"{flow}: passed at {sent:.2f} s, unlisted by changes {removals}")
 
 
 def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:
@@ -48,10 +69,11 @@ def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:
                 yield Violation(rule, f"{FLOWS[flow_index]}: {message}")
 
 
-def list_reply_times(timeline: Timeline) -> dict[int, list[float]]:
+def list_success_times(timeline: Timeline) -> dict[int, list[float]]:
+    """Returns when each flow had a reply, or a delivery if it has no replies."""
     times: dict[int, list[float]] = defaultdict(list)
     for delivery in timeline.history.deliveries:
-        if delivery.is_reply:
+        if delivery.is_reply or FLOWS[delivery.flow_index].port == ONE_WAY_PORT:
             times[delivery.flow_index].append(delivery.received)
     return times
 
@@ -66,12 +88,12 @@ def is_required(timeline: Timeline, flow_index: int, start: float, end: float) -
 
 def check_continuity(timeline: Timeline) -> Iterator[Violation]:
     """P3: a working flow has no long gap, whatever the controllers do, and any other one starts."""
-    reply_times, end = list_reply_times(timeline), timeline.history.end
+    success_times, end = list_success_times(timeline), timeline.history.end
     for flow_index, flow in enumerate(FLOWS):
-        for previous, following in pairwise([0, *reply_times[flow_index], end]):
+        for previous, following in pairwise([0, *success_times[flow_index], end]):
             if following - previous <= MAX_GAP_SECONDS:
                 continue
-            gap = f"{flow}: no reply from {previous:.2f} s to {following:.2f} s"
+            gap = f"{flow}: silent from {previous:.2f} s to {following:.2f} s"
             if previous and is_required(timeline, flow_index, previous, previous + MAX_GAP_SECONDS):
                 yield Violation("P3", gap)
                 continue
@@ -87,47 +109,3 @@ def check_resets(timeline: Timeline) -> Iterator[Violation]:
     for flow_index, last_sent, time in timeline.history.resets:
         if is_required(timeline, flow_index, last_sent, time):
             yield Violation("P3", f"{FLOWS[flow_index]}: reset at {time:.2f} s")
-
-
-def check_dials(timeline: Timeline) -> Iterator[Violation]:
-    """P4, R14 and R16: a valid address reaches its owner, and a retired one fails at once."""
-    retired = find_retirements(timeline)
-    for dial in timeline.history.dials:
-        description = f"{dial.source} -> {dial.address} ({dial.destination}) at {dial.start:.2f} s"
-        if dial.responder not in (None, dial.destination):
-            yield Violation("P2", f"{description}: {dial.responder} answered")
-        elif timeline.is_impaired((dial.source, dial.destination), dial.start - 1, dial.end):
-            continue
-        elif dial.start > retired.get(dial.address, inf):
-            if dial.responder is not None:
-                yield Violation("R16", f"{description}: connected to a retired address")
-            elif dial.end - dial.start > MAX_GAP_SECONDS and not timeline.has_outage(*dial[3:5]):
-                yield Violation("R16", f"{description}: slow refusal of a retired address")
-        elif dial.responder is None and _is_address_valid(timeline, dial):
-            yield Violation("P4", f"{description}: a valid address failed with {dial.error}")
-
-
-def find_retirements(timeline: Timeline) -> dict[str, float]:
-    """Returns when each address was first known to be unlisted, with its renumber ended."""
-    renumbers = [request for request in timeline.history.submissions if request.kind == "renumber"]
-    retired: dict[str, float] = {}
-    for before, after in pairwise(timeline.observations["nodes"]):
-        old, new = ({a for row in rows.value for a in row["addresses"]} for rows in (before, after))
-        ends = [
-            timeline.ended.get(request.change_id, inf)
-            for request in renumbers
-            if request.change_id is not None and request.start < before.end
-        ]
-        retired |= dict.fromkeys(old - new, max([after.end, *ends]))
-    return retired
-
-
-def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
-    """Whether the source knew the address before the dial, and the API still listed it after."""
-    earlier = [status for status in timeline.observations[dial.source] if status.end < dial.start]
-    later = (row for rows, row in timeline.iterate_rows(dial.destination) if rows.start > dial.end)
-    return (
-        bool(earlier)
-        and any(dial.address in peer["addresses"] for peer in earlier[-1].value["peers"])
-        and dial.address in next(later, {"addresses": []})["addresses"]
-    )

@@ -3,6 +3,8 @@
 import asyncio
 import json
 from collections.abc import Sequence
+from ipaddress import ip_network
+from itertools import islice
 from random import Random
 
 from .cluster import Cluster
@@ -15,9 +17,9 @@ from .fleet import (
     Rule,
     get_fixed_tags,
 )
-from .history import Submission, Violation
+from .history import Observation, Submission, Violation, get_time
 
-FINAL_STATES = ("complete", "aborted")
+FIRST_RANGE = "10.10.0.0/16"
 
 
 async def submit_change(
@@ -47,7 +49,8 @@ class Workload:
         self._renumber_random = Random(f"{seed} renumbers")
         self._rules: list[Rule] = []
         self._policy_count = 0
-        self._range_count = 0
+        # The ranges that saved renumbers have named, the newest last.
+        self._ranges = [FIRST_RANGE]
 
     async def change_rules(self) -> None:
         """Submits one rule change: an edit of the rules, of the tags, or of both."""
@@ -61,8 +64,9 @@ class Workload:
             node: [*get_fixed_tags(node), *random.sample(VARIABLE_TAGS, random.randrange(3))]
             for node in random.sample(NODES, random.randrange(4))
         }
-        options = draw_deadline(random, 0.2)
-        options += random.choice([[]] * 7 + [["--no-overlap"]] * 2 + [["--overlap"]])
+        options = draw_deadline(random, 0.2) + random.choice(
+            [[]] * 7 + [["--no-overlap"]] * 2 + [["--overlap"]]
+        )
         if self._rules and random.random() < 0.1:
             await self._submit_stale_policy()
         change_id = await self.submit_policy(rules, retags, options)
@@ -119,14 +123,32 @@ class Workload:
         await asyncio.sleep(random.choice([0.2, 2, 5, 8]))
 
     async def renumber_nodes(self) -> None:
-        """Each request names an unused range, so an address only ever has one owner."""
-        random = self._renumber_random
-        self._range_count += 1
-        block, is_manual = divmod(self._range_count, 256), random.random() < 0.25
-        network = f"100.{64 + block[0]}.{block[1]}.0/{random.choice([24, 27])}"
+        """Moves to an unused range or back to a recent one, and may permute the host offsets."""
+        cluster, random = self._cluster, self._renumber_random
+        network = f"100.64.{len(self._ranges)}.0/{random.choice([24, 27])}"
+        if len(self._ranges) > 1 and random.random() < 0.6:
+            network = random.choice(self._ranges[-3:-1])
+        is_manual = random.random() < 0.25
         arguments = ["renumber", network, *draw_deadline(random, 0.5)]
         arguments += ["--manual-retire"] * is_manual
-        change_id = await submit_change(self._cluster, "renumber", arguments)
+        if random.random() < 0.5:
+            hosts = islice(ip_network(network).hosts(), len(NODES))
+            rows = zip(random.sample(NODES, len(NODES)), hosts, strict=True)
+            path = cluster.directory / "addresses.csv"
+            path.write_text("name,new_address\n" + "".join(f"{n},{host}\n" for n, host in rows))
+            arguments.append(f"--map={path}")
+        # An open flow keeps a retired address from its next owner (R24).
+        if random.random() < 0.2:
+            cluster.applications_restarted_at = get_time()
+        change_id = await submit_change(cluster, "renumber", arguments)
+        if change_id is not None:
+            self._ranges.append(network)
+            start = get_time()
+            moves = (await cluster.require_call("change", "address-map", str(change_id)))["moves"]
+            value = {"id": change_id, "addresses": {move["name"]: move["new"] for move in moves}}
+            cluster.history.observations.append(
+                Observation("address_map", start, get_time(), value)
+            )
         await asyncio.sleep(random.choice([0, 0.5, 2]))
         if change_id is not None and random.random() < 0.3:
             await self._abort_change(change_id)

@@ -1,0 +1,93 @@
+"""Judges who answers at an address, when renumbers give addresses back and to other nodes."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import inf
+from typing import NamedTuple
+
+from .fleet import FLOWS, TUN_NODES
+from .history import Dial, Violation
+from .timeline import Timeline
+from .traffic_checks import MAX_GAP_SECONDS, is_required
+
+
+class Assignment(NamedTuple):
+    """`node` did not have the address before `start`, and had lost it by `end`."""
+
+    node: str
+    start: float
+    end: float
+
+
+def list_assignments(timeline: Timeline) -> dict[str, list[Assignment]]:
+    """Returns the assignments of each address, from the first `node list` and the address maps."""
+    assignments: dict[str, list[Assignment]] = defaultdict(list)
+    for row in timeline.observations["nodes"][0].value:
+        node, address, start = row["name"], row["addresses"][0], -inf
+        for renumber in timeline.renumbers:
+            new_address = renumber.addresses.get(node, address)
+            if renumber.is_aborted:
+                assignments[new_address].append(Assignment(node, renumber.start, renumber.end))
+            elif new_address != address:
+                assignments[address].append(Assignment(node, start, renumber.end))
+                address, start = new_address, renumber.start
+        assignments[address].append(Assignment(node, start, inf))
+    return assignments
+
+
+def list_owners(assignments: dict[str, list[Assignment]], dial: Dial) -> list[str]:
+    candidates = assignments[dial.address]
+    return [node for node, start, end in candidates if start < dial.end and dial.start < end]
+
+
+def check_dials(timeline: Timeline) -> Iterator[Violation]:
+    """P4, R14, R16 and R24: a valid address reaches its owner, and a retired one fails at once."""
+    assignments = list_assignments(timeline)
+    for dial in timeline.history.dials:
+        description = f"{dial.source} -> {dial.address} ({dial.destination}) at {dial.start:.2f} s"
+        owners = list_owners(assignments, dial)
+        past_owners = [it.node for it in assignments[dial.address] if it.start < dial.end]
+        if dial.responder not in (None, *past_owners):
+            yield Violation("P2", f"{description}: {dial.responder} answered")
+        elif timeline.is_impaired((dial.source, *past_owners), dial.start - 1, dial.end):
+            continue
+        elif dial.responder != dial.destination and _is_address_valid(timeline, dial):
+            yield Violation("P4", f"{description}: valid, but got {dial.responder or dial.error}")
+        elif dial.responder == dial.source and dial.source in TUN_NODES:
+            continue  # A retired address stays on its interface while a flow uses it.
+        elif dial.responder not in (None, *owners):
+            yield Violation("R16", f"{description}: {dial.responder} answers a retired address")
+        elif (
+            not owners
+            and dial.end - dial.start > MAX_GAP_SECONDS
+            and not timeline.has_outage(dial.start, dial.end)
+        ):
+            yield Violation("R16", f"{description}: slow refusal of a retired address")
+
+
+def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
+    """Whether both ends knew the address before the dial, and the API still listed it after."""
+    for node in dial.source, dial.destination:
+        earlier = [
+            status.value for status in timeline.observations[node] if status.end < dial.start
+        ]
+        views = [earlier[-1], *earlier[-1]["peers"]] if earlier else []
+        if not any(v["name"] == dial.destination and dial.address in v["addresses"] for v in views):
+            return False
+    later = (row for rows, row in timeline.iterate_rows(dial.destination) if rows.start > dial.end)
+    return dial.address in next(later, {"addresses": []})["addresses"]
+
+
+def check_misdeliveries(timeline: Timeline) -> Iterator[Violation]:
+    """R24: an open flow keeps its peer. Only one that a fault or a rule has ended can start again
+    toward the next owner of its address, and then under the rules for that node."""
+    for flow_index, resolved, sent, received, is_reply, receiver in timeline.history.misdeliveries:
+        flow = FLOWS[flow_index]
+        description = f"{flow}: {receiver} received a payload at {received:.2f} s"
+        if is_reply or is_required(timeline, flow_index, resolved, received):
+            yield Violation("R24", description)
+        elif receiver != flow.source:
+            actual = flow._replace(destination=receiver)
+            versions = timeline.list_versions(sent, received)
+            if not any(version.verdicts[FLOWS.index(actual)] for version in versions):
+                yield Violation("P2", f"{description}, which its rules deny")

@@ -1,0 +1,80 @@
+"""A private network: one namespace for each machine, joined by a bridge in this program's own."""
+
+import ctypes
+import os
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+CLONE_NEWNET, CLONE_NEWUSER = 0x40000000, 0x10000000
+CONTROLLER_HOSTS = ("192.0.2.1", "192.0.2.2", "192.0.2.3")
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def _check_status(status: int) -> None:
+    if status != 0:
+        number = ctypes.get_errno()
+        raise OSError(number, f"cannot use a network namespace: {os.strerror(number)}")
+
+
+def _open_namespace() -> int:
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+def _run_ip(*commands: str) -> None:
+    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def enter_private_network() -> None:
+    """Leaves the machine's network for good. The process must have only one thread."""
+    user_id, group_id = os.geteuid(), os.getegid()
+    _check_status(_LIBC.unshare(CLONE_NEWNET | (CLONE_NEWUSER if user_id else 0)))
+    if user_id:
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+    _run_ip(
+        "link set lo up",
+        # Without a fixed MAC address, the bridge changes its own when a port leaves.
+        "link add bridge0 address 02:00:00:00:00:01 up type bridge",
+        *(f"address add {host}/24 dev bridge0" for host in CONTROLLER_HOSTS),
+    )
+
+
+class Machine:
+    """A namespace without a name, which ends with the last process that uses it."""
+
+    def __init__(self, index: int) -> None:
+        self.host = f"192.0.2.{100 + index}"
+        self._port = f"port{index}"
+        self._router = _open_namespace()
+        _check_status(_LIBC.unshare(CLONE_NEWNET))
+        self._namespace = _open_namespace()
+        _check_status(_LIBC.setns(self._router, CLONE_NEWNET))
+        path = f"/proc/{os.getpid()}/fd/{self._namespace}"
+        _run_ip(f"link add {self._port} up master bridge0 type veth peer name eth0 netns {path}")
+        with self.enter():
+            _run_ip("link set lo up", "link set eth0 up", f"address add {self.host}/24 dev eth0")
+
+    @contextmanager
+    def enter(self) -> Iterator[None]:
+        """Sockets and processes that the block creates are on this machine. It must not await."""
+        _check_status(_LIBC.setns(self._namespace, CLONE_NEWNET))
+        try:
+            yield
+        finally:
+            _check_status(_LIBC.setns(self._router, CLONE_NEWNET))
+
+    def create_socket(self, kind: socket.SocketKind) -> socket.socket:
+        with self.enter():
+            return socket.socket(socket.AF_INET, kind | socket.SOCK_NONBLOCK)
+
+    def set_partitioned(self, is_partitioned: bool) -> None:
+        _run_ip(f"link set {self._port} {'nomaster' if is_partitioned else 'master bridge0'}")
+
+    def set_controllers_blocked(self, is_blocked: bool) -> None:
+        verb = "add" if is_blocked else "delete"
+        with self.enter():
+            _run_ip(*(f"route {verb} blackhole {host}" for host in CONTROLLER_HOSTS))
