@@ -17,6 +17,10 @@ const ADDRESS_LIFETIME: Duration = Duration::from_secs(90);
 /// A frame that is this much older than its sender's newest is a replay, not a reordered frame.
 const REORDER_WINDOW_NANOS: u64 = 2_000_000_000;
 
+/// After this much silence an earlier timestamp moves a node too, because a machine without a clock
+/// may have rebooted. A replay that gains from this is undone by the node's next frame.
+const REBOOT_TIME: Duration = Duration::from_secs(30);
+
 /// A node is not asked for a keepalive within this time of its last frame or the last request.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -187,6 +191,7 @@ impl RelayServer {
         let timestamp = header.timestamp;
         if let Some(location) = self.find_location(header.source, now)
             && location.timestamp >= timestamp
+            && now < location.heard_at + REBOOT_TIME
         {
             // A node that restarts with an earlier clock usually keeps its address.
             return location.hop == sender || location.timestamp - timestamp < REORDER_WINDOW_NANOS;

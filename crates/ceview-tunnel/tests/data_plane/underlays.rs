@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ceview_model::NodeId;
 use ceview_tunnel::relay::{Hop, NetworkFault};
-use ceview_tunnel::{DEFAULT_MTU, DataPlane, MAX_PACKET_SIZE};
+use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy, MAX_PACKET_SIZE};
 use rand::RngExt;
 
 use crate::support::NatKind::{PortRestricted, Symmetric};
@@ -227,7 +227,7 @@ fn relayed_traffic_does_not_wait_for_the_arithmetic_of_a_rotation() {
 }
 
 #[test]
-fn a_slow_flow_keeps_its_direct_path_in_a_rotation_on_overloaded_hosts() {
+fn a_slow_flow_loses_nothing_in_a_rotation_on_overloaded_hosts() {
     let count_losses = |seed| {
         let mut network = create_network([Uplink::ConeNat; 2], false);
         network.rng = rand::SeedableRng::seed_from_u64(seed);
@@ -246,6 +246,25 @@ fn a_slow_flow_keeps_its_direct_path_in_a_rotation_on_overloaded_hosts() {
     };
     let losses: Vec<_> = (0..200).map(count_losses).filter(|&(_, count)| count > 0).collect();
     assert_eq!(losses, []);
+}
+
+#[test]
+fn a_relay_serves_a_node_that_restarts_with_an_earlier_clock() {
+    for (downtime, new_nat) in [(seconds(0), None), (seconds(30), Some(Nat::new(Symmetric, 99)))] {
+        let mut network = create_network([Uplink::Nat; 2], false);
+        network[1].is_reachable = false;
+        network.run_for(downtime);
+        let (now, node) = (network.now, &mut network[1]);
+        let config = Config { entropy: Entropy::Seeded([1; 32]), unix_time: seconds(1) };
+        node.data_plane = DataPlane::new(config, &node.view, now);
+        (node.is_reachable, node.nat) = (true, new_nat.or(node.nat.take()));
+        let keys = node.private_keys.clone();
+        network.call(1, |plane, context| plane.set_private_keys(context, &keys));
+        network.call(1, |plane, context| plane.set_forwarding(context, true));
+        network.connect_controller(1, RELAYS[1], &RELAYS, false);
+        let report = network.echo_for(seconds(5));
+        assert!(report.max_gap < MAX_GAP, "downtime={downtime:?} {report:?}");
+    }
 }
 
 #[test]
