@@ -56,6 +56,26 @@ a rotation's four key events erased the frame keys, and relayed packets then wai
 queued behind the rotation's handshakes. A key now stays in use until its successor is ready, which also cuts
 the derivations of a node behind NAT from eight to two.
 
+The second run had 1,311 gaps of 4 to 7 s, on hosts at 90% of their CPU during the rotation, and none on a 20 ms
+flow. Local runs with too little CPU showed one mechanism that only slow flows have: the relayed copy of a probe
+arrived late and moved the tunnel to a relay (6,821 times), where packets expired while they waited for a binding
+(2,399). Such a copy now moves only a tunnel that is itself probing. Whether that was the cause is not proven: no
+smaller run had such gaps, and the next build also postpones probes on a busy host.
+
+All five runs had 40,000 nodes on ten machines of 6 cores, and five controllers of 4 cores:
+
+| seed | build | violations | p99 of the worst rule change |
+|---|---|---|---|
+| 1401 | first | 1 | 790 ms |
+| 1402 | frame keys kept; new WireGuard engine and scheduler | 1,311 | 2,275 ms |
+| 1403, 1404, 1405 | late probes ignored and postponed | 0, 0, 0 | 761, 995, 794 ms |
+
+## A clock that goes back
+
+A relay took the frames of a node that had restarted with an earlier clock for replays, for 90 s. It now accepts
+them from the same address at once, and from another after 30 s of silence. That is longer than the interval of
+UDP keepalives, so a replay still cannot move a node that uses UDP.
+
 ## Families
 
 A relay is the set of addresses of its controller's name, and each node picks its own. IPv4 is preferred:

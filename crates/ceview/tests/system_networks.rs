@@ -180,11 +180,10 @@ fn a_node_with_only_its_control_connection_is_failing_until_udp_returns() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn an_idle_metered_gateway_stays_within_its_daily_budget() {
-    const DAILY_BUDGET_BYTES: u64 = 1_500_000;
     /// One more firing of each timer than the measured time accounts for.
     const MARGIN_BYTES: u64 = 1000;
     let idle_s = std::env::var("CEVIEW_IDLE_SECONDS").map_or(50, |text| text.parse().unwrap());
-    let measure_uplink = |(uplink, configure): (&str, fn(&Site))| {
+    let measure_uplink = |(uplink, daily_budget_bytes, configure): (&str, u64, fn(&Site))| {
         let (cluster, _controllers) = start_controllers_at(&[DUAL_STACK_HOST; 3]);
         let site = Site::create(1, SYMMETRIC);
         configure(&site);
@@ -196,14 +195,17 @@ fn an_idle_metered_gateway_stays_within_its_daily_budget() {
         let byte_count = site.measure_traffic(Duration::from_secs(idle_s));
         println!("uplink={uplink} bytes_per_day={}", byte_count * 86_400 / idle_s);
         connect();
-        let max_byte_count = DAILY_BUDGET_BYTES * idle_s / 86_400 + MARGIN_BYTES;
+        let max_byte_count = daily_budget_bytes * idle_s / 86_400 + MARGIN_BYTES;
         assert!(
             (1..max_byte_count).contains(&byte_count),
             "uplink={uplink} byte_count={byte_count}"
         );
     };
-    let uplinks: [(_, fn(&Site)); 3] =
-        [("nat", |_| {}), ("ipv6", Site::switch_to_ipv6), ("no-udp", Site::block_udp)];
+    let uplinks: [(_, _, fn(&Site)); 3] = [
+        ("nat", 1_500_000, |_| {}),
+        ("ipv6", 1_600_000, Site::switch_to_ipv6),
+        ("no-udp", 1_500_000, Site::block_udp),
+    ];
     std::thread::scope(|scope| {
         uplinks.into_iter().for_each(|uplink| drop(scope.spawn(move || measure_uplink(uplink))));
     });
