@@ -9,27 +9,47 @@ every local service to whichever peers the policy allows.
 The interface uses the same packet port as the userspace stack, so it needs no filter or translation
 of its own. The difficulty is that the kernel, unlike our stack, cares about its addresses.
 
-## Surviving a renumber
+## What release 0.1.0 got wrong
 
-The data plane keeps showing an old connection its old addresses (R16). The kernel accepts those
-packets only while the old address is local, and can answer only while the old peer address has a
-route. So both stay after retirement.
+A flow was its ports alone, and the tunnel moved every flow to the new addresses at the switch. A new
+connection that reused a source port reset an old one (17 of 20), and PostgreSQL saw addresses that
+nobody had dialed. Retired addresses stayed while `/proc` showed a socket on them, which misses a
+service on 0.0.0.0: 57 of 2,400 datagrams arrived. Routes came from an option and died with the agent.
 
-- Keeping them for ever would shadow the range that the operator wanted to free.
-- A timeout would break an idle connection.
-- The agent reads the socket tables in `/proc` every 10 s while a retired address is left, and
-  removes the address once no socket has it at either end. This is what it does.
+The options below were compared by argument; only the chosen ones were built.
 
-New connections must use the new address while the old one is still there, so each route names its
-preferred source. The route library cannot replace a route. The switch therefore adds each route
-with another metric before it deletes the old one, and no moment is without a route.
+## Translation could not be deleted
 
-## Which routes
+The first guess was that flows with addresses would need no translation. Three cases remain.
 
-A node does not learn the mesh's range (R2), so it cannot route the range by itself. It adds host
-routes: for each peer, for the source of an inbound packet before delivering it, and for a DNS
-answer before sending it. Only first contact by address remains, which `--tun-route` covers. Sending
-the ranges to nodes would remove that option, at the cost of a new field in every node's state.
+- When a node moves within its range, an unbound UDP server replies from the new address, and a
+  connected client drops that. The sender's filter restores the dialed address.
+- A receiver that restarts, or is unreachable for 3 minutes, loses a flow on retired addresses. Dropping
+  its packets would silently end a syslog stream, so it shows them with the current addresses. This also
+  lets an abort ignore offline nodes that were never switched, although they can dial a new address.
+- Peers of 0.1.0. A trailer behind each packet would need no capability, but costs MTU, is ambiguous
+  for UDP, and could never be deleted. The capability travels in the endpoints instead.
+
+## Failing closed
+
+| need | rejected | chosen |
+|---|---|---|
+| the agent's own traffic | a socket mark: the resolver's sockets belong to libc or another process, and strict `rp_filter` drops the replies | `throw` routes, and a rule that skips the WireGuard port |
+| nothing enters from the LAN | moving the kernel's rule for the `local` table; running `nft` | an nftables table, written over netlink |
+| a LAN inside the range | the mesh wins, which takes a site's printers away; refusing every overlap, which refuses 100.64.0.0/10 on any cellular fleet | the subnet wins, except for peers' addresses, and only that conflict is refused |
+| ranges | an operation in a generation, which 0.1.0 cannot decode | a message of its own, ahead of the update |
+
+The node's task edits the kernel itself, so a route exists before the packet, the DNS answer and the
+acknowledgement that need it. A failure takes the path of a failed disk write.
+
+A retired range is released at once, since freeing it is the purpose. A program that still dials it
+then reaches the default gateway.
+
+## Holds
+
+`advance --tag` does not override a listener, because one command for a site would break its database.
+`approve-retire` is refused while nodes are not advanced, because nothing can be aborted after it. Only
+kernel interfaces block the reuse of an address: userspace stacks can tell two owners apart by flow.
 
 ## One port, one user
 
