@@ -69,7 +69,8 @@ each prompt. With batches every 500 ms, a leader out of disk kept its nodes for 
 
 At 40,000 nodes on 56 machines, a paused or partitioned leader added 1.9 s: the election, and then 8,000 handshakes.
 Followers now prompt a silent leader's nodes before the election. That run also showed that a `Ping` from the failed
-controller cancelled a node's move.
+controller cancelled a node's move. With both changes they add 1.6 to 1.9 s, and the slowest change is `enforced` after
+3.3 s instead of 5.7 s.
 
 150 metered nodes that return during 12 s without a majority took up to 120 s, because unreachable dials counted as
 refusals. They are now live 2.2 s after the controllers restart. `metered-day.toml` costs 1.07 MB.

@@ -51,7 +51,7 @@ acks move the cost to `enforced`. A window over 900 would not fit the usual queu
 | rule change for every node, p99: median and range of 12 | 432 ms (349-867) | 231 ms (208-270) |
 | packets dropped by each controller, enrollment included | 92,000-115,000 | 7,000-18,000 |
 
-That is the bare paced TCP broadcast's time on 50 machines, and over the target of 200 ms. More replicas would shorten it.
+A second run on other machines had 262 ms (237-424). That is about the bare paced TCP broadcast's time on 50 machines, and over the target of 200 ms. More replicas would shorten it.
 
 ## Two wrong versions
 
