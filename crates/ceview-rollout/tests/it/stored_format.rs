@@ -72,6 +72,22 @@ fn the_version_2_sample_opens_with_its_changes_in_progress() {
     assert!(mesh.get_saved_policy().1.text.contains("100.64.0.1"));
 }
 
+/// `CEVIEW_WRITE_SAMPLES=1` writes the sample. A released sample never changes.
+#[test]
+fn the_version_3_sample_opens_with_its_changes_in_progress() {
+    let expected = build_busy_mesh();
+    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
+        std::fs::write(get_sample_path("mesh-v3.bin"), expected.encode()).unwrap();
+    }
+    let mesh = Mesh::decode(&read_sample("mesh-v3.bin")).unwrap();
+    mesh.check_invariants().unwrap();
+    assert_eq!(mesh.format_version(), FormatVersion::V3);
+    let list_open_changes =
+        |mesh: &Mesh| Vec::from_iter(mesh.iter_open_changes().map(|it| (it.id, it.kind, it.state)));
+    assert!(list_open_changes(&mesh).len() >= 5);
+    assert_eq!(list_open_changes(&mesh), list_open_changes(&expected));
+}
+
 /// The sample holds logs that release 0.1.0 applied, each with the state before and after it.
 #[test]
 fn a_version_2_log_gives_the_bytes_that_release_0_1_0_gave() {
