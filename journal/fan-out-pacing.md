@@ -42,6 +42,8 @@ The push is the commit "Push small updates as datagrams, with TCP behind them". 
 adds a second path into the view, and does not reach nodes behind NAT. It was not run with the wider window. Deferred
 acks move the cost to `enforced`. A window over 900 would not fit the usual queue of 1,000 packets.
 
+Loopback connections are not paced: they cross no queue, and late receipts there only show busy nodes.
+
 ## At 40,000 nodes
 
 `freight.toml` on the same 56 machines of 8 cores, one run each, with the other changes of this release:

@@ -36,6 +36,7 @@ enum Pacing {
 #[derive(Default)]
 struct Inner {
     notices: Vec<Notice>,
+    is_paced: bool,
     pacing: Pacing,
     closed: Option<MailboxClosed>,
     waker: Option<Waker>,
@@ -50,6 +51,11 @@ pub(crate) enum UsageSupport {
 }
 
 impl Mailbox {
+    /// Without `is_paced`, each notice wakes the connection at once.
+    pub fn new(is_paced: bool) -> Self {
+        Self(Mutex::new(Inner { is_paced, ..Inner::default() }))
+    }
+
     /// Returns the priority with which the caller has to queue this mailbox for [`Self::release`].
     pub fn push(&self, notice: Notice) -> Option<Priority> {
         let mut inner = self.0.lock();
@@ -67,6 +73,11 @@ impl Mailbox {
             Pacing::Released(_) => return None,
             Pacing::Waiting(current) if current <= priority => return None,
             Pacing::Idle | Pacing::Waiting(_) => inner.pacing = Pacing::Waiting(priority),
+        }
+        if !inner.is_paced {
+            drop(inner);
+            self.release(None);
+            return None;
         }
         Some(priority)
     }

@@ -49,7 +49,10 @@ async fn run_negotiation(
     mut negotiation: Negotiation,
     permit: OwnedSemaphorePermit,
 ) -> anyhow::Result<ConnectionTask> {
-    let (mailbox, mut permit) = (Arc::new(Mailbox::default()), Some(permit));
+    // The loopback interface has no queue to overflow.
+    let is_paced =
+        !node.stream.get_ref().get_ref().0.peer_addr()?.ip().to_canonical().is_loopback();
+    let (mailbox, mut permit) = (Arc::new(Mailbox::new(is_paced)), Some(permit));
     let mut step = NegotiationStep::Admit;
     loop {
         step = match step {
