@@ -91,9 +91,17 @@ commit "Try scheduler shares and delayed key changes":
 | 60%; 12% | 463 | 306 | 2.7 |
 
 Release 0.1.0 had gaps of 160-220 ms and a p99 of 390-432 ms with a far smaller guarantee, so updates now get 10% and responses 15%.
+That did not restore the gap: a full run then had 263 ms, with a worst p99 of 492 ms.
 
 ## What is left
 
 In the first 2.5 s of a rotation the 32 cores are 8% idle. X25519 is 7% of them, Ed25519 about 7%, the controllers 21% and disk
 commits 5%. Most of the rest is the scenario's probes. A host's profile under probes alone is flat: 40% kernel, and no function
 of ours above 3%. No order of turns can shorten both the gaps and the rule changes while the cores are full.
+
+The probes of `freight.toml` alone keep 17 of 32 cores busy, or 14.7 of 16. On 16 cores a run of 300 s completed every change, but
+was stopped before the checker's verdict.
+
+100,000 nodes still fail on one machine. Two runs with the new engine finished first contact in 25 and 35 s, and had 430 and 641
+violations of P3, with gaps of up to 6 s in the transitions. A third, on a later commit, stalled in first contact: about 18,400 flows
+had no reply, one a second recovered, and all cores were busy. That is close to the largest hub's 21,205 tunnels. It was not traced.

@@ -48,6 +48,8 @@ the rate, and its gain is within the noise.
 
 With the pipeline always on, one stream through the userspace stack fell from 3.4-3.9 to 1.5-2.4 Gbit/s, with no drops and no
 full core: each handoff adds latency. Batches therefore go to other workers only when several addresses have bulk traffic.
+That alone gained nothing on a busy machine, because the tasks of the stack still moved between workers. Without `--tun`, a node and its
+applications now share one thread, and the others run only jobs: 3.0, 3.6 and 3.5 Gbit/s.
 
 ## Shedding
 
