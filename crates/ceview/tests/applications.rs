@@ -202,6 +202,25 @@ fn name_that_waits_for_a_controller_delays_no_other_target_of_a_udp_association(
     assert!(max_gap < MAX_GAP, "max_gap={max_gap:?}");
 }
 
+/// Two names can resolve to one address, before and after a renumber gives it to another node.
+#[test]
+fn two_names_of_a_udp_association_never_share_a_flow() {
+    let cluster = Cluster::start(1);
+    cluster.apply_policy(&build_policy(&["udp:7"]), "complete");
+    let (service, socks) = (UdpSocket::bind("127.0.0.1:0").unwrap(), allocate_address());
+    service.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    let expose = format!("--expose=udp:7={}", service.local_addr().unwrap());
+    let _server = cluster.start_agent("server", &[&expose]);
+    let _client = cluster.start_agent("client", &[&format!("--socks5={socks}")]);
+    let (_control, relay) = request_socks(socks, SOCKS_UDP_ASSOCIATE, "0.0.0.0", 0).unwrap();
+    let socket = connect_udp(relay);
+    let [first_source, second_source] = ["server", "server.ceview.internal"].map(|host| {
+        socket.send(&[&[0; 3][..], &encode_socks_address(host, 7), b"pallet"].concat()).unwrap();
+        service.recv_from(&mut [0; 8]).unwrap().1
+    });
+    assert_ne!(first_source, second_source);
+}
+
 #[test]
 fn revoked_connection_stops_in_both_directions() {
     let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
