@@ -47,18 +47,22 @@ impl Mesh {
         }
     }
 
-    /// Gives the nodes with a kernel interface the ranges of the renumber that is starting, and
-    /// that renumber their listeners.
-    pub(super) fn prepare_kernel_nodes(&mut self, observer: &mut dyn Observer) {
+    /// Gives the nodes with a kernel interface the ranges of the renumber that is starting.
+    pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
         let ranges = self.list_ranges();
         let mut send_ranges = |node_id| observer.notify(node_id, Notice::Ranges(ranges.clone()));
+        self.address_reports.iter_kernel_nodes().for_each(|(node_id, _)| send_ranges(node_id));
+        if self.common.version.lacks_address_reports() {
+            iter_ids(self.common.members.active()).for_each(send_ranges);
+        }
+    }
+
+    /// Gives a new renumber the listeners that nodes reported before it (R25). Call it once the
+    /// records have both addresses, which is how the renumber tells that a node moves.
+    pub(super) fn hold_listening_nodes(&mut self) {
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         for (node_id, report) in self.address_reports.iter_kernel_nodes() {
             renumber.observe_report(node_id, Some(report), &self.common);
-            send_ranges(node_id);
-        }
-        if self.common.version.lacks_address_reports() {
-            iter_ids(self.common.members.active()).for_each(send_ranges);
         }
     }
 

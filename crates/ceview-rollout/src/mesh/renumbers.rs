@@ -71,8 +71,9 @@ impl Mesh {
         let id =
             self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
         self.renumber = Some(Renumber::new(id, plan, request, &mut self.addresses, &self.common));
-        self.prepare_kernel_nodes(observer);
+        self.announce_ranges(observer);
         let accept = self.publish_target_addresses(policies, observer);
+        self.hold_listening_nodes();
         self.mark_started(id, accept);
         Ok(id)
     }
