@@ -43,15 +43,14 @@ impl ControllerProcess {
 
     fn set_paused(&mut self, is_paused: bool) -> Result<()> {
         self.is_paused = is_paused;
-        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
+        self.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })?;
+        self.get_pid().filter(|_| is_paused).map_or(Ok(()), process::wait_until_suspended)
     }
 
     /// The files of a suspended process are what a crash would leave. A pause fault goes on.
     fn run_while_paused(&mut self, action: impl FnOnce() -> Result<()>) -> Result<()> {
         let was_paused = self.is_paused;
-        self.set_paused(true)?;
-        let result = self.get_pid().map_or(Ok(()), process::wait_until_suspended);
-        let result = result.and_then(|()| action());
+        let result = self.set_paused(true).and_then(|()| action());
         self.set_paused(was_paused).and(result)
     }
 
