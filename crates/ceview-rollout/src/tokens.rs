@@ -119,12 +119,15 @@ impl Tokens {
         self.imported.contains(&(identity.tags.clone(), identity.effective_user().cloned()))
     }
 
-    /// Makes the tokens that replace the node `old_name` follow it to `new_name`.
+    /// Makes the tokens that replace the node `old_name` follow it to `new_name`, and revokes those
+    /// that were created for an earlier node named `new_name`.
     pub fn rename_node(&mut self, old_name: &str, new_name: &SmolStr) {
         for (hash, token) in self.by_hash.clone() {
-            if matches!(token.scope, TokenScope::Replace { name } if name.eq_ignore_ascii_case(old_name))
-            {
+            let TokenScope::Replace { name } = token.scope else { continue };
+            if name.eq_ignore_ascii_case(old_name) {
                 self.by_hash[&hash].scope = TokenScope::Replace { name: new_name.clone() };
+            } else if name.eq_ignore_ascii_case(new_name) {
+                self.by_hash[&hash].is_revoked = true;
             }
         }
     }

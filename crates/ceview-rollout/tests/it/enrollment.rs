@@ -213,3 +213,12 @@ fn a_rename_reaches_the_peers_and_never_changes_a_verdict() {
     fleet.enroll_with("scanner-1", token).unwrap_err();
     fleet.enroll_with("dock", token).unwrap();
 }
+
+#[test]
+fn the_replace_token_of_a_removed_node_does_not_apply_to_a_node_renamed_to_its_name() {
+    let mut fleet = Fleet::new_site();
+    let token = fleet.create_token(TokenScope::Replace { name: "Scanner-1".into() });
+    fleet.submit(Action::Remove("scanner-1".into()));
+    fleet.submit(Action::RenameNode { name: "server-1".into(), new_name: "scanner-1".into() });
+    assert!(fleet.enroll_with("scanner-1", token).unwrap_err().message.contains("was revoked"));
+}
