@@ -25,7 +25,7 @@ mod time;
 mod tunnel;
 mod upgrade;
 
-pub use ceview_wireguard::PrivateKey;
+pub use ceview_wireguard::{PrivateKey, generate_secret};
 pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};

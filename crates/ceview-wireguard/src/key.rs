@@ -14,7 +14,7 @@ pub(crate) type Secret = Zeroizing<[u8; 32]>;
 
 /// Reads from the operating system, because the state of a generator in this process would reveal
 /// keys that have been erased.
-pub(crate) fn generate_secret() -> Secret {
+pub fn generate_secret() -> Secret {
     let mut secret = Secret::default();
     getrandom::fill(&mut *secret).expect("the operating system provides random bytes");
     secret

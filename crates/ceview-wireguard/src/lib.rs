@@ -22,7 +22,7 @@ mod transport;
 
 pub use cookie::{Cookie, CookieIssuer};
 pub use handshake::{EphemeralSource, Initiator, Responder, Timestamp};
-pub use key::PrivateKey;
+pub use key::{PrivateKey, generate_secret};
 pub use message::{
     CookieReply, HandshakeMessage, Initiation, Mac, Message, Response, SessionIndex,
     TransportHeader, get_datagram_size,

@@ -5,7 +5,7 @@
 
 use ceview_model::Generation;
 use ceview_node::{KeyPair, SecretKeys};
-use ceview_tunnel::{ComputedHandshakes, HandshakeClass, PrivateKey};
+use ceview_tunnel::{ComputedHandshakes, HandshakeClass, PrivateKey, generate_secret};
 
 use super::{NodeTask, TurnContext};
 use crate::scheduler::{Events, JobResults};
@@ -87,7 +87,7 @@ impl NodeTask {
 }
 
 fn generate_keys(request: Generation) -> KeyPair {
-    let wireguard = PrivateKey::from_bytes(rand::random());
-    let secrets = SecretKeys { wireguard: *wireguard.as_bytes(), identity: rand::random() };
+    let wireguard = PrivateKey::generate();
+    let secrets = SecretKeys { wireguard: *wireguard.as_bytes(), identity: *generate_secret() };
     KeyPair::new(request, wireguard.public_key(), secrets)
 }
