@@ -34,7 +34,7 @@ an idle machine: rebuild the commit and measure again.
 
 ## At 40,000 nodes
 
-One run of `freight.toml` was started on this commit, under the same load, and stopped by hand after
+One run of `freight.toml` was started on this commit, under the same load, and stopped after
 about 40 s. Enrollment took 9.8 s. 27 s later, 76,256 of about 112,000 allowed flows had still had no
 reply. This commit's lab also resolves names more often than later ones (`journal/lab-traffic.md`), which
 affects first contact.

@@ -6,7 +6,7 @@ A key or an address cannot be replaced on 40,000 machines at one instant. For so
 the fleet knows only the old value. Either both values work during that time, or traffic stops.
 Two questions follow: how do both work at once, and when may the old one go?
 
-The first question is not academic. With two nodes changed by hand and a probe every 10 ms,
+The first question is not academic. With two nodes changed directly and a probe every 10 ms,
 Debian 12's wireguard-go (0.0.20220316) lost 1.0 to 5.0 s of traffic when the two ends got a new
 static key one second apart. Nebula 1.6.1 rotated without loss, but a renumber with restarts one
 second apart had not recovered after 19 s. Both lost open TCP connections with the old address.
