@@ -39,7 +39,9 @@ impl Directory for NodeHandle {
         let is_in_mesh = move |node: &Node| {
             let own = node.client().view()?.local.addresses;
             let mut ranges = node.client().get_ranges().iter().filter(|it| it.contains(&address));
-            Some(ranges.any(|range| own.iter().any(|own| range.contains(&own))))
+            // A node without a kernel interface learns a new range only when it next connects.
+            let is_known = own.contains(address) || node.data_plane()?.find_peer(address).is_some();
+            Some(is_known || ranges.any(|range| own.iter().any(|own| range.contains(&own))))
         };
         if !self.read_node(is_in_mesh).await.flatten().ok_or(ResponseCode::ServFail)? {
             return Err(ResponseCode::Refused);
