@@ -96,6 +96,9 @@ impl DatagramFlow {
 
 async fn refresh_route(node: Arc<LabNode>, handle: NodeHandle, slot: usize) {
     let Some(flow) = node.datagram_flows.get().and_then(|flows| flows.get(slot)) else { return };
+    // A lookup fails until the node forwards. The flow would then keep a retired address for the
+    // whole retry interval, in which a renumber can give that address to another node.
+    let _ = tokio::time::timeout(RESOLVE_RETRY_INTERVAL, handle.wait_until_forwarding()).await;
     let address_version = node.recorder.get_address_version();
     let target = PeerTarget::Name(flow.outgoing.destination_name.as_str().into());
     let result = handle.resolve(target).await;
