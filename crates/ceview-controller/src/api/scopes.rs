@@ -25,6 +25,10 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         Action::RotateKeys { .. } => &[Keys],
         Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind
         {
+            // Otherwise a token for rules could cancel a queued quarantine.
+            ChangeKind::Policy if !mesh.list_future_identities(&[]).ok()?.is_empty() => {
+                &[Policy, Nodes]
+            }
             ChangeKind::Policy => &[Policy],
             ChangeKind::Renumber => &[Renumber],
             ChangeKind::KeyRotation => &[Keys],

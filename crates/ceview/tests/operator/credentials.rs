@@ -124,3 +124,18 @@ fn a_scoped_token_changes_only_what_its_scopes_name() {
     cluster.succeed("token create --operator successor --expires 90d");
     cluster.succeed(&format!("token revoke {admin_id}"));
 }
+
+#[test]
+fn a_token_for_rules_cannot_abort_a_queued_retag() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("token create --operator ci --scope policy --write-config ci.toml");
+    ["scanner", "server"].into_iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "--wait running");
+    let retag = cluster.get_json("node tag scanner quarantine --no-overlap --wait saved");
+    assert_eq!(retag["state"], "queued");
+    cluster.refuse(
+        &format!("change abort {} --config ci.toml", retag["id"]),
+        1,
+        "lacks the scope nodes",
+    );
+}
