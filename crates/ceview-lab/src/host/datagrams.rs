@@ -92,9 +92,35 @@ impl DatagramFlow {
         }
         (*route, is_stale)
     }
+
+    fn push_probe(
+        &self,
+        batch: &mut PacketBatch,
+        route: Route,
+        slot: usize,
+        now: Timestamp,
+        history: &HistoryWriter,
+    ) {
+        let flow = &self.outgoing.flow;
+        let source = SocketAddrV4::new(route.source, route.source_port);
+        let destination = SocketAddrV4::new(route.destination, flow.port);
+        push_datagram(batch, source, destination, Probe::new(flow, slot, now));
+        history.record_at(now, Event::Sent { flow: flow.id });
+    }
+
+    fn send_batch(&self, handle: &NodeHandle, batch: PacketBatch) {
+        let sender = handle.get_packet_sender();
+        // A full queue loses the probes, and the checker sees the gap.
+        let _ = if self.outgoing.flow.skips_egress_check {
+            sender.try_send_ignoring_rules(batch)
+        } else {
+            sender.try_send(batch)
+        };
+    }
 }
 
-async fn refresh_route(node: Arc<LabNode>, handle: NodeHandle, slot: usize) {
+/// Sends the probe that was due once the route is current.
+async fn refresh_route_and_send(node: Arc<LabNode>, handle: NodeHandle, slot: usize) {
     let Some(flow) = node.datagram_flows.get().and_then(|flows| flows.get(slot)) else { return };
     // A lookup fails until the node forwards. The flow would then keep a retired address for the
     // whole retry interval, in which a renumber can give that address to another node.
@@ -107,6 +133,9 @@ async fn refresh_route(node: Arc<LabNode>, handle: NodeHandle, slot: usize) {
     if let Ok(destination) = result {
         *route = Route { destination, address_version, next_lookup_at: Timestamp::MIN, ..*route };
     }
+    let mut batch = PacketBatch::default();
+    flow.push_probe(&mut batch, *route, slot, Timestamp::now(), &node.history);
+    flow.send_batch(&handle, batch);
 }
 
 impl PacketHandler for LabNode {
@@ -165,23 +194,14 @@ impl Bundle {
             let now = Timestamp::now();
             let mut batch = PacketBatch::default();
             for slot in self.slots.clone() {
-                let flow = &flows[slot].outgoing.flow;
                 let (route, is_stale) = flows[slot].get_route(now, &self.node.recorder);
                 if is_stale {
-                    runtime.spawn(refresh_route(self.node.clone(), handle.clone(), slot));
+                    runtime.spawn(refresh_route_and_send(self.node.clone(), handle.clone(), slot));
+                } else {
+                    flows[slot].push_probe(&mut batch, route, slot, now, &self.node.history);
                 }
-                let source = SocketAddrV4::new(route.source, route.source_port);
-                let destination = SocketAddrV4::new(route.destination, flow.port);
-                push_datagram(&mut batch, source, destination, Probe::new(flow, slot, now));
-                self.node.history.record_at(now, Event::Sent { flow: flow.id });
             }
-            let sender = handle.get_packet_sender();
-            // A full queue loses the probes, and the checker sees the gap.
-            let _ = if flows[self.slots.start].outgoing.flow.skips_egress_check {
-                sender.try_send_ignoring_rules(batch)
-            } else {
-                sender.try_send(batch)
-            };
+            flows[self.slots.start].send_batch(handle, batch);
         });
     }
 }
