@@ -44,11 +44,13 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 19] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
         Self::AddressAccepted,
+        Self::Stage,
+        Self::Listeners,
         Self::AddressesSwitched,
         Self::AddressWavesAcked,
         Self::OwnerConfirmed,

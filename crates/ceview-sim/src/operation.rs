@@ -4,10 +4,11 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::control::IdentityProof;
+use ceview_model::{AddressReport, InterfaceReport, Listener, TCP};
 use ceview_node::KeyPair;
 use ceview_rollout::{
-    Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Request,
-    Settings, Token, TokenHash, TokenScope,
+    Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Report,
+    Request, Settings, Token, TokenHash, TokenScope,
 };
 use ipnet::Ipv4Net;
 
@@ -20,6 +21,12 @@ pub(crate) const INITIAL_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(10, 
 pub enum Operation {
     ChangeRules(RuleChange),
     Renumber(Ipv4Net),
+    StageRenumber(Ipv4Net),
+    /// Advances one node of the open renumber, or all of them.
+    Advance(Option<Slot>),
+    ApproveRetire,
+    /// The node reports whether a service listens only on its old address.
+    SetListening(Slot, bool),
     /// Moves one node within the range.
     Move(Slot, Ipv4Addr),
     /// `None` rotates the keys of every node.
@@ -82,10 +89,12 @@ impl Operation {
                 range,
                 explicit_addresses,
                 is_retire_manual: false,
-                is_staged: false,
+                is_staged: matches!(self, Self::StageRenumber(_)),
                 deadline,
             })
         };
+        let find_renumber =
+            || mesh.iter_open_changes().find(|it| it.kind == ChangeKind::Renumber).map(|it| it.id);
         let action = match self {
             Self::ChangeRules(change) => {
                 let (retags, is_overlapping) = (change.list_identities(), change.is_overlapping);
@@ -100,13 +109,19 @@ impl Operation {
                     ..PolicyRequest::default()
                 })
             }
-            Self::Renumber(range) => renumber(*range, [].into()),
+            Self::Renumber(range) | Self::StageRenumber(range) => renumber(*range, [].into()),
+            Self::Advance(slot) => {
+                Action::Advance { id: find_renumber()?, selection: select_nodes(*slot) }
+            }
+            Self::ApproveRetire => Action::ApproveRetire(find_renumber()?),
+            &Self::SetListening(slot, is_listening) => {
+                return report_listener(mesh, slot, is_listening);
+            }
             Self::Move(slot, address) => {
                 renumber(mesh.get_range()?, [(format_name(*slot), *address)].into())
             }
             Self::Rotate(slot) => {
-                let selection =
-                    slot.map_or(NodeSelection::All, |slot| NodeSelection::Node(format_name(slot)));
+                let selection = select_nodes(*slot);
                 Action::RotateKeys { selection, deadline }
             }
             Self::Abort(kind) => {
@@ -119,4 +134,21 @@ impl Operation {
         let request = mesh.prepare_request(Request::new(idempotency_key, "operator", action));
         Some(Command::Operate(Box::new(request.ok()?)))
     }
+}
+
+fn select_nodes(slot: Option<Slot>) -> NodeSelection {
+    slot.map_or(NodeSelection::All, |slot| NodeSelection::Node(format_name(slot)))
+}
+
+fn report_listener(mesh: &Mesh, slot: Slot, is_listening: bool) -> Option<Command> {
+    let node = mesh.find_node(&format_name(slot)).ok()?;
+    let listeners = Vec::from_iter(is_listening.then_some(Listener { protocol: TCP, port: 5432 }));
+    let report = AddressReport {
+        epoch: mesh.head().epoch,
+        generation: node.acked,
+        interface: Some(InterfaceReport { listeners, dependencies: Vec::new() }),
+        ..AddressReport::default()
+    };
+    let reports = vec![(node.id(), Report::Addresses(report.into()))];
+    Some(Command::Reports { replica: node.replica?, sequence: 0, reports })
 }

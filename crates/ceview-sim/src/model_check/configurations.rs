@@ -217,6 +217,21 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("addresses-silent-controller", &renumber, budget!(ticks: 1, silent_ticks: 1))
             .with_deadline(),
         new("addresses", &renumber, budget!(ticks: 2, disconnects: 1)),
+        new(
+            "addresses-staged",
+            &[StageRenumber(NEW_RANGE), Advance(Some(1)), Advance(None), ApproveRetire],
+            budget!(ticks: 2, disconnects: 1),
+        ),
+        new(
+            "addresses-staged-abort",
+            &[StageRenumber(NEW_RANGE), Advance(Some(1)), Abort(ChangeKind::Renumber)],
+            budget!(ticks: 1, disconnects: 1),
+        ),
+        new(
+            "addresses-listener",
+            &[SetListening(1, true), Renumber(NEW_RANGE), Advance(None), SetListening(1, false)],
+            budget!(ticks: 2),
+        ),
         new("addresses-abort", &abort_renumber, budget!(ticks: 1, disconnects: 1)),
         new(
             "addresses-move",

@@ -3,6 +3,7 @@
 //! It reads the states of changes and the membership of nodes from the mesh, since those are the
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
+mod holds;
 mod instances;
 mod nodes;
 mod rotations;
@@ -15,6 +16,7 @@ use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
+use self::holds::Holds;
 use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
 use self::rotations::ExposedKeys;
@@ -64,6 +66,7 @@ pub(crate) struct Oracle {
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
     exposed_keys: ExposedKeys,
+    holds: Holds,
     instances: Instances,
     restore: Restore,
     members: BTreeMap<NodeId, Member>,
@@ -84,6 +87,7 @@ impl Default for Oracle {
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
             exposed_keys: ExposedKeys::default(),
+            holds: Holds::default(),
             instances: Instances::default(),
             restore: Restore::default(),
             members: BTreeMap::new(),
@@ -125,6 +129,8 @@ impl Oracle {
                 );
             }
         }
+        let is_refused = matches!(reply, Reply::Operated(Err(_)));
+        self.holds.check_entry(mesh, operation.filter(|_| !is_refused))?;
         self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
         self.follow_changes(mesh)?;
