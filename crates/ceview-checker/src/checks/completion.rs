@@ -87,6 +87,12 @@ fn check_stragglers(
     let enforced_at = change.find_time_of(ChangeState::Enforced).filter(|_| !change.is_aborted());
     let Some(enforced_at) = enforced_at else { return };
     for &index in audience {
+        // A staged renumber must not switch a node before its own stage (R26).
+        let enforced_at = match change.advances.as_ref().map(|it| it.get(&index)) {
+            None => enforced_at,
+            Some(Some(&(_, stage_enforced_at))) => stage_enforced_at,
+            Some(None) => continue,
+        };
         let node = history.get_node(index);
         let effect_at = find_effect_time(context, index, change).unwrap_or(Timestamp::MAX);
         if effect_at > enforced_at
