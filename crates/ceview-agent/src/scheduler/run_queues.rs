@@ -41,7 +41,7 @@ impl WorkClass {
     const fn get_guarantee(self) -> (f64, Duration) {
         const SHORT_BURST: Duration = Duration::from_micros(250);
         match self {
-            Self::Updates => (0.1, Duration::from_millis(20)),
+            Self::Updates => (0.35, Duration::from_millis(20)),
             Self::Packets => (0.1, SHORT_BURST),
             Self::Acks => (0.05, SHORT_BURST),
             Self::Renewals => (0.05, SHORT_BURST),
@@ -155,7 +155,7 @@ mod tests {
         let turns = list_turns(&[WorkClass::Updates, WorkClass::Packets], 4, 2 * MAX_PACKET_DELAY);
         let (before, after) = turns.split_at(turns.len() / 2);
         assert!(get_share(before, WorkClass::Updates) > 0.95);
-        assert!(get_share(after, WorkClass::Packets) > 0.85);
+        assert!(get_share(after, WorkClass::Packets) > 0.95 - WorkClass::Updates.get_guarantee().0);
     }
 
     #[test]
