@@ -1,0 +1,22 @@
+# The share of updates
+
+## Problem
+
+On one 32-core machine, the p99 of `freight.toml`'s median rule change for every node had risen from 81-86 ms in 0.1.0
+to 104-122 ms. The suspects were the fan-out pacer, the controller's 50 ms purge delay, and the 10% of a host's time
+that the scheduler guaranteed to updates (`host-scheduler.md`).
+
+## Experiment
+
+Runs alternated on an idle machine, with seeds 901 to 903. Loopback connections already bypassed the pacer. Times are in ms.
+
+| variant | p50, median change | p99, median change | p99, worst change | longest UDP gap |
+|---|---|---|---|---|
+| 0.1.0 | 52, 48, 48 | 91, 83, 79 | 134, 92, 86 | 168, 222, 143 |
+| share of 10% | 42, 42, 43 | 92, 85, 108 | 156, 176, 154 | 273, 298, 197 |
+| the same with the default purge delay, and no transitions | 41 | 91 | 130 | 188 |
+| share of 35% | 41 | 78 | 102 | 329 |
+
+The median node was faster than in 0.1.0, so only the tail had regressed. That fits the scheduler: once packets have
+waited 30 ms, the remaining updates get only their share. Updates now get 35%. The purge delay made no difference to
+the p99. The pacer and huge pages were not varied.
