@@ -200,3 +200,53 @@ fn request_without_answer_fails() {
     fixture.add(40_000, Event::Requested { request: 9, action: Action::Revoke(GATEWAY).into() });
     fixture.assert_fails(Promise::Run, "request=9 has no definite answer");
 }
+
+/// Stages change 3: the gateway is advanced at 28 s, 7 s after the other nodes, and switches at
+/// `switched_ms`. The retirement and the key rotation move 15 s later.
+fn create_staged_renumber(switched_ms: i64) -> Fixture {
+    let mut fixture = Fixture::new();
+    for (ms, event) in &mut fixture.events {
+        let is_traffic = matches!(event, Event::Sent { .. } | Event::Delivered { .. });
+        if (22_000..END_MS).contains(ms) && !is_traffic {
+            *ms += 15_000;
+            if let Event::Observed { read_started_at, .. } = event {
+                *read_started_at = to_timestamp(*ms - 1);
+            }
+        }
+    }
+    fixture.add(20_000, Event::Staged { request: 3 });
+    fixture.add(20_000, Event::NeedsApproval { request: 3 });
+    for (ms, nodes) in [(21_000, vec![SCANNER, SERVER]), (28_000, vec![GATEWAY])] {
+        let requested_at = to_timestamp(ms);
+        fixture.add(ms + 50, Event::Advanced { change: 3, requested_at, nodes: nodes.into() });
+    }
+    fixture.add_request(9, 36_000, Action::ApproveRetire(3));
+    fixture.delay_node(GATEWAY, 21_000..switched_ms);
+    fixture
+}
+
+#[test]
+fn staged_renumber_measures_each_switch_from_its_own_stage() {
+    create_staged_renumber(28_030).assert_passes();
+    create_staged_renumber(27_000).assert_fails(Promise::P6, "node=gateway before its stage");
+    create_staged_renumber(33_100).assert_fails(Promise::P6, "node=gateway is live at 33.050s");
+
+    let create_partitioned_fixture = |switched_ms| {
+        let mut fixture = create_staged_renumber(switched_ms);
+        fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 27_000..30_000);
+        fixture
+    };
+    create_partitioned_fixture(34_900).assert_passes();
+    create_partitioned_fixture(35_100).assert_fails(Promise::P6, "node=gateway is live at 35.000s");
+
+    // The gateway is never advanced, and still uses its old address at `complete`.
+    let mut fixture = create_staged_renumber(28_030);
+    fixture.remove_events(28_000..END_MS, |event| {
+        matches!(
+            event,
+            Event::Advanced { .. }
+                | Event::Node { node: GATEWAY, event: NodeEvent::Addresses { .. } }
+        )
+    });
+    fixture.assert_fails(Promise::P6, "the address of node=gateway is not final");
+}
