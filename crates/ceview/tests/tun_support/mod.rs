@@ -17,7 +17,9 @@ pub struct Process(pub Child);
 impl Process {
     pub fn build_command(command_line: &str) -> Command {
         let mut command = Command::new("sh");
-        command.args(["-c", &format!("exec {command_line}")]).current_dir("/");
+        // A shell's background job ignores SIGINT, and its descendants inherit that.
+        let script = format!("exec env --default-signal=INT {command_line}");
+        command.args(["-c", &script]).current_dir("/");
         command
     }
 }
