@@ -57,3 +57,10 @@ node still held an old key for its peers, so the node found an erased key in its
 The model check has a counterexample without each of the gates `EarlierInstance`, `FirstInstance` and `LostHistory`.
 The simulation used to suspend every invariant after a restore, and to accept any node being locked out. It now
 restores in about a third of its runs, among other faults, and exempts only the nodes that have not resynced.
+
+## An open failure
+
+Seed 576865 is the one failure among seeds 500,000 to 600,007. After a restore, a node's resync commits at 31.45 s, but no
+`Welcome` follows, and the node dials again only at 36.0 s. It has no fault, yet it is cut off at 40.2 s for a rotation's
+deadline. Its next resync commits at 40.8 s, and again gets no `Welcome`. The cause has not been traced. One guess is that
+the replica never learned the outcome of its proposal, and that R18 then charges the node for the wait.
