@@ -90,7 +90,7 @@ commit "Try scheduler shares and delayed key changes":
 | the same, with hubs that send on one core | 405 | 349 | 2.5 |
 | 60%; 12% | 463 | 306 | 2.7 |
 
-Release 0.1.0 had gaps of 160-220 ms and a p99 of 390-432 ms with a far smaller guarantee, so updates now get 10% and responses 15%.
+Release 0.1.0 had gaps of 160-220 ms and a p99 of 390-432 ms with a far smaller guarantee, so updates got 10% (35% since `update-share.md`) and responses 15%.
 That did not restore the gap: a full run then had 263 ms, with a worst p99 of 492 ms.
 
 ## What is left

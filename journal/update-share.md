@@ -20,3 +20,15 @@ Runs alternated on an idle machine, with seeds 901 to 903. Loopback connections 
 The median node was faster than in 0.1.0, so only the tail had regressed. That fits the scheduler: once packets have
 waited 30 ms, the remaining updates get only their share. Updates now get 35%. The purge delay made no difference to
 the p99. The pacer and huge pages were not varied.
+
+## Confirmation, and the cost
+
+Seeds 904 to 906, alternating. The machine's host was busy during the first run of 0.1.0.
+
+| variant | p50, median change | p99, median change | p99, worst change | longest UDP gap |
+|---|---|---|---|---|
+| 0.1.0 | 55, 50, 48 | 100, 84, 80 | 168, 91, 93 | 250, 165, 131 |
+| share of 35% | 43, 44, 42 | 85, 88, 81 | 148, 102, 100 | 400, 435, 227 |
+
+The p99 is back in the range of 0.1.0, but the longest gap is about 100 ms longer than with 10%. The steps of a
+transition are updates too. A separate class for them, with the smaller share, has not been tried.
