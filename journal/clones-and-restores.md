@@ -58,9 +58,9 @@ The model check has a counterexample without each of the gates `EarlierInstance`
 The simulation used to suspend every invariant after a restore, and to accept any node being locked out. It now
 restores in about a third of its runs, among other faults, and exempts only the nodes that have not resynced.
 
-## An open failure
+## A failure that was the simulator's
 
-Seed 576865 is the one failure among seeds 500,000 to 600,007. After a restore, a node's resync commits at 31.45 s, but no
-`Welcome` follows, and the node dials again only at 36.0 s. It has no fault, yet it is cut off at 40.2 s for a rotation's
-deadline. Its next resync commits at 40.8 s, and again gets no `Welcome`. The cause has not been traced. One guess is that
-the replica never learned the outcome of its proposal, and that R18 then charges the node for the wait.
+Seed 576865 was the one failure among seeds 500,000 to 600,007. After a restore, a node's resync committed at 31.45 s, no
+`Welcome` followed, and the node was cut off at 40.2 s without a fault. The first guess, that R18 charged the node for a
+proposal whose outcome its replica never learned, was wrong. A crashed replica kept its sockets and numbered new ones
+from 1 again, so the outcome of the commit went to a dead socket with the same ID.

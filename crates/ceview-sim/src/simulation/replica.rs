@@ -81,7 +81,9 @@ impl Replica {
             mesh: Mesh::decode(&self.mesh.encode())?,
             applied_count: self.applied_count,
             down_until_ms,
+            // The sockets stay until their nodes notice the crash, so their IDs are still in use.
             sockets: std::mem::take(&mut self.sockets),
+            next_socket_id: self.next_socket_id,
             ..Self::new(environment, self.index, self.lag_ms)
         };
         Ok(())
