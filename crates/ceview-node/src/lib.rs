@@ -12,6 +12,7 @@ mod node;
 mod outbox;
 mod persistence;
 mod refusal;
+mod suspend;
 mod underlay;
 
 pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};

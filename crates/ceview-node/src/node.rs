@@ -17,6 +17,7 @@ use smol_str::SmolStr;
 
 use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
+use crate::suspend::SuspendDetector;
 use crate::{
     ClientEvent, ClockReading, ControlClient, KeyPair, LinkConfig, Millis, Refusal, StopReason,
     Write, to_millis,
@@ -52,6 +53,7 @@ pub struct Node {
     entropy: Entropy,
     /// A moment, and its time since the Unix epoch.
     wall_clock: (Instant, Duration),
+    suspend_detector: SuspendDetector,
     /// The keys and the forwarding state that the data plane was last given.
     installed_keys: Vec<WireguardKey>,
     is_forwarding: bool,
@@ -86,6 +88,7 @@ impl Node {
             data_plane: None,
             entropy,
             wall_clock: (now.instant, unix_time),
+            suspend_detector: SuspendDetector::new(now),
             installed_keys: Vec::new(),
             is_forwarding: false,
             idle_timeout: None,
@@ -278,6 +281,7 @@ impl Node {
             });
         }
         self.update_forwarding(now, output);
+        self.refresh_relays(now, output);
         self.client
             .set_network_fault(self.data_plane.as_ref().and_then(DataPlane::get_network_fault));
         for event in output.events.extract_if(.., |event| is_for_client(event)) {
@@ -436,8 +440,11 @@ impl Node {
         output: &mut Output,
         run: impl FnOnce(&mut DataPlane, &mut Context<'_>),
     ) {
+        let suspend_time = self.suspend_detector.take_suspend_time(now);
         if let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) {
-            run(data_plane, &mut Context { view, now: now.instant, output });
+            let context = &mut Context { view, now: now.instant, output };
+            suspend_time.inspect(|&duration| data_plane.handle_suspend(context, duration));
+            run(data_plane, context);
         }
     }
 }

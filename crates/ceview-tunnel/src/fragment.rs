@@ -3,8 +3,12 @@
 //! Each fragment is a UDP datagram of its own, so it passes NATs and firewalls that drop IP
 //! fragments. Fragments are not authenticated; the reassembled message is.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+
+use ceview_model::NodeId;
+use ceview_wireguard::SessionIndex;
 
 use crate::Context;
 use crate::path::Path;
@@ -35,6 +39,14 @@ impl<'a> Fragment<'a> {
         let is_valid = index < count && datagram.len() <= MAX_FRAGMENT_SIZE;
         is_valid.then_some(Self { id, index, count, payload })
     }
+
+    pub fn get_receiver_index(&self) -> SessionIndex {
+        SessionIndex(*self.id.first_chunk().expect("an ID has 8 bytes"))
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.index == 0
+    }
 }
 
 impl SharedState {
@@ -58,9 +70,12 @@ impl SharedState {
     }
 }
 
-/// The fragments of incomplete messages, oldest first. A new one evicts the oldest.
+/// The fragments of incomplete messages, oldest first, for each peer that has any.
+///
+/// Only a session's peer knows its random index, so nobody else can add to that peer's queue. At the
+/// limit a new fragment evicts from the longest queue, so no peer displaces the others.
 #[derive(Default)]
-pub(crate) struct Reassembler(VecDeque<PendingFragment>);
+pub(crate) struct Reassembler(Vec<(NodeId, VecDeque<PendingFragment>)>);
 
 struct PendingFragment {
     id: MessageId,
@@ -71,30 +86,53 @@ struct PendingFragment {
 }
 
 impl Reassembler {
-    /// Returns the message that `fragment` completes.
-    pub fn insert_fragment(&mut self, fragment: Fragment<'_>, now: Instant) -> Option<Vec<u8>> {
+    /// Returns the message that `fragment` completes. `peer_id` is the peer of its session.
+    pub fn insert_fragment(
+        &mut self,
+        peer_id: NodeId,
+        fragment: Fragment<'_>,
+        now: Instant,
+    ) -> Option<Vec<u8>> {
         let Fragment { id, index, count, payload } = fragment;
-        while self.0.pop_front_if(|pending| pending.expires_at <= now).is_some() {}
+        let queue = self.get_queue(peer_id, now);
         let is_sibling = |pending: &PendingFragment| (pending.id, pending.count) == (id, count);
-        let mut parts: Vec<_> = (self.0.iter().filter(|pending| is_sibling(pending)))
+        let mut parts: Vec<_> = (queue.iter().filter(|pending| is_sibling(pending)))
             .map(|pending| (pending.index, &*pending.payload))
             .collect();
         if parts.iter().any(|&(other_index, _)| other_index == index) {
             return None;
         }
         if parts.len() + 1 < count.into() {
-            if self.0.len() >= MAX_PENDING_COUNT {
-                self.0.pop_front();
-            }
             let (payload, expires_at) = (payload.into(), now + REASSEMBLY_TIMEOUT);
-            self.0.push_back(PendingFragment { id, index, count, payload, expires_at });
+            queue.push_back(PendingFragment { id, index, count, payload, expires_at });
+            self.evict_excess();
             return None;
         }
         parts.push((index, payload));
         parts.sort_unstable_by_key(|&(index, _)| index);
         let mut message = Vec::with_capacity(parts.len() * parts[0].1.len());
         parts.iter().for_each(|(_, payload)| message.extend_from_slice(payload));
-        self.0.retain(|pending| !is_sibling(pending));
+        queue.retain(|pending| !is_sibling(pending));
         Some(message)
+    }
+
+    /// Removes the expired fragments of all peers, and returns the queue of `peer_id`.
+    fn get_queue(&mut self, peer_id: NodeId, now: Instant) -> &mut VecDeque<PendingFragment> {
+        self.0.retain_mut(|(_, queue)| {
+            while queue.pop_front_if(|pending| pending.expires_at <= now).is_some() {}
+            !queue.is_empty()
+        });
+        match self.0.iter().position(|&(other_id, _)| other_id == peer_id) {
+            Some(index) => &mut self.0[index].1,
+            None => &mut self.0.push_mut((peer_id, VecDeque::new())).1,
+        }
+    }
+
+    fn evict_excess(&mut self) {
+        if self.0.iter().map(|(_, queue)| queue.len()).sum::<usize>() > MAX_PENDING_COUNT
+            && let Some((_, queue)) = self.0.iter_mut().min_by_key(|it| Reverse(it.1.len()))
+        {
+            queue.pop_front();
+        }
     }
 }

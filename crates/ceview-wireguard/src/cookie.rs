@@ -26,13 +26,20 @@ impl CookieIssuer {
     }
 
     /// Returns the cookie of `source`, which changes with each two minutes of `uptime`.
-    pub fn compute_cookie(&self, source: SocketAddr, uptime: Duration) -> Cookie {
+    /// `sender_id` distinguishes the senders for which a relay at `source` forwards.
+    pub fn compute_cookie(
+        &self,
+        source: SocketAddr,
+        sender_id: Option<u32>,
+        uptime: Duration,
+    ) -> Cookie {
         let address = match source.ip() {
             IpAddr::V4(address) => address.to_ipv6_mapped(),
             IpAddr::V6(address) => address,
         };
         let period = uptime.as_secs() / COOKIE_LIFETIME.as_secs();
-        let fields = [address.to_bits(), source.port().into(), period.into()];
+        let sender = sender_id.map_or(u128::MAX, u128::from);
+        let fields = [address.to_bits(), source.port().into(), sender, period.into()];
         compute_mac(&self.secret, fields.map(u128::to_le_bytes).as_flattened())
     }
 }

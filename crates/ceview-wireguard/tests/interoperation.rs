@@ -153,7 +153,7 @@ fn peer_accepts_the_cookie_that_it_demanded() {
 fn cookie_is_valid_for_one_address_and_port_for_two_minutes() {
     let (mut pair, issuer) = (Pair::new(u64::MAX), CookieIssuer::new([2; 32]));
     let (first, cookie) =
-        (pair.create_peer_initiation(), issuer.compute_cookie(SOURCE, Duration::ZERO));
+        (pair.create_peer_initiation(), issuer.compute_cookie(SOURCE, None, Duration::ZERO));
     assert!(!first.has_cookie(&cookie));
     let reply = CookieReply::new(&first, pair.local_key.public_key(), cookie, [3; 24]);
     let ReceivedMessage::CookieReply(reply) = pair.deliver_to_peer(reply.as_datagram()) else {
@@ -168,9 +168,13 @@ fn cookie_is_valid_for_one_address_and_port_for_two_minutes() {
         ("192.0.2.2:1", 0, false),
     ];
     for (source, seconds, expected) in test_cases {
-        let cookie = issuer.compute_cookie(source.parse().unwrap(), Duration::from_secs(seconds));
+        let cookie =
+            issuer.compute_cookie(source.parse().unwrap(), None, Duration::from_secs(seconds));
         assert_eq!(second.has_cookie(&cookie), expected, "source={source} seconds={seconds}");
     }
+    let cookies =
+        [None, Some(0), Some(1)].map(|id| issuer.compute_cookie(SOURCE, id, Duration::ZERO));
+    assert!(cookies[0] != cookies[1] && cookies[1] != cookies[2], "a relay's senders share one");
 }
 
 #[test]

@@ -192,6 +192,11 @@ impl Node {
         output: &mut Output,
     ) {
         controllers.iter_mut().for_each(|addresses| addresses.sort_unstable());
+        // A failed lookup must not take a relay away.
+        if controllers.len() == self.controller_addresses.len() {
+            let pairs = controllers.iter_mut().zip(&self.controller_addresses);
+            pairs.filter(|(new, _)| new.is_empty()).for_each(|(new, old)| new.clone_from(old));
+        }
         if self.controller_addresses != controllers {
             self.controller_addresses = controllers;
             self.update_underlay(now, output);
@@ -230,6 +235,16 @@ impl Node {
         self.address_reporter.take_unsent_report().map(NodeMessage::ReportAddresses)
     }
 
+    /// Resolves the controllers again if the data plane has asked for it.
+    pub(super) fn refresh_relays(&mut self, now: Now, output: &mut Output) {
+        if self.data_plane.as_mut().is_some_and(DataPlane::take_lookup_request) {
+            match parse_controllers(self.client.cluster()) {
+                Some(addresses) => self.handle_resolved_controllers(addresses, now, output),
+                None => self.resolve_controllers(),
+            }
+        }
+    }
+
     fn resolve_controllers(&mut self) {
         let cluster = self.client.cluster();
         match parse_controllers(cluster) {
@@ -239,7 +254,10 @@ impl Node {
     }
 
     fn update_underlay(&mut self, now: Now, output: &mut Output) {
-        let Some(connection) = self.link.get_connection() else { return };
+        let Some(connection) = self.link.get_connection() else {
+            let relays = &self.controller_addresses;
+            return self.data_plane.iter_mut().for_each(|plane| plane.set_initial_relays(relays));
+        };
         let underlay = Underlay {
             local_addresses: select_local_addresses(
                 &self.link.config,

@@ -96,21 +96,14 @@ impl DataPlane {
             return Ok(());
         }
         let uptime = now - shared.clock.origin;
-        let cookie = shared.cookies.compute_cookie(path.get_next_hop(), uptime);
-        let proof = match path {
-            // Any peer can announce itself as a relay and then claim any sender.
-            Path::Relayed { relay, .. } if shared.relays.is_controller(relay) => {
-                Some(SourceProof::Relay)
-            }
-            _ => message.has_cookie(&cookie).then_some(SourceProof::Cookie),
-        };
+        let sender_id = path.get_relayed_peer().map(|peer_id| peer_id.0);
+        let cookie = shared.cookies.compute_cookie(path.get_next_hop(), sender_id, uptime);
+        let proof = if path.is_relayed() { SourceProof::Relay } else { SourceProof::Cookie };
+        let proof = message.has_cookie(&cookie).then_some(proof);
         let list_peer_paths = || {
             let announced = view.peers.values().flat_map(|peer| &peer.endpoints.direct);
             let observed = self.peers.values().filter_map(|state| state.tunnel.get_path());
-            let relayed = view.peers.iter().filter_map(|(&peer_id, peer)| {
-                Some(Path::Relayed { relay: shared.relays.select_relay(peer)?, peer_id })
-            });
-            announced.copied().map(Path::Direct).chain(relayed).chain(observed)
+            announced.copied().map(Path::Direct).chain(observed)
         };
         let received = ReceivedInitiation { path, digest, local_key, message: *message };
         let queue = &mut shared.handshakes.initiations;
@@ -134,6 +127,7 @@ impl DataPlane {
         let local_key = self.shared.local_keys.find(|key| message.is_addressed_to(key));
         local_key.ok_or(DropReason::UnknownKey)?;
         let peer_id = self.find_session_peer(message.body.receiver_index)?;
+        path.check_sender(peer_id)?;
         if let Some(state) = self.peers.get_mut(&peer_id)
             && let Some(initiator) = state.tunnel.admit_response(message)
         {
@@ -241,6 +235,7 @@ impl DataPlane {
         };
         let shared = &mut self.shared;
         shared.handshakes.initiations.forget_digest(received.digest, context.now);
+        received.path.check_sender(peer_id)?;
         if !shared.local_keys.contains(keys.local) {
             return Err(DropReason::UnknownKey);
         }

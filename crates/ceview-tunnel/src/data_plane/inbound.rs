@@ -63,7 +63,14 @@ impl DataPlane {
         let Some(fragment) = Fragment::decode(bytes) else {
             return self.handle_message(context, path, bytes);
         };
-        let message = self.shared.reassembler.insert_fragment(fragment, context.now);
+        let index = fragment.get_receiver_index();
+        let peer_id = self.find_session_peer(index).inspect_err(|_| {
+            if fragment.is_first() {
+                self.shared.send_unknown_session(context, path, index);
+            }
+        })?;
+        path.check_sender(peer_id)?;
+        let message = self.shared.reassembler.insert_fragment(peer_id, fragment, context.now);
         message.map_or(Ok(()), |message| self.handle_message(context, path, &message))
     }
 
@@ -118,10 +125,7 @@ impl DataPlane {
         let (state, peer) = (self.peers.get_mut(&peer_id))
             .zip(context.view.peers.get(&peer_id))
             .ok_or(DropReason::UnknownSession)?;
-        // A third node can pass on a copy of the peer's datagram, but must not attract the replies.
-        if matches!(path, Path::Relayed { peer_id: sender, .. } if sender != peer_id) {
-            return Err(DropReason::InvalidDatagram);
-        }
+        path.check_sender(peer_id)?;
         let tunnel_context = &mut TunnelContext { node: context, shared: &mut self.shared, peer };
         let result = match state.tunnel.receive_transport(tunnel_context, path, header, payload) {
             Ok(Plaintext::Packet(length)) => {

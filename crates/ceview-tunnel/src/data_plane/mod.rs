@@ -14,6 +14,7 @@ mod view_change;
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, NodeView};
@@ -186,6 +187,25 @@ impl DataPlane {
     /// whenever `underlay` changes.
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
         self.shared.relays.set_underlay(context, underlay);
+        self.poll_relays(context);
+    }
+
+    /// Gives the controllers' addresses to a node that forwards before its first `Welcome`.
+    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>]) {
+        self.shared.relays.set_initial_relays(relays);
+    }
+
+    /// Returns whether to resolve the controllers' names again, because a silent peer has published
+    /// an unknown relay.
+    pub fn take_lookup_request(&mut self) -> bool {
+        self.shared.relays.take_lookup_request()
+    }
+
+    /// Adds `duration`, which `context.now` does not include, to the age of every session.
+    pub fn handle_suspend(&mut self, context: &mut Context<'_>, duration: Duration) {
+        self.peers.values_mut().for_each(|state| state.tunnel.age_sessions(duration));
+        let peer_ids: Vec<_> = self.peers.keys().copied().collect();
+        peer_ids.into_iter().for_each(|peer_id| self.poll_peer(context, peer_id));
         self.poll_relays(context);
     }
 

@@ -50,7 +50,7 @@ pub(crate) struct ReceivedInitiation {
 #[derive(Clone, Copy)]
 pub(crate) enum SourceProof {
     Cookie,
-    /// A controller's relay has authenticated the sender.
+    /// A cookie that a relay has delivered to the sender, which it has authenticated.
     Relay,
 }
 

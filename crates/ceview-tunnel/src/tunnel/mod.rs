@@ -168,6 +168,12 @@ impl Tunnel {
         self.needs_poll = false;
     }
 
+    /// The caller then polls the tunnel, which removes the sessions that have expired.
+    pub fn age_sessions(&mut self, duration: Duration) {
+        let duration = duration.min(session::REJECT_AFTER_TIME);
+        self.sessions.iter_mut().for_each(|session| session.created_at -= duration);
+    }
+
     /// Removes every session, and starts no handshake until the next packet.
     pub fn close(&mut self, shared: &mut SharedState) {
         self.remove_sessions(shared, |_| true);

@@ -177,8 +177,9 @@ impl Reachability {
         let (relays, peer_id) = (&context.shared.relays, context.peer.record.id);
         let (home, is_exhaustive) =
             (relays.select_relay(context.peer), scope == PathScope::AllRelays);
+        let needs_all_relays = is_exhaustive || relays.has_unknown_home(context.peer);
         let standbys = (relays.iter_relays())
-            .filter(|&relay| is_exhaustive && home.is_some_and(|home| home != relay));
+            .filter(|&relay| needs_all_relays && home.is_some_and(|home| home != relay));
         let own_relay = (relays.get_home())
             .filter(|_| is_exhaustive && self.is_silent_for(OWN_RELAY_DELAY, context.node.now));
         let relayed =
@@ -193,7 +194,13 @@ impl Reachability {
         let (now, peer, shared) = (context.node.now, context.peer, &mut *context.shared);
         self.unanswered_since.get_or_insert(now);
         // The peer's controller asks it for a keepalive, in case its NAT has dropped its mappings.
-        if let Some(path) = peer.endpoints.relay.and_then(|_| shared.get_relay_path(peer)) {
+        if shared.relays.has_unknown_home(peer) {
+            shared.relays.request_lookup(now);
+            for relay in shared.relays.iter_relays().collect::<SmallVec<[_; 8]>>() {
+                let path = Path::Relayed { relay, peer_id: peer.record.id };
+                shared.send_datagram(context.node, path, &[]);
+            }
+        } else if let Some(path) = peer.endpoints.relay.and_then(|_| shared.get_relay_path(peer)) {
             shared.send_datagram(context.node, path, &[]);
         }
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {

@@ -7,7 +7,7 @@ use ceview_tunnel::{DropReason, Output, PrivateKey};
 use ceview_wireguard::{EphemeralSource, Initiation, Initiator, Message, SessionIndex, Timestamp};
 use rand::RngExt;
 
-use crate::support::{Network, millis, seconds};
+use crate::support::{Nat, NatKind, Network, RELAY, millis, seconds};
 
 /// Creates distinct initiations to node 0 from a key that is no peer's.
 fn create_foreign_initiations(network: &mut Network, count: usize) -> Vec<Initiation> {
@@ -85,6 +85,37 @@ fn flood_with_cookies_from_a_whole_ipv6_network_counts_as_one_source() {
         |_: &Network, number| (IpAddr::from([0x2001, 0xdb8, 0, 0, 0, 0, 0, number]), 1).into();
     let gap = measure_gap_under_flood(get_source, true);
     assert!(gap < millis(100), "gap={gap:?}");
+}
+
+#[test]
+fn flood_in_forged_deliveries_delays_neither_a_direct_nor_a_relayed_peer() {
+    const DELIVERY_HEADER: [u8; 4] = [0x85, 0, 0, 0];
+    let mut network = Network::new_star(1, 3);
+    network.step_time = millis(2);
+    network[2].nat = Some(Nat::new(NatKind::Symmetric, 2));
+    network.is_blocked = |sent| sent.destination.port() == 10_000 && sent.source.port() > 10_002;
+    (0..3).for_each(|index| network.connect_relay(index));
+    network.run_for(seconds(1));
+    let initiations = create_foreign_initiations(&mut network, 4000);
+    // Every other initiation claims to come from the relayed peer.
+    let sender_ids = (0..1000_u32).flat_map(|id| [2, id]).cycle();
+    let mut flood = initiations.iter().cycle().zip(sender_ids);
+    let on_tick = |network: &mut Network, elapsed| {
+        for (initiation, sender_id) in flood.by_ref().take(200) {
+            let frame = [&DELIVERY_HEADER, &sender_id.to_le_bytes(), initiation.as_datagram()];
+            network.inject(RELAY, network[0].socket_address, &frame.concat());
+        }
+        if elapsed == seconds(2) {
+            for index in 1..3 {
+                network.restart(index);
+                network.connect_relay(index);
+            }
+        }
+    };
+    let report = network.run_echoes(&[(1, 0), (0, 2)], millis(20), seconds(4), on_tick);
+    assert!(network[0].get_drop_count(DropReason::HandshakeOverload) > 5000);
+    assert!(network[0].get_status(2, network.now).is_relayed);
+    assert!(report.max_gap < millis(300), "{report:?}");
 }
 
 #[test]

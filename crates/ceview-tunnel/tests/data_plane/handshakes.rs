@@ -234,13 +234,12 @@ fn a_peer_that_poses_as_a_relay_cannot_vouch_for_the_senders_that_it_claims() {
     network.send(0, &build_request(0, 1));
     network.run_for(millis(10));
     network.call(0, |plane, context| {
-        let initial_count = plane.get_counters().get_drop_count(DropReason::HandshakeOverload);
+        let initial_count = plane.get_counters().get_drop_count(DropReason::InvalidDatagram);
         for (datagram, forged_id) in recorded.iter().zip(100u32..) {
             let frame = [&[0x85, 0, 0, 0], &forged_id.to_le_bytes(), &datagram.bytes[..]].concat();
             plane.handle_datagram(context, relay, &frame);
         }
-        // 64 are queued, and the others have to come back with a cookie.
-        let count = plane.get_counters().get_drop_count(DropReason::HandshakeOverload);
-        assert_eq!((count - initial_count) as usize, INITIATION_COUNT - 64);
+        let count = plane.get_counters().get_drop_count(DropReason::InvalidDatagram);
+        assert_eq!((count - initial_count) as usize, INITIATION_COUNT);
     });
 }

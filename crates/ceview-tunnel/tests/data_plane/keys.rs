@@ -217,3 +217,19 @@ fn peer_that_claims_another_peers_key_does_not_get_its_handshakes() {
     network.apply(0, vec![Operation::SetKeys(NodeId(2), stolen_keys.into())]);
     assert_eq!(network.run_echoes(&[(1, 0)], millis(20), seconds(1), |_, _| {}).lost_count, 0);
 }
+
+#[test]
+fn time_in_suspend_counts_toward_the_age_of_a_session() {
+    for (suspend_time, expected_age) in [(60, Some(60)), (180, None), (86_400, None)] {
+        let mut network = Network::new_pair(1);
+        network.echo_for(millis(100));
+        network.call(1, |plane, context| plane.handle_suspend(context, seconds(suspend_time)));
+
+        let status = network[1].data_plane.get_peer_status(NodeId(0), network.now);
+        assert_eq!(status.map(|status| status.session_age.as_secs()), expected_age);
+        let report = network.echo_for(seconds(1));
+        let refused_count = network[1].get_drop_count(DropReason::UnknownSession);
+        assert_eq!(refused_count > 0, expected_age.is_none(), "suspend_time={suspend_time}");
+        assert!(report.max_gap < millis(200), "{report:?}");
+    }
+}

@@ -10,6 +10,7 @@ mod nat;
 mod overload;
 mod peerings;
 mod relay_failover;
+mod relay_trust;
 mod robustness;
 mod support;
 mod underlays;

@@ -66,8 +66,8 @@ const INBOUND_STALL_TIME: Duration = Duration::from_millis(1500);
 /// because its peers learn of the move later.
 const PREVIOUS_HOME_TIME: Duration = Duration::from_secs(120);
 
-/// Peers announce their relays, so their number needs a bound.
-const MAX_LINK_COUNT: usize = 32;
+/// Between requests to resolve the controllers' names again.
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct RelayClient {
     local_addresses: Vec<SocketAddr>,
@@ -88,6 +88,8 @@ pub(crate) struct RelayClient {
     /// What was last announced, or `None` before the first `set_underlay`.
     endpoints: Option<Endpoints>,
     has_moved: bool,
+    needs_lookup: bool,
+    lookup_requested_at: Option<Instant>,
     nonce_key: [u8; 32],
     needs_poll: bool,
     deadline: Option<Instant>,
@@ -109,6 +111,8 @@ impl RelayClient {
             links: Vec::new(),
             endpoints: None,
             has_moved: false,
+            needs_lookup: false,
+            lookup_requested_at: None,
             nonce_key,
             needs_poll: false,
             deadline: None,
@@ -121,8 +125,21 @@ impl RelayClient {
         self.endpoints.as_ref().is_some_and(|endpoints| endpoints.relay.is_some())
     }
 
-    pub fn is_controller(&self, relay: SocketAddr) -> bool {
-        self.home == Some(relay) || self.table.iter().any(|other| other == relay)
+    /// Returns whether `peer` publishes a relay address that this node has not resolved. Names can
+    /// resolve differently at the two ends, so any of the known relays may be the peer's home.
+    pub fn has_unknown_home(&self, peer: &Peer) -> bool {
+        peer.endpoints.relay.is_some_and(|relay| self.table.find_addresses(relay).is_none())
+    }
+
+    /// Asks the driver to resolve the controllers' names again, because one may have moved.
+    pub fn request_lookup(&mut self, now: Instant) {
+        if self.lookup_requested_at.is_none_or(|at| now >= at + MIN_LOOKUP_INTERVAL) {
+            (self.needs_lookup, self.lookup_requested_at) = (true, Some(now));
+        }
+    }
+
+    pub fn take_lookup_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_lookup)
     }
 
     pub fn get_home(&self) -> Option<SocketAddr> {
@@ -143,7 +160,8 @@ impl RelayClient {
     /// Returns the relay through which to reach `peer`, unless its own addresses should suffice.
     pub fn select_relay(&self, peer: &Peer) -> Option<SocketAddr> {
         if let Some(relay) = peer.endpoints.relay {
-            return Some(self.table.resolve_address(relay).primary);
+            let known_relay = self.table.find_addresses(relay).map(|it| it.primary);
+            return known_relay.or(self.home).or_else(|| self.table.iter().next());
         }
         let direct = &peer.endpoints.direct;
         let lacks_family = |remote: &SocketAddr| {
@@ -159,7 +177,7 @@ impl RelayClient {
         match (self.links.iter_mut().find(|link| link.get_relay() == relay), source) {
             (Some(link), Hop::Tls(_)) => link.selector.record_stream_frame(now),
             (Some(_), Hop::Udp(_)) => {}
-            (None, _) => return self.is_controller(relay).then_some(relay),
+            (None, _) => return self.table.find_addresses(relay).map(|_| relay),
         }
         Some(relay)
     }
@@ -167,6 +185,13 @@ impl RelayClient {
     /// Returns whether an address of this node has changed since the previous call.
     pub fn take_has_moved(&mut self) -> bool {
         std::mem::take(&mut self.has_moved)
+    }
+
+    /// Has no effect after the first [`Self::set_underlay`].
+    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>]) {
+        if self.home.is_none() {
+            self.table = RelayTable::without_connection(relays);
+        }
     }
 
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
@@ -183,6 +208,10 @@ impl RelayClient {
                 link.selector.close_stream(context.output);
                 link.selector.addresses.fallback = fallback;
                 link.renew_binding();
+            } else if Some(link.get_relay()) == self.standby.relay {
+                // The controllers may have restarted together. The standby then has no address for
+                // this node until its next keepalive, and could not prompt it to fail over (R29).
+                link.selector.start_query();
             }
         }
         (self.home, self.local_addresses) = (Some(home), underlay.local_addresses);
@@ -328,7 +357,7 @@ impl RelayClient {
                 (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
             // Another relay that is silent while the home relay answers over UDP is down.
             let may_use_tls = Some(relay) == self.home
-                || (self.route == Route::Tls && self.table.iter().any(|other| other == relay));
+                || (self.route == Route::Tls && self.table.find_addresses(relay).is_some());
             let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
             let options = RouteOptions { worst_route, max_upgrade_interval };
             link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval, options);
@@ -416,14 +445,9 @@ impl RelayClient {
     fn get_link(&mut self, context: &mut Context<'_>, relay: SocketAddr) -> &mut Link {
         let index = self.links.iter().position(|link| link.get_relay() == relay);
         let index = index.unwrap_or_else(|| {
-            if self.links.len() >= MAX_LINK_COUNT {
-                let oldest = self.links.iter().position(|it| !self.is_controller(it.get_relay()));
-                self.links.remove(oldest.unwrap_or(0)).selector.close_stream(context.output);
-            }
             let addresses = RelayAddresses { primary: relay, ..self.table.resolve_address(relay) };
-            let route = if self.is_controller(relay) { self.route } else { Route::Udp };
             self.links.reserve_exact(1);
-            self.links.push(Link::new(addresses, route, context.now));
+            self.links.push(Link::new(addresses, self.route, context.now));
             self.links.len() - 1
         });
         &mut self.links[index]
@@ -439,7 +463,7 @@ impl RelayClient {
         }
         self.has_moved = true;
         for link in self.links.iter_mut().filter(|link| link.selector.route < route) {
-            if self.table.iter().any(|relay| relay == link.get_relay()) {
+            if self.table.find_addresses(link.get_relay()).is_some() {
                 link.selector.route = route;
                 link.renew_binding();
             }

@@ -27,38 +27,74 @@ pub(super) struct RelayAddresses {
     pub fallback: SocketAddr,
 }
 
+/// The only relays that a node uses: those at the addresses that it has resolved itself.
+///
+/// An address that a peer publishes can be that of a forwarder. The real relay would then take the
+/// forwarder for this node, and send it all of this node's traffic (`journal/relay-trust.md`).
 #[derive(Default)]
 pub(super) struct RelayTable {
     /// The selected addresses of each controller's relay, and all of them.
     relays: Vec<(RelayAddresses, Box<[SocketAddr]>)>,
+    /// The relay of the controller to which the node is connected.
+    home: Option<SocketAddr>,
 }
 
 impl RelayTable {
     pub fn new(underlay: &Underlay) -> Self {
         let controller = underlay.controller;
         let has_ipv4 = underlay.local_addresses.iter().any(SocketAddr::is_ipv4);
-        let select_addresses = |addresses: &Vec<SocketAddr>| {
+        let rank_address = |address| (address != controller, address);
+        let mut table =
+            Self::select_addresses(&underlay.relays, has_ipv4, controller.is_ipv4(), rank_address);
+        // A lookup may be in progress, or have returned other addresses than that of the dial.
+        if table.find_addresses(controller).is_none() {
+            let addresses = RelayAddresses { primary: controller, fallback: controller };
+            table.relays.push((addresses, [controller].into()));
+        }
+        table.home = Some(table.resolve_address(controller).primary);
+        table
+    }
+
+    /// For a node that has had no control connection, and so knows nothing about its network.
+    pub fn without_connection(relays: &[Vec<SocketAddr>]) -> Self {
+        Self::select_addresses(relays, true, false, |address| (false, address))
+    }
+
+    fn select_addresses(
+        relays: &[Vec<SocketAddr>],
+        is_primary_ipv4: bool,
+        is_fallback_ipv4: bool,
+        rank_address: impl Fn(SocketAddr) -> (bool, SocketAddr),
+    ) -> Self {
+        let create_entry = |addresses: &Vec<SocketAddr>| {
             let find_in_family = |is_ipv4: bool| {
                 let family = addresses.iter().filter(|address| address.is_ipv4() == is_ipv4);
-                family.copied().min_by_key(|&address| (address != controller, address))
+                family.copied().min_by_key(|&address| rank_address(address))
             };
-            let fallback = find_in_family(controller.is_ipv4()).or(addresses.first().copied())?;
-            let primary = find_in_family(has_ipv4).unwrap_or(fallback);
+            let fallback = find_in_family(is_fallback_ipv4).or(addresses.first().copied())?;
+            let primary = find_in_family(is_primary_ipv4).unwrap_or(fallback);
             Some((RelayAddresses { primary, fallback }, addresses.as_slice().into()))
         };
-        let relays = (underlay.relays.iter().enumerate())
-            .filter(|(index, relay)| *index < MAX_RELAY_COUNT || relay.contains(&controller));
-        Self { relays: relays.filter_map(|(_, relay)| select_addresses(relay)).collect() }
+        Self { relays: relays.iter().filter_map(create_entry).collect(), home: None }
     }
 
-    /// Iterates over the primary addresses.
+    /// Iterates over the primary addresses of the home relay and of those that can be a standby.
     pub fn iter(&self) -> impl Iterator<Item = SocketAddr> + Clone {
-        self.relays.iter().map(|(selected, _)| selected.primary)
+        let relays = self.relays.iter().map(|(selected, _)| selected.primary).enumerate();
+        relays
+            .filter(|&(index, relay)| index < MAX_RELAY_COUNT || Some(relay) == self.home)
+            .map(|(_, relay)| relay)
     }
 
-    /// Returns the selection for the relay that has `address`, which need not be a controller's.
-    pub fn resolve_address(&self, address: SocketAddr) -> RelayAddresses {
+    /// Returns the selection for the controller that has `address`.
+    pub fn find_addresses(&self, address: SocketAddr) -> Option<RelayAddresses> {
         let relay = self.relays.iter().find(|(_, addresses)| addresses.contains(&address));
-        relay.map_or(RelayAddresses { primary: address, fallback: address }, |relay| relay.0)
+        relay.map(|&(selected, _)| selected)
+    }
+
+    /// Like [`Self::find_addresses`], but also for a relay that has left the table while in use.
+    pub fn resolve_address(&self, address: SocketAddr) -> RelayAddresses {
+        let default = RelayAddresses { primary: address, fallback: address };
+        self.find_addresses(address).unwrap_or(default)
     }
 }
