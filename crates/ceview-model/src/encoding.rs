@@ -70,7 +70,7 @@ impl Encoding {
     /// # Panics
     /// If the `Serialize` implementation of `value` fails, or gives a sequence no length.
     pub fn encode_into(self, value: &impl Serialize, sink: &mut impl Extend<u8>) {
-        let mut encoder = encoder::Encoder { encoding: self, sink, checks_variants: false };
+        let mut encoder = encoder::Encoder::new(self, sink, false);
         value.serialize(&mut encoder).expect("message types serialize infallibly");
     }
 
@@ -81,8 +81,7 @@ impl Encoding {
         value: &impl Serialize,
         sink: &mut impl Extend<u8>,
     ) -> Result<(), Error> {
-        let checks_variants = self == Self::V1;
-        value.serialize(&mut encoder::Encoder { encoding: self, sink, checks_variants })
+        value.serialize(&mut encoder::Encoder::new(self, sink, self == Self::V1))
     }
 
     /// Decodes a value that fills `bytes`.
@@ -101,6 +100,13 @@ impl Encoding {
         let mut decoder = decoder::Decoder::new(self, bytes);
         Ok((T::deserialize(&mut decoder)?, decoder.into_remainder()))
     }
+}
+
+/// Returns the bytes that the previous release writes for a log entry or a part of the mesh state:
+/// later added fields are omitted, and a later variant is an error.
+pub fn encode_for_previous_release(value: &impl Serialize) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    value.serialize(&mut encoder::Encoder::new(Encoding::V2, &mut bytes, true)).map(|()| bytes)
 }
 
 /// For `#[serde(with)]` on a field that an earlier release does not have.

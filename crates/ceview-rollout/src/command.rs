@@ -215,8 +215,7 @@ pub enum Action {
     Audit(String),
     /// Has no effect. A log that release 0.1.0 wrote can contain it.
     UpgradeToVersion2,
-    /// Makes the state version 3. Every controller must support that version, because an earlier
-    /// release stops at this entry.
+    /// Has no effect. A log that release 0.2.0 wrote can contain it.
     UpgradeToVersion3,
     /// Moves the deadline of the open change `id` to `deadline` from now.
     SetDeadline {
@@ -234,6 +233,9 @@ pub enum Action {
         name: SmolStr,
         new_name: SmolStr,
     },
+    /// Makes the state version 4. Every controller must support that version, because an earlier
+    /// release stops at this entry.
+    UpgradeToVersion4,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,7 +40,7 @@ impl Common {
             }
             self.members.edit_record(operation);
         }
-        self.generations.append(draft, &self.members, self.clock.now(), self.version, observer)
+        self.generations.append(draft, &self.members, self.clock.now(), observer)
     }
 
     pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {
@@ -60,8 +60,7 @@ impl Common {
         let is_overdue =
             |emitted_at| self.now() >= deadline.max(emitted_at + self.settings.step_timeout);
         self.is_enforced(generation)
-            || !self.version.counts_all_lateness()
-                && self.generations.get_emitted_at(generation).is_some_and(is_overdue)
+            || self.generations.get_emitted_at(generation).is_some_and(is_overdue)
     }
 
     pub fn insert_node(&mut self, node: Node) {
@@ -85,7 +84,7 @@ impl Common {
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantError> {
-        self.members.check_invariants(self.now(), self.version)?;
+        self.members.check_invariants(self.now())?;
         self.peerings.check_invariants(&self.members)?;
         self.generations.check_invariants(&self.members)
     }

@@ -16,10 +16,7 @@ pub(crate) use self::draft::Draft;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
-use crate::{
-    ClusterTime, FormatVersion, InvariantError, Node, Notice, Observer, PendingResponse,
-    ResponseKind,
-};
+use crate::{ClusterTime, InvariantError, Node, Notice, Observer, PendingResponse, ResponseKind};
 
 /// The unacknowledged generations that affect a node, each with the index of the node's delta.
 pub(crate) type Backlog = VecDeque<(Generation, u32)>;
@@ -88,10 +85,6 @@ pub(crate) struct GenerationLog {
 impl GenerationLog {
     pub fn from_parts(history: History, backlogs: NodeMap<Backlog>) -> Self {
         Self { history, backlogs }
-    }
-
-    pub fn history(&self) -> &History {
-        &self.history
     }
 
     pub fn get_backlog(&self, node_id: NodeId) -> &Backlog {
@@ -186,17 +179,11 @@ impl GenerationLog {
         draft: Draft,
         members: &Members,
         now: ClusterTime,
-        version: FormatVersion,
+
         observer: &mut dyn Observer,
     ) -> Generation {
         let head = self.extend_hash_chain(&draft.content);
-        let (mut groups, mut table) = draft.into_deltas();
-        if version.stores_whole_deltas() {
-            groups.extend(
-                table.iter_recipients().filter_map(|id| Some((table.build_delta(id)?, vec![id]))),
-            );
-            table = DeltaTable::default();
-        }
+        let (groups, table) = draft.into_deltas();
         // Every notice leaves before the backlogs are written, which no node waits for.
         let is_active = |node_id: &NodeId| members.active().contains(node_id.0);
         let (mut deltas, mut audience) = (Vec::new(), Vec::new());

@@ -23,6 +23,7 @@ mod node_map;
 mod observer;
 mod peering;
 mod policy_store;
+mod previous_release;
 mod progress;
 mod refusal;
 mod renumber;

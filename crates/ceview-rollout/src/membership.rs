@@ -25,9 +25,7 @@ use self::presence::ReplicaPresence;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
-use crate::{
-    ClusterTime, FormatVersion, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings,
-};
+use crate::{ClusterTime, InvariantError, Notice, Observer, Refusal, ReplicaId, Settings};
 
 /// Counters that nodes compare jump by this much in a new epoch, past any value that was lost.
 const EPOCH_COUNTER_STEP: u64 = 1 << 32;
@@ -277,11 +275,7 @@ impl Members {
         }
     }
 
-    pub fn check_invariants(
-        &self,
-        now: ClusterTime,
-        version: FormatVersion,
-    ) -> Result<(), InvariantError> {
+    pub fn check_invariants(&self, now: ClusterTime) -> Result<(), InvariantError> {
         for (id, node) in self.nodes.iter() {
             ensure!(node.id() == id, "node_id={id} holds the record of node {}", node.id());
             let is_named = self.by_name.get(node.name()) == Some(&id);
@@ -291,9 +285,9 @@ impl Members {
                 self.active.contains(id.0) == node.is_active(),
                 "active is wrong for node_id={id}"
             );
-            let may_be_stale = version.keeps_expired_lease_reachable() && !node.is_leased(now);
+
             ensure!(
-                self.reachable.contains(id.0) == node.is_reachable(now) || may_be_stale,
+                self.reachable.contains(id.0) == node.is_reachable(now),
                 "reachable is wrong for node_id={id}"
             );
             ensure!(

@@ -26,7 +26,8 @@ mod revocations;
 mod rotations;
 mod rule_changes;
 mod tokens;
-mod upgrade;
+
+mod version_2;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -63,31 +64,30 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Mesh {
-    common: Common,
-    cluster: Arc<ClusterInfo>,
-    tokens: Tokens,
-    token_cleanup: TokenCleanup,
-    addresses: AddressPool,
-    policies: PolicyStore,
-    #[serde(skip)]
-    text_history_v2: upgrade::TextHistoryV2,
-    prepeering: Prepeering,
+    pub(crate) common: Common,
+    pub(crate) cluster: Arc<ClusterInfo>,
+    pub(crate) tokens: Tokens,
+    pub(crate) token_cleanup: TokenCleanup,
+    pub(crate) addresses: AddressPool,
+    pub(crate) policies: PolicyStore,
 
-    changes: ChangeLog,
-    enforcements: Enforcements,
-    rule_changes: RuleChanges,
-    renumber: Option<Renumber>,
-    rotations: Rotations,
-    revocations: Revocations,
+    pub(crate) prepeering: Prepeering,
 
-    requests: RequestCache,
-    events: EventLog,
-    next_timer_check_at: ClusterTime,
-    next_sweep_at: ClusterTime,
+    pub(crate) changes: ChangeLog,
+    pub(crate) enforcements: Enforcements,
+    pub(crate) rule_changes: RuleChanges,
+    pub(crate) renumber: Option<Renumber>,
+    pub(crate) rotations: Rotations,
+    pub(crate) revocations: Revocations,
+
+    pub(crate) requests: RequestCache,
+    pub(crate) events: EventLog,
+    pub(crate) next_timer_check_at: ClusterTime,
+    pub(crate) next_sweep_at: ClusterTime,
     #[serde(with = "ceview_model::encoding::added")]
-    deadlines: Deadlines,
+    pub(crate) deadlines: Deadlines,
     #[serde(with = "ceview_model::encoding::added")]
-    address_reports: AddressReports,
+    pub(crate) address_reports: AddressReports,
 }
 
 impl Mesh {
@@ -95,13 +95,11 @@ impl Mesh {
     pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
-        if !self.common.version.keeps_expired_lease_reachable() {
-            self.common.members.expire_reachable(now);
-        }
+        self.common.members.expire_reachable(now);
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
-                if self.common.members.record_batch(*replica, *sequence, now, self.common.version) {
+                if self.common.members.record_batch(*replica, *sequence, now) {
                     self.apply_reports(*replica, reports, observer);
                 }
                 Reply::Applied
@@ -129,8 +127,7 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        let (timeout, version) = (self.settings().replica_timeout, self.common.version);
-        self.common.members.expire_replicas(now, timeout, version, observer);
+        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.expire_leases(observer);

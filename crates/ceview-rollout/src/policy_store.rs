@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta};
+use ceview_policy::TextPatch;
 use serde::{Deserialize, Serialize};
 
 use self::history::Retag;
@@ -90,10 +91,6 @@ impl PolicyStore {
         &self.current
     }
 
-    pub fn current_id(&self) -> ChangeId {
-        self.current_id
-    }
-
     /// Makes the queued changes wait for earlier ones, whatever the settings say.
     pub fn mark_queue_serial(&mut self) {
         self.queue.iter_mut().for_each(|queued| queued.is_serial = true);
@@ -137,6 +134,14 @@ impl PolicyStore {
     /// Returns the ID by which the history knows `node_id`, which a replacement keeps.
     pub fn get_origin(&self, node_id: NodeId) -> NodeId {
         self.origins.get(&node_id).copied().unwrap_or(node_id)
+    }
+
+    /// Returns the edit that makes `policy` the newest saved one.
+    pub fn compute_edit(&self, policy: &CompiledPolicy) -> PolicyEdit {
+        PolicyEdit {
+            text: TextPatch::compute_contiguous(self.texts().newest(), &policy.text),
+            rules: Arc::new(self.get_saved().1.rules.diff(&policy.rules)),
+        }
     }
 
     /// Returns the texts with that of `edit` appended, for [`Self::enqueue`].

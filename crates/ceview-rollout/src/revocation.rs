@@ -28,10 +28,6 @@ impl Revocations {
         Self { open, revoked_peers }
     }
 
-    pub fn into_parts(self) -> (OpenRevocations, RevokedPeers) {
-        (self.open, self.revoked_peers)
-    }
-
     pub fn insert(&mut self, id: ChangeId, node_id: NodeId, generation: Generation) {
         self.open.insert(id, (node_id, generation));
     }

@@ -1,7 +1,7 @@
 //! Holds each rule change open while a removed flow can pass (R6-R9).
 
 mod drafts;
-mod merged_edits;
+
 mod open_flows;
 mod rule_edits;
 
@@ -13,7 +13,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::drafts::draft_readdressed_rules;
-use self::drafts::{changes_relations, draft_reclassified_rules, draft_retags, draft_rule_edits};
+use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
+use self::rule_edits::draft_reclassified_rules;
 pub(crate) use self::rule_edits::list_holders;
 use crate::common::Common;
 use crate::generations::Draft;
@@ -97,13 +98,7 @@ impl RuleChanges {
                 let previous = common.members[node_id].record.as_subject();
                 (node_id, previous, Subject { identity, ..previous })
             });
-            draft_reclassified_rules(
-                &mut draft,
-                common.version,
-                [&previous_rules, rules],
-                &delta,
-                subjects,
-            );
+            draft_reclassified_rules(&mut draft, [&previous_rules, rules], &delta, subjects);
         }
         let affects_peerings =
             !identities.is_empty() || changes_relations(&delta, &previous_rules, rules);
@@ -143,11 +138,7 @@ impl RuleChanges {
             common.generations.get_pending(change.generation) & common.members.reachable();
         let build_response = |node_id: NodeId| {
             let response = PendingResponse::new(node_id, ResponseKind::Ack, change.started_at);
-            if ends.contains(node_id.0) {
-                response
-            } else {
-                response.exempt_from_deadline(common.version)
-            }
+            if ends.contains(node_id.0) { response } else { response.exempt_from_deadline() }
         };
         iter_ids(&(reachable | &ends)).filter(|&id| is_included(id)).map(build_response).collect()
     }

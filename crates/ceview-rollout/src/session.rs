@@ -134,7 +134,7 @@ impl Session {
             },
             Notice::QueryUsage(query) => output.messages.push(ControllerMessage::QueryUsage(query)),
             Notice::LeaseTerms(terms) => output.messages.push(ControllerMessage::LeaseTerms(terms)),
-            Notice::StateUpgraded if self.capabilities == Capabilities::NONE => {}
+
             Notice::StateUpgraded => return Err(SessionEnd::Readmit),
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),

@@ -132,6 +132,10 @@ impl Tokens {
         }
     }
 
+    pub fn forget_imports(&mut self) {
+        self.imported.clear();
+    }
+
     pub fn revoke(
         &mut self,
         id: &str,
@@ -143,7 +147,7 @@ impl Tokens {
         let get_admin_expiry = |hash| {
             let token = self.authenticate(hash, unix_ms).ok()?;
             let is_admin = matches!(token.scope, TokenScope::Operator { is_restricted: false, .. });
-            let expiry = token.expires_unix_ms.filter(|_| !version.has_unrestricted_tokens());
+            let expiry = token.expires_unix_ms.filter(|_| !version.is_migrating());
             is_admin.then(|| {
                 expiry
                     .unwrap_or(u64::MAX)

@@ -6,7 +6,7 @@ use ceview_api::{
 };
 use ceview_model::{ChangeId, Identity, Subject};
 use ceview_policy::Policy;
-use ceview_rollout::{self as rollout, Action, FormatVersion, Mesh, Refusal, VersionEntry};
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, VersionEntry};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -93,9 +93,8 @@ async fn tag_node(Path(name): Path<String>, submission: Submission) -> JsonResul
         let queued = mesh.list_future_identities(&[])?;
         let subject = mesh.find_node(&name)?.to_subject(&queued);
         let retags = vec![edit_identity(subject.identity, &edit)?];
-        // Version 2 cannot make an entry conditional on the tags of one node.
-        let depends_on_tags = check_tests_after_retag(mesh, subject, &retags[0])?
-            || mesh.format_version() < FormatVersion::V3;
+
+        let depends_on_tags = check_tests_after_retag(mesh, subject, &retags[0])?;
         let request = rollout::PolicyRequest {
             retags,
             ..build_request(mesh, edit.options, depends_on_tags)?

@@ -105,7 +105,6 @@ impl Replica {
                     .await
             }
             LeaderRequest::RotateAuthority(request) => {
-                self.check_authority_can_rotate().map_err(AdminError::Refused)?;
                 self.change_authority(raft, |cluster| plan_rotation(cluster, &request)).await
             }
             LeaderRequest::RetireAuthorities => {

@@ -11,7 +11,6 @@ use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefini
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::previous_release;
 use super::types::{ControllerId, LogData, LogEntry, LogId, Vote, decode, split_command};
 
 const FORMAT_VERSION: u32 = 2;
@@ -98,7 +97,7 @@ fn open_database(path: &Path) -> Result<Database> {
 fn read_encoding(metadata: &impl ReadableTable<&'static str, &'static [u8]>) -> Result<Encoding> {
     match read_metadata(metadata, ENCODING, "version")? {
         Some(FORMAT_VERSION) => Ok(ENCODING),
-        Some(previous_release::LOG_VERSION) => Ok(Encoding::V1),
+        Some(1) => Ok(Encoding::V1),
         version => {
             bail!(
                 "the log has version={version:?}, and this release reads version={FORMAT_VERSION}"

@@ -18,7 +18,7 @@ mod messages;
 mod network;
 mod peer_connections;
 mod planning;
-mod previous_release;
+
 pub mod recovery;
 mod replica;
 mod requests;

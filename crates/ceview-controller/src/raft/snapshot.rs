@@ -14,7 +14,6 @@ use ceview_rollout::Mesh;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::previous_release;
 use super::types::{ControllerId, LogId, StoredMembership};
 
 const MAGIC: &[u8] = b"ceview snapshot 2\n";
@@ -33,7 +32,7 @@ pub struct ClusterState {
 
 fn get_magic(encoding: Encoding) -> &'static [u8] {
     match encoding {
-        Encoding::V1 => previous_release::SNAPSHOT_MAGIC,
+        Encoding::V1 => b"ceview snapshot 1\n",
         Encoding::V2 => MAGIC,
     }
 }
@@ -50,9 +49,8 @@ pub fn write_snapshot(
     cluster: &ClusterState,
     mesh: &Mesh,
 ) -> io::Result<()> {
-    let encoding = previous_release::select_encoding(mesh.format_version());
-    output.write_all(&[get_magic(encoding), &[0; blake3::OUT_LEN]].concat())?;
-    let (buffer, hasher) = (encoding.encode(cluster), blake3::Hasher::new());
+    output.write_all(&[MAGIC, &[0; blake3::OUT_LEN]].concat())?;
+    let (buffer, hasher) = (Encoding::V2.encode(cluster), blake3::Hasher::new());
     let mut sink = HashingSink { output, buffer, hasher, result: Ok(()) };
     mesh.encode_into(&mut sink);
     sink.flush_buffer();

@@ -84,8 +84,8 @@ fn build_command_entry(log_id: LogId, command: impl Into<bytes::Bytes>) -> LogEn
 }
 
 /// Writes a log at `path` with every kind of write, and returns what it should hold.
-async fn write_log(path: &Path, version: FormatVersion) -> LogContents {
-    let encode = |command| encode_command(command, version).unwrap();
+async fn write_log(path: &Path) -> LogContents {
+    let encode = |command| ceview_model::encoding::Encoding::V1.encode(&command);
     let action = Action::Initialize { range: "10.10.0.0/16".parse().unwrap() };
     let request = Request::new(5, "admin", action);
     let kept = [
@@ -126,7 +126,7 @@ fn locate_sample(name: &str, current: &Path) -> PathBuf {
 async fn a_new_log_and_each_sample_reopen_with_every_write() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("log");
-    let expected = write_log(&path, FormatVersion::V2).await;
+    let expected = write_log(&path).await;
     redb::Database::open(&path).unwrap().compact(Default::default()).unwrap();
     let copies = ["v1", "v2"].map(|version| {
         let copy = directory.path().join(version);
@@ -172,34 +172,6 @@ fn check_snapshot_sample(name: &str) {
             split_snapshot(&damaged).is_err() && split_snapshot(&sample[..offset]).is_err(),
             "offset={offset}"
         );
-    }
-}
-
-#[test]
-fn a_version_2_state_gets_only_what_the_previous_release_decodes() {
-    use ceview_model::{InstanceId, NodeId, Release};
-    use ceview_rollout::{ReplicaId, Report};
-
-    let propose = |command: &Command, version| {
-        encode_command(command.clone(), version).map(|bytes| decode_command(&bytes).unwrap())
-    };
-    let build_batch = |reports: &[Report]| {
-        let reports = reports.iter().map(|report| (NodeId(1), report.clone())).collect();
-        Command::Reports { replica: ReplicaId(1), sequence: 1, reports }
-    };
-    let identify = Report::Identify { instance: InstanceId(1), release: Release::CURRENT.into() };
-    let batch = build_batch(&[identify, Report::Online]);
-    assert_eq!(propose(&batch, FormatVersion::V2), Ok(build_batch(&[Report::Online])));
-    assert_eq!(propose(&batch, FormatVersion::V3), Ok(batch));
-
-    let action = Action::SetDeadline { id: Default::default(), deadline: Duration::ZERO };
-    let with_new_variant = Request::new(1, "admin", action);
-    let mut with_new_field = Request::new(1, "admin", Action::Revoke("gateway".into()));
-    with_new_field.message = Some("stolen".into());
-    for command in [with_new_variant, with_new_field].map(|it| Command::Operate(it.into())) {
-        let refusal = propose(&command, FormatVersion::V2).unwrap_err();
-        assert!(refusal.message.contains("needs every controller"), "{refusal}");
-        assert_eq!(propose(&command, FormatVersion::V3), Ok(command));
     }
 }
 

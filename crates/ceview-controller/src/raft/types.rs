@@ -7,13 +7,11 @@ use bytes::Bytes;
 use ceview_api::controllers::ControllerAddresses;
 use ceview_model::encoding::Encoding;
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{Action, Command, FormatVersion, Refusal, Reply, Stamp};
+use ceview_rollout::{Command, FormatVersion, Refusal, Reply, Stamp};
 use derive_more::{Display, From, FromStr};
 use openraft::EntryPayload;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
-
-use super::previous_release;
 
 /// Identifies one data directory. Never reused within a cluster.
 #[derive(
@@ -106,12 +104,8 @@ pub fn is_joint(membership: &Membership) -> bool {
 const COMMAND_V2_PREFIX: u8 = 0x72;
 
 pub fn encode_command(command: Command, version: FormatVersion) -> Result<Bytes, Refusal> {
-    // The leader proposes the upgrade once every controller can read it.
-    let is_upgrade = matches!(&command, Command::Operate(request) if request.action == Action::UpgradeToVersion3);
-    match previous_release::select_encoding(version) {
-        Encoding::V1 if !is_upgrade => previous_release::encode_command(command),
-        _ => Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into_boxed_slice().into()),
-    }
+    let command = command.restrict_to(version)?;
+    Ok(Encoding::V2.encode(&(COMMAND_V2_PREFIX, command)).into_boxed_slice().into())
 }
 
 /// Returns the encoding of a command, and the bytes that follow its prefix.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use ceview_rollout::{Action, FormatVersion, Refusal};
+use ceview_rollout::{Action, FormatVersion};
 
 use super::messages::{Request, Response, STATUS_TIMEOUT};
 use super::replica::{Raft, Replica};
@@ -17,22 +17,13 @@ impl Replica {
         while self.get_format_version() < FormatVersion::LATEST {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
-                && let Err(error) = self.propose_action(Action::UpgradeToVersion3).await
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion4).await
             {
                 tracing::info!("the upgrade of the mesh failed and will be repeated: {error:#}");
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
         Ok(())
-    }
-
-    /// Release 0.1.0 issues its API certificate for a name that a new root does not permit.
-    pub(super) fn check_authority_can_rotate(&self) -> Result<(), Refusal> {
-        if self.get_format_version() == FormatVersion::LATEST {
-            return Ok(());
-        }
-        Err(Refusal::conflict("the authority cannot be rotated until every controller is upgraded")
-            .with_help("upgrade or remove the controllers that `ceview controller status` names"))
     }
 
     pub(super) async fn get_upgrade_warning(&self) -> Option<String> {

@@ -7,10 +7,23 @@ use smallvec::SmallVec;
 use super::{ADDED_FIELD, END_OF_STRUCT, Encoding, Error, previous_release};
 
 pub struct Encoder<'a, W> {
-    pub encoding: Encoding,
-    pub sink: &'a mut W,
-    /// Fail at a variant that the previous release does not have.
-    pub checks_variants: bool,
+    encoding: Encoding,
+    sink: &'a mut W,
+    /// Omit the added fields that the previous release lacks, and fail at a variant that it lacks.
+    is_for_previous_release: bool,
+    /// Applies to the next value, if it is an added field.
+    omits_added_field: bool,
+}
+
+impl<'a, W> Encoder<'a, W> {
+    pub fn new(encoding: Encoding, sink: &'a mut W, is_for_previous_release: bool) -> Self {
+        Self {
+            encoding,
+            sink,
+            is_for_previous_release,
+            omits_added_field: encoding == Encoding::V1,
+        }
+    }
 }
 
 impl<W: Extend<u8>> Encoder<'_, W> {
@@ -20,7 +33,11 @@ impl<W: Extend<u8>> Encoder<'_, W> {
     }
 
     fn write_variant(&mut self, name: &'static str, index: u32) -> Result<&mut Self, Error> {
-        if self.checks_variants && !previous_release::has_variant(name, index) {
+        let has_variant = match self.encoding {
+            Encoding::V1 => previous_release::has_version_1_variant,
+            Encoding::V2 => previous_release::has_variant,
+        };
+        if self.is_for_previous_release && !has_variant(name, index) {
             return Err(Error::UnknownVariant { name, index });
         }
         self.write_primitive(index).map(|()| self)
@@ -32,11 +49,15 @@ impl<W: Extend<u8>> Encoder<'_, W> {
     }
 
     fn write_added_field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<(), Error> {
-        if self.encoding == Encoding::V1 {
+        if self.omits_added_field {
             return Ok(());
         }
         let mut bytes = SmallVec::<[u8; 64]>::new();
-        self.encoding.try_encode_into(&value, &mut bytes)?;
+        value.serialize(&mut Encoder::new(
+            self.encoding,
+            &mut bytes,
+            self.is_for_previous_release,
+        ))?;
         self.write_primitive(bytes.len() + 1)?;
         self.sink.extend(bytes.iter().copied());
         Ok(())
@@ -52,7 +73,7 @@ macro_rules! serialize_primitives {
     )*};
 }
 
-impl<W: Extend<u8>> Serializer for &mut Encoder<'_, W> {
+impl<'a, 'b, W: Extend<u8>> Serializer for &'a mut Encoder<'b, W> {
     type Ok = ();
     type Error = Error;
     type SerializeSeq = Self;
@@ -60,8 +81,8 @@ impl<W: Extend<u8>> Serializer for &mut Encoder<'_, W> {
     type SerializeTupleStruct = Self;
     type SerializeTupleVariant = Self;
     type SerializeMap = Self;
-    type SerializeStruct = Self;
-    type SerializeStructVariant = Self;
+    type SerializeStruct = StructEncoder<'a, 'b, W>;
+    type SerializeStructVariant = StructEncoder<'a, 'b, W>;
 
     serialize_primitives! {
         serialize_bool(bool), serialize_char(char), serialize_str(&str), serialize_bytes(&[u8]),
@@ -108,8 +129,12 @@ impl<W: Extend<u8>> Serializer for &mut Encoder<'_, W> {
         Ok(self)
     }
 
-    fn serialize_struct(self, _: &'static str, _: usize) -> Result<Self, Error> {
-        Ok(self)
+    fn serialize_struct(
+        self,
+        name: &'static str,
+        _: usize,
+    ) -> Result<Self::SerializeStruct, Error> {
+        Ok(StructEncoder { encoder: self, name })
     }
 
     fn serialize_seq(self, length: Option<usize>) -> Result<Self, Error> {
@@ -150,8 +175,8 @@ impl<W: Extend<u8>> Serializer for &mut Encoder<'_, W> {
         index: u32,
         _: &str,
         _: usize,
-    ) -> Result<Self, Error> {
-        self.write_variant(name, index)
+    ) -> Result<Self::SerializeStructVariant, Error> {
+        Ok(StructEncoder { encoder: self.write_variant(name, index)?, name })
     }
 }
 
@@ -181,24 +206,33 @@ implement_collections! {
     SerializeMap { serialize_key, serialize_value },
 }
 
+pub struct StructEncoder<'a, 'b, W> {
+    encoder: &'a mut Encoder<'b, W>,
+    name: &'static str,
+}
+
 macro_rules! implement_structs {
     ($($structure:ident),*) => {$(
-        impl<W: Extend<u8>> ser::$structure for &mut Encoder<'_, W> {
+        impl<W: Extend<u8>> ser::$structure for StructEncoder<'_, '_, W> {
             type Ok = ();
             type Error = Error;
 
             #[inline]
-            fn serialize_field<T>(&mut self, _: &str, value: &T) -> Result<(), Error>
+            fn serialize_field<T>(&mut self, field: &str, value: &T) -> Result<(), Error>
             where
                 T: Serialize + ?Sized,
             {
-                value.serialize(&mut **self)
+                if self.encoder.is_for_previous_release && self.encoder.encoding == Encoding::V2 {
+                    self.encoder.omits_added_field =
+                        !previous_release::has_added_field(self.name, field);
+                }
+                value.serialize(&mut *self.encoder)
             }
 
             fn end(self) -> Result<(), Error> {
-                match self.encoding {
+                match self.encoder.encoding {
                     Encoding::V1 => Ok(()),
-                    Encoding::V2 => self.write_primitive(END_OF_STRUCT),
+                    Encoding::V2 => self.encoder.write_primitive(END_OF_STRUCT),
                 }
             }
         }

@@ -110,7 +110,7 @@ impl Deadlines {
                 since.max(lateness.counted_until) + grace.saturating_sub(lateness.total);
             grace_end = grace_end.min(used_up_at.max(since + common.settings.step_timeout));
         }
-        let failover_end = common.members.get_failover_end(node, common.now(), common.version);
+        let failover_end = common.members.get_failover_end(node, common.now());
         Some(change.deadline.max(grace_end).max(failover_end + grace))
     }
 
@@ -139,14 +139,9 @@ impl Deadlines {
             + departed.filter(is_unacked).count() as u64
     }
 
-    pub fn check_invariants(
-        &self,
-        changes: &ChangeLog,
-        common: &Common,
-    ) -> Result<(), InvariantError> {
-        let tracked = changes.iter_open().filter(|_| !common.version.counts_all_lateness());
+    pub fn check_invariants(&self, changes: &ChangeLog) -> Result<(), InvariantError> {
         ensure!(
-            tracked.map(|change| &change.id).eq(self.by_change.keys()),
+            changes.iter_open().map(|change| &change.id).eq(self.by_change.keys()),
             "deadlines and open changes have different IDs"
         );
         Ok(())

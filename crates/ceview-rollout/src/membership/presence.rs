@@ -5,8 +5,8 @@ use std::time::Duration;
 use ceview_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Members, Replicas};
-use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
+use super::Members;
+use crate::{ClusterTime, Gate, Node, Notice, Observer, ReplicaId};
 
 /// A replica that has not reported for this long may have failed.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,15 +26,11 @@ impl ReplicaPresence {
     }
 }
 
-fn excuses_failover(version: FormatVersion) -> bool {
-    !version.counts_all_lateness() && !Gate::ControllerFailover.is_removed()
+fn excuses_failover() -> bool {
+    !Gate::ControllerFailover.is_removed()
 }
 
 impl Members {
-    pub fn replicas(&self) -> &Replicas {
-        &self.replicas
-    }
-
     /// Iterates over the replicas that are reporting, with the number of nodes on each.
     pub fn iter_replica_loads(&self) -> impl Iterator<Item = (ReplicaId, u32)> {
         self.replicas.iter().map(|(&replica, presence)| (replica, presence.node_count))
@@ -45,17 +41,11 @@ impl Members {
     }
 
     /// Records that `replica` is alive, and returns whether its batch `sequence` is the newest.
-    pub fn record_batch(
-        &mut self,
-        replica: ReplicaId,
-        sequence: u64,
-        now: ClusterTime,
-        version: FormatVersion,
-    ) -> bool {
+    pub fn record_batch(&mut self, replica: ReplicaId, sequence: u64, now: ClusterTime) -> bool {
         let was_silent = |it: &ReplicaPresence| {
             it.node_count > 0 && now > it.last_report_at + MAX_REPORT_INTERVAL
         };
-        if excuses_failover(version) && self.replicas.get(&replica).is_some_and(was_silent) {
+        if excuses_failover() && self.replicas.get(&replica).is_some_and(was_silent) {
             // A replica that was frozen resumes with its connections.
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
                 self.nodes[node_id].failover_ends_at = now;
@@ -69,14 +59,9 @@ impl Members {
 
     /// Returns the time until which a controller's failure explains the silence of `node`. That is
     /// `now` while its controller is silent.
-    pub fn get_failover_end(
-        &self,
-        node: &Node,
-        now: ClusterTime,
-        version: FormatVersion,
-    ) -> ClusterTime {
+    pub fn get_failover_end(&self, node: &Node, now: ClusterTime) -> ClusterTime {
         let presence = node.replica.and_then(|replica| self.replicas.get(&replica));
-        match excuses_failover(version) && presence.is_some_and(|it| !it.is_reporting(now)) {
+        match excuses_failover() && presence.is_some_and(|it| !it.is_reporting(now)) {
             true => now,
             false => node.failover_ends_at,
         }
@@ -94,10 +79,10 @@ impl Members {
         node_id: NodeId,
         replica: ReplicaId,
         now: ClusterTime,
-        version: FormatVersion,
+
         observer: &mut dyn Observer,
     ) {
-        let failover_end = self.get_failover_end(&self.nodes[node_id], now, version);
+        let failover_end = self.get_failover_end(&self.nodes[node_id], now);
         self.nodes[node_id].failover_ends_at = failover_end.min(now);
         self.set_presence(node_id, Some(replica), now, observer);
     }
@@ -137,14 +122,14 @@ impl Members {
         &mut self,
         now: ClusterTime,
         timeout: Duration,
-        version: FormatVersion,
+
         observer: &mut dyn Observer,
     ) {
         let expired = self.replicas.extract_if(.., |_, it| now >= it.last_report_at + timeout);
         for (replica, _) in expired.collect::<Vec<_>>() {
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
                 self.set_presence(node_id, None, now, observer);
-                if excuses_failover(version) {
+                if excuses_failover() {
                     self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
                 }
             }

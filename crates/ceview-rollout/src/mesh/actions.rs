@@ -93,12 +93,12 @@ impl Mesh {
                 }
                 (None, self.set_settings(settings, observer)?)
             }
-            Action::UpgradeToVersion2 => return Ok(None),
-            Action::UpgradeToVersion3 => {
-                if !self.upgrade_to_version_3(observer) {
+            Action::UpgradeToVersion2 | Action::UpgradeToVersion3 => return Ok(None),
+            Action::UpgradeToVersion4 => {
+                if !self.upgrade_to_version_4(observer) {
                     return Ok(None);
                 }
-                (None, "upgrade the mesh state to version 3".into())
+                (None, "upgrade the mesh state to version 4".into())
             }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),

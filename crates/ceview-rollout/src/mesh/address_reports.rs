@@ -50,10 +50,8 @@ impl Mesh {
     /// Gives the nodes with a kernel interface the ranges of the renumber that is starting.
     pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
         let ranges = self.list_ranges();
-        let mut send_ranges = |node_id| observer.notify(node_id, Notice::Ranges(ranges.clone()));
-        self.address_reports.iter_kernel_nodes().for_each(|(node_id, _)| send_ranges(node_id));
-        if self.common.version.lacks_address_reports() {
-            iter_ids(self.common.members.active()).for_each(send_ranges);
+        for (node_id, _) in self.address_reports.iter_kernel_nodes() {
+            observer.notify(node_id, Notice::Ranges(ranges.clone()));
         }
     }
 

@@ -134,9 +134,7 @@ impl AdmissionRequest {
     ) -> Admission {
         let mut output = SessionOutput::default();
         let (instance, release) = (self.hello.instance, &self.hello.release);
-        if (instance, release) != (node.instances.current(), &node.release)
-            && !mesh.common.version.lacks_instances()
-        {
+        if (instance, release) != (node.instances.current(), &node.release) {
             output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
         }
         output.reports.push(Report::Online);

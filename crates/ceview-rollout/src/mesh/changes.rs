@@ -58,9 +58,7 @@ impl Mesh {
         let unix_ms = self.common.clock.unix_ms();
         let id = self.changes.insert(kind, actor, description.clone(), deadline, unix_ms);
         self.log_event(EventKind::Audit { actor: actor.clone() }, Some(id), description);
-        if !self.common.version.counts_all_lateness() {
-            self.deadlines.restart(id, duration);
-        }
+        self.deadlines.restart(id, duration);
         if let Some(evicted) = self.changes.evict_oldest() {
             self.enforcements.remove(evicted);
         }

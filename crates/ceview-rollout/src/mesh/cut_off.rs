@@ -117,9 +117,7 @@ impl Mesh {
                 Readmission::RotationOwed => owed_rotations.push(node_id),
             }
             self.common.members.activate(node_id);
-            if !self.common.version.counts_all_lateness() {
-                self.common.members.restart_grace_period(node_id, self.common.clock.now());
-            }
+            self.common.members.restart_grace_period(node_id, self.common.clock.now());
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
         }
         draft.add_to_hash(&node_id);
@@ -137,12 +135,10 @@ impl Mesh {
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
-        if !common.version.ignores_lost_history() {
-            common.members.start_recovery(generation, now);
-            self.rotations.start_recovery_epoch(generation);
-            for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
-                self.restart_deadline(id);
-            }
+        common.members.start_recovery(generation, now);
+        self.rotations.start_recovery_epoch(generation);
+        for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
+            self.restart_deadline(id);
         }
         self.common.publish(Draft::default(), observer);
     }

@@ -95,9 +95,7 @@ impl Mesh {
             };
             let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
             self.cut_off_late_nodes(id, &late_nodes, observer);
-            if self.changes.get(id).kind == ChangeKind::KeyRotation
-                && !self.common.version.counts_all_lateness()
-            {
+            if self.changes.get(id).kind == ChangeKind::KeyRotation {
                 self.rotations.accept_one_sided_confirmations(id, &self.common);
                 self.probe_unconfirmed_nodes(id, observer);
             }
@@ -134,11 +132,8 @@ impl Mesh {
         if !is_held {
             let node_ids: Vec<_> = iter_ids(late_nodes).collect();
             self.cut_off_nodes(&node_ids, CutOffReason::Deadline(id), observer);
-            if !self.common.version.counts_all_lateness() {
-                let names =
-                    node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
-                self.changes.record_cut_offs(id, names);
-            }
+            let names = node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
+            self.changes.record_cut_offs(id, names);
         } else if !was_held {
             let count = late_nodes.len();
             let message = format!("the deadline of change {id} would cut off {count} nodes");

@@ -62,9 +62,7 @@ impl Mesh {
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
-            if !self.common.version.has_unrestricted_tokens() {
-                staged.tokens.record_import(&identity);
-            }
+            staged.tokens.record_import(&identity);
             let Ok(node) = staged.find_node(&identity.name) else {
                 staged.reserve_node(identity, *address, &excluded)?;
                 added_count += 1;
@@ -92,7 +90,7 @@ impl Mesh {
         let rules = self.policies.iter_saved_rules();
         let mut named = NamedNodes::default();
         let min_prefix_length = match self.get_range() {
-            Some(range) if !self.common.version.has_unrestricted_tokens() => range.prefix_len() + 1,
+            Some(range) if !self.common.version.is_migrating() => range.prefix_len() + 1,
             _ => 32,
         };
         for selector in rules.flat_map(|rule| [&rule.source, &rule.destination]) {
@@ -261,8 +259,7 @@ impl Mesh {
             addresses = renumber.add_node(node_id, addresses);
         }
         self.rotations.insert_node(node_id, enrollment.keys, self.now());
-        let token_id =
-            (!self.common.version.has_unrestricted_tokens()).then(|| enrollment.token_hash.to_id());
+        let token_id = Some(enrollment.token_hash.to_id());
         self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses, token_id);
         self.common.start_incarnation(node_id, observer);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());

@@ -4,10 +4,9 @@
 //! upgrade, and a restart applies it again, so a state keeps the behavior of its version until a
 //! log entry upgrades it (`journal/state-versions.md`).
 
-use ceview_model::encoding::Encoding;
+use ceview_model::encoding::{self, Encoding};
 use serde::{Deserialize, Serialize};
 
-use super::upgrade::MeshV2;
 use crate::Mesh;
 
 #[derive(Debug, thiserror::Error)]
@@ -22,8 +21,20 @@ pub enum DecodeError {
          until it has stored version 2, as CHANGELOG.md describes"
     )]
     ObsoleteVersion,
+    /// [`Mesh::migrate_version_2`] reads the state.
+    #[error(
+        "mesh state has format_version=2, that of release 0.1.0; first upgrade every controller to \
+         0.2.0, as CHANGELOG.md describes"
+    )]
+    NeedsMigration,
     #[error("mesh state is corrupt: {0}")]
     Corrupt(String),
+}
+
+impl From<encoding::Error> for DecodeError {
+    fn from(error: encoding::Error) -> Self {
+        Self::Corrupt(error.to_string())
+    }
 }
 
 #[derive(
@@ -34,7 +45,8 @@ pub struct FormatVersion(pub u32);
 impl FormatVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
-    pub const LATEST: Self = Self::V3;
+    pub const V4: Self = Self(4);
+    pub const LATEST: Self = Self::V4;
 }
 
 impl Default for FormatVersion {
@@ -57,23 +69,15 @@ impl Mesh {
 
     /// Appends the bytes of [`Mesh::encode`] to `sink`, a few at a time.
     pub fn encode_into(&self, sink: &mut impl Extend<u8>) {
-        let version = self.common.version;
-        Encoding::V1.encode_into(&version, sink);
-        match version {
-            FormatVersion::V2 => Encoding::V1.encode_into(&MeshV2::from(self), sink),
-            _ => Encoding::V2.encode_into(self, sink),
-        }
+        Encoding::V2.encode_into(&(self.common.version, self), sink);
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let to_error = |error| DecodeError::Corrupt(format!("{error}"));
-        let (version, body) = Encoding::V1.decode_prefix(bytes).map_err(to_error)?;
+        let (version, body) = Encoding::V2.decode_prefix(bytes)?;
         let mut mesh: Self = match version {
             FormatVersion(1) => return Err(DecodeError::ObsoleteVersion),
-            FormatVersion::V2 => {
-                Encoding::V1.decode::<MeshV2>(body).map_err(to_error)?.try_into()?
-            }
-            FormatVersion::V3 => Encoding::V2.decode(body).map_err(to_error)?,
+            FormatVersion::V2 => return Err(DecodeError::NeedsMigration),
+            FormatVersion::V3 | FormatVersion::V4 => Encoding::V2.decode(body)?,
             FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),
         };
         mesh.common.version = version;

@@ -13,8 +13,7 @@ impl Mesh {
 
     /// Returns the release that `node` last connected with, if the state can tell.
     pub fn get_agent_version<'a>(&self, node: &'a Node) -> Option<&'a str> {
-        let is_known = node.acked > Generation(0) && !self.common.version.lacks_instances();
-        is_known.then_some(&node.release.version)
+        (node.acked > Generation(0)).then_some(&node.release.version)
     }
 
     /// Returns whether `instance` has to be refused, because another one of `node` is connected.
@@ -35,9 +34,6 @@ impl Mesh {
     /// Makes `instance` the current one of `node_id`, which is resyncing.
     pub(super) fn set_instance(&mut self, node_id: NodeId, instance: InstanceId) {
         let (node, now) = (&self.common.members[node_id], self.now());
-        if self.common.version.lacks_instances() {
-            return;
-        }
         if !node.instances.accepts(instance) && node.is_leased(now) {
             let predicate = format!(
                 "may have a duplicate: it moved to another data directory or machine without a \

@@ -15,7 +15,7 @@ impl Mesh {
         self.policies.check_invariants()?;
         self.changes.check_invariants()?;
         self.enforcements.check_invariants(&self.changes)?;
-        self.deadlines.check_invariants(&self.changes, &self.common)?;
+        self.deadlines.check_invariants(&self.changes)?;
         self.rule_changes.check_invariants()?;
         self.rotations.check_invariants(&self.common)?;
         self.revocations.check_invariants(&self.common)?;

@@ -155,7 +155,7 @@ impl Mesh {
             policy: Some(policy),
             retags,
             if_match: Some(self.get_saved_policy().0),
-            restored_id: (!self.common.version.logs_whole_policies()).then_some(id),
+            restored_id: Some(id),
             ..PolicyRequest::default()
         };
         Ok((request, warnings))

@@ -33,9 +33,6 @@ impl Mesh {
     /// conflict if a change that it depends on is saved first.
     pub fn prepare_request(&self, mut request: Request) -> Result<Request, Refusal> {
         request.message.as_deref().map(validate_message).transpose()?;
-        if self.common.version.logs_whole_policies() {
-            return Ok(request);
-        }
         let renumber = self.renumber.as_ref();
         let plan = match &mut request.action {
             Action::ApplyPolicy(change) => self.prepare_rule_change(change).map(|()| None)?,
@@ -184,7 +181,7 @@ impl PolicyTranslation {
     }
 }
 
-pub(super) fn describe_untranslatable(id: ceview_model::ChangeId, errors: PolicyErrors) -> Refusal {
+fn describe_untranslatable(id: ceview_model::ChangeId, errors: PolicyErrors) -> Refusal {
     Refusal::conflict(format!("cannot translate the policy of change {id}: {errors}"))
         .with_help("name those nodes by tag, or remove the literal, and try again")
 }

@@ -1,6 +1,5 @@
 //! Starts and aborts a renumber, and publishes its steps.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, Subject};
@@ -11,7 +10,7 @@ use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_readdressed_rules;
 use crate::{
-    AddressPlan, ChangeKind, Hold, Mesh, NodeSelection, Observer, PolicyEdit, PolicyVersion,
+    AddressPlan, ChangeKind, Hold, Mesh, NodeSelection, Observer, PolicyTranslation, PolicyVersion,
     Refusal, RenumberRequest, Request,
 };
 
@@ -28,7 +27,7 @@ impl Mesh {
                 .with_help(format!("`ceview change show {}` says what it waits for", open.id())));
         }
         let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
-        if !self.common.version.lacks_address_reports() {
+        if !self.common.version.is_migrating() {
             let previous_plan = self.addresses.iter_retired_plans().last().map(|(_, plan)| plan);
             self.address_reports.validate_plan(
                 &plan,
@@ -164,27 +163,19 @@ impl Mesh {
         description: &str,
         origin: &Request,
     ) -> Result<PolicyStore, Refusal> {
-        let edits: Cow<'_, [PolicyEdit]> = match &origin.translation {
-            _ if self.common.version.logs_whole_policies() => {
-                self.translate_as_version_2(plan)?.into()
-            }
-            Some(translation)
-                if translation.revision == self.policies.revision()
-                    && translation.is_valid_for(plan) =>
-            {
-                translation.edits.as_slice().into()
-            }
-            _ => {
-                let message = "the policy or the nodes changed while the renumber was prepared";
-                return Err(Refusal::conflict(message).with_help("submit it again"));
-            }
+        let is_current = |translation: &&PolicyTranslation| {
+            translation.revision == self.policies.revision() && translation.is_valid_for(plan)
+        };
+        let Some(translation) = origin.translation.as_ref().filter(is_current) else {
+            let message = "the policy or the nodes changed while the renumber was prepared";
+            return Err(Refusal::conflict(message).with_help("submit it again"));
         };
         let version = PolicyVersion {
             plan: Some(Arc::new(plan.clone())),
             message: origin.message.clone(),
             ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
         };
-        self.policies.translate(&edits, version)
+        self.policies.translate(&translation.edits, version)
     }
 
     /// Changes target addresses and the rules that match them in one generation (R10).
@@ -205,12 +196,7 @@ impl Mesh {
                 let address = renumber.get_retargeted_addresses(&node.record).target();
                 (node.id(), previous, Subject { address, ..previous })
             });
-            draft_readdressed_rules(
-                &mut draft,
-                self.common.version,
-                [&previous_rules, rules],
-                subjects,
-            );
+            draft_readdressed_rules(&mut draft, [&previous_rules, rules], subjects);
             self.prepeering.clear(self.now());
         }
         self.common.publish(draft, observer)

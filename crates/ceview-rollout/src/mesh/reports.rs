@@ -30,8 +30,7 @@ impl Mesh {
                     if node.replica.is_some_and(|current| current != replica) => {}
                 Report::Online => {
                     self.address_reports.record_connection(node_id);
-                    let version = self.common.version;
-                    self.common.members.connect(node_id, replica, now, version, observer)
+                    self.common.members.connect(node_id, replica, now, observer)
                 }
                 Report::Identify { instance, release } => {
                     self.common.members.identify(node_id, *instance, release, now, observer)

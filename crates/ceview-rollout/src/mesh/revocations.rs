@@ -54,9 +54,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, None);
-        if !self.common.version.closes_flows_of_revoked_ends() {
-            self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
-        }
+        self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
         let mut draft = Draft::default();

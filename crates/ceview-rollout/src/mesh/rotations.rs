@@ -31,16 +31,6 @@ impl Mesh {
         if node_ids.is_empty() {
             return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
         }
-        for node in node_ids.iter().map(|&node_id| &self.common.members[node_id]) {
-            if let Some(open) = self.get_rotation(node.id())
-                && self.common.version.refuses_second_rotation()
-            {
-                let message =
-                    format!("change {open} is still rotating the keys of {}", node.name());
-                let help = format!("`ceview change show {open}` says what it waits for");
-                return Err(Refusal::conflict(message).with_help(help));
-            }
-        }
         let description = format!("rotate the keys of {subject}");
         let id = self.save_change(ChangeKind::KeyRotation, actor, description, deadline);
         self.start_rotation(id, node_ids, observer);

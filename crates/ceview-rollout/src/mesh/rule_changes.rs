@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity, NodeId};
 
-use super::upgrade::to_edit;
 use crate::events::format_quantity;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
@@ -45,16 +44,14 @@ impl Mesh {
         describe: impl FnOnce(Option<usize>) -> String,
     ) -> Result<ChangeId, Refusal> {
         let whole = request.policy.as_ref();
-        let edit = request.edit.clone().or_else(|| Some(to_edit(&self.policies, whole?)));
+        let edit = request.edit.clone().or_else(|| Some(self.policies.compute_edit(whole?)));
         let texts = self.policies.patch_texts(edit.as_ref())?;
         let rules = edit.map(|edit| edit.rules);
         let saved_count = self.get_saved_policy().1.rules.as_slice().len();
         let rule_count = rules.as_ref().map(|it| saved_count + it.added.len() - it.removed.len());
         let (actor, description) = (&origin.actor, describe(rule_count));
         let id = self.save_change(ChangeKind::Policy, actor, description.clone(), request.deadline);
-        if let Some(policy) = whole.filter(|_| self.common.version.logs_whole_policies()) {
-            self.text_history_v2.insert(id, policy.text.clone());
-        }
+
         let version = Arc::new(PolicyVersion {
             message: origin.message.clone(),
             is_text_from_actor: rules.is_some() && request.restored_id.is_none(),
@@ -114,9 +111,7 @@ impl Mesh {
         let mut cost = 0;
         loop {
             let rules = &self.policies.current().rules;
-            let needs_search =
-                !self.may_overlap() || self.common.version.searches_before_each_start();
-            if needs_search && !self.policies.queue().is_empty() {
+            if !self.may_overlap() && !self.policies.queue().is_empty() {
                 self.rule_changes.search_open_flows(&self.common, rules);
             } else {
                 self.rule_changes.search_due_changes(&self.common, rules);
@@ -126,10 +121,8 @@ impl Mesh {
                 return;
             }
             self.start_rule_change(observer);
-            if !self.common.version.has_unbounded_rule_changes() {
-                cost += self.policies.current().rules.as_slice().len()
-                    + self.common.members.by_name().len();
-            }
+            cost += self.policies.current().rules.as_slice().len()
+                + self.common.members.by_name().len();
         }
     }
 

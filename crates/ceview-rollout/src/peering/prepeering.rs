@@ -80,12 +80,8 @@ impl Prepeering {
         }
         self.rules = Arc::new(select_small_rules(common, rules, &groups));
         let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
-        let max_added_count = if common.version.has_unbounded_rule_changes() {
-            100_000
-        } else {
-            unrelated.truncate(MAX_EDITS_PER_PASS);
-            MAX_EDITS_PER_PASS - unrelated.len()
-        };
+        unrelated.truncate(MAX_EDITS_PER_PASS);
+        let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
         if missing.len() == max_added_count {
             self.request(now);
@@ -174,7 +170,6 @@ fn select_small_rules(common: &Common, rules: &RuleSet, groups: &Groups<'_>) -> 
     let max_peer_count = MAX_LARGE_GROUP_COUNT * common.settings.prepeer_large_group_size as usize;
     candidates.retain(|(_, rule)| {
         peer_counts[&rule.source].max(peer_counts[&rule.destination]) <= max_peer_count
-            || common.version.has_unbounded_rule_changes()
     });
     candidates.sort_unstable();
     let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());

@@ -158,9 +158,6 @@ impl Renumber {
         uses: &[OldAddressUse],
         common: &Common,
     ) {
-        if !self.awaits_approval && common.version.lacks_address_reports() {
-            return;
-        }
         for &old_use in uses.iter().filter(|it| common.peerings.are_peered(source, it.peer)) {
             let addresses = common.members[old_use.peer].record.addresses;
             if matches!(addresses, Addresses::Switched { old, new } if old != new) {

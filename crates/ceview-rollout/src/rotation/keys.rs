@@ -172,10 +172,6 @@ impl KeyTable {
         Self { nodes, index }
     }
 
-    pub fn index(&self) -> &KeyIndex {
-        &self.index
-    }
-
     /// Returns `None` for a node that never enrolled.
     pub fn get(&self, node_id: NodeId) -> Option<&NodeKeys> {
         self.nodes.get(node_id)

@@ -13,11 +13,7 @@ use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
 /// Returns since when `node` has been offline or has left a generation unacknowledged.
 fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
-    let oldest = common
-        .generations
-        .get_backlog(node.id())
-        .front()
-        .filter(|_| !common.version.counts_all_lateness());
+    let oldest = common.generations.get_backlog(node.id()).front();
     let unacked_since =
         oldest.and_then(|&(generation, _)| common.generations.get_emitted_at(generation));
     unacked_since.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
@@ -36,7 +32,7 @@ impl Rotations {
         let live_waves = accept_waves.chain(rotation.retire_waves.iter().copied());
         let mut responses: Vec<_> = live_waves
             .flat_map(|wave| generations.list_pending_acks(wave, Some(members.reachable())))
-            .map(|ack| ack.exempt_from_deadline(common.version))
+            .map(PendingResponse::exempt_from_deadline)
             .collect();
         responses
             .extend(generations.list_pending_acks(rotation.request, Some(&rotation.generating)));
@@ -45,7 +41,7 @@ impl Rotations {
             .switch_waves
             .iter()
             .flat_map(|&wave| generations.list_pending_acks(wave, None));
-        responses.extend(switch_acks.map(|ack| ack.exempt_from_deadline(common.version)));
+        responses.extend(switch_acks.map(PendingResponse::exempt_from_deadline));
         let mut confirmers = RoaringBitmap::new();
         let owners = [&rotation.generating, &rotation.switched, &rotation.queued];
         for owner in owners.into_iter().flat_map(iter_ids).filter(|&owner| is_included(owner)) {
@@ -68,8 +64,7 @@ impl Rotations {
         let build_response = |node_id, kind, generation, since: ClusterTime| {
             let (node, since): (&Node, _) =
                 (&common.members[node_id], since.max(rotation.started_at));
-            let late_since = match node.acked < generation && !common.version.counts_all_lateness()
-            {
+            let late_since = match node.acked < generation {
                 true => Some(since),
                 false => get_silence_start(node, common).map(|start| start.max(since)),
             };
@@ -79,10 +74,7 @@ impl Rotations {
             |generation| common.generations.get_emitted_at(generation).unwrap_or_default();
         match self.keys.get_phase(owner) {
             &KeyPhase::Generating { request, .. } => {
-                let since = match common.version.counts_all_lateness() {
-                    true => rotation.started_at,
-                    false => get_emitted_at(request),
-                };
+                let since = get_emitted_at(request);
                 responses.push(build_response(owner, ResponseKind::NewKeys, request, since));
             }
             KeyPhase::Switched { switch, .. } => {

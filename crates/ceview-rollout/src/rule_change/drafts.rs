@@ -6,9 +6,8 @@ use std::sync::Arc;
 use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Selector};
 use roaring::RoaringBitmap;
 
-use super::merged_edits;
-use super::rule_edits::{self, Reclassified};
-use crate::FormatVersion;
+use super::rule_edits::{self, Reclassified, draft_reclassified_rules};
+
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::membership::Membership;
@@ -48,31 +47,13 @@ pub(super) fn draft_rule_edits(
         return;
     }
     let nodes = common.members.active() - RoaringBitmap::from_iter(retagged.map(|id| id.0));
-    match common.version.has_unbounded_rule_changes() {
-        true => merged_edits::draft_rule_edits(draft, delta, nodes, &common.members),
-        false => rule_edits::draft_rule_edits(draft, delta, nodes, &common.members),
-    }
-}
-
-/// Sends new rules to `nodes`, whose own attributes change as `delta` leads from the first of
-/// `rule_sets` to the second.
-pub(super) fn draft_reclassified_rules<'a>(
-    draft: &mut Draft,
-    version: FormatVersion,
-    rule_sets: [&RuleSet; 2],
-    delta: &RuleDelta,
-    nodes: impl Iterator<Item = Reclassified<'a>>,
-) {
-    match version.has_unbounded_rule_changes() {
-        true => merged_edits::draft_reclassified_rules(draft, rule_sets, nodes),
-        false => rule_edits::draft_reclassified_rules(draft, rule_sets, delta, nodes),
-    }
+    rule_edits::draft_rule_edits(draft, delta, nodes, &common.members);
 }
 
 /// Like [`draft_reclassified_rules`], for `nodes` of which only the addresses change.
 pub(crate) fn draft_readdressed_rules<'a>(
     draft: &mut Draft,
-    version: FormatVersion,
+
     rule_sets: [&RuleSet; 2],
     nodes: impl Iterator<Item = Reclassified<'a>>,
 ) {
@@ -80,13 +61,12 @@ pub(crate) fn draft_readdressed_rules<'a>(
     let is_affected = |rule: &&Rule| {
         let mut selectors = [&rule.source, &rule.destination].into_iter();
         selectors.any(|it| matches!(it, Selector::Network(_)))
-            || version.has_unbounded_rule_changes()
     };
     let [previous, rules] =
         rule_sets.map(|it| RuleSet::from_iter(it.as_slice().iter().filter(is_affected).cloned()));
     let delta = rule_sets[0].diff(rule_sets[1]);
     let affected = if delta == previous.diff(&rules) { [&previous, &rules] } else { rule_sets };
-    draft_reclassified_rules(draft, version, affected, &delta, nodes);
+    draft_reclassified_rules(draft, affected, &delta, nodes);
 }
 
 /// Returns whether `delta` relates or separates a pair of groups, rather than editing services.

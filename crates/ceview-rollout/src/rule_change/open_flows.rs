@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{ChangeId, Generation, NodeId, RuleSet, Service, Subject, subtract_services};
+use ceview_model::{ChangeId, Generation, NodeId, RuleSet, Service, Subject};
 use foldhash::HashMap;
 
 use super::{Exposure, RuleChange, RuleChanges};
@@ -20,10 +20,8 @@ const MAX_UNSEARCHED_COUNT: usize = 4;
 fn is_flow_open(flow: &OpenFlow, generation: Generation, common: &Common) -> bool {
     let ends = [flow.source, flow.destination];
     // The peering of two revoked nodes is forgotten without an acknowledgement from either.
-    let are_both_revoked = || {
-        !common.version.closes_flows_of_revoked_ends()
-            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
-    };
+    let are_both_revoked =
+        || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
     ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
         && (common.peerings.get(flow.source).contains_key(&flow.destination) || are_both_revoked())
 }
@@ -170,12 +168,7 @@ fn compare_verdicts(
             ids
         });
         let services = removed_by_sets.entry(ids).or_insert_with_key(|[previous, current]| {
-            Arc::<[Service]>::from(match common.version.has_unbounded_rule_changes() {
-                true => {
-                    subtract_services(sets.list_services(previous), sets.list_services(current))
-                }
-                false => sets.list_removed(previous, current),
-            })
+            Arc::<[Service]>::from(sets.list_removed(previous, current))
         });
         services.clone()
     };

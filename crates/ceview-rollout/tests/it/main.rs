@@ -10,6 +10,7 @@ mod peering;
 mod policy_store;
 mod renumber;
 mod renumber_holds;
+mod replay;
 mod revocation;
 mod rotation;
 mod rule_change;

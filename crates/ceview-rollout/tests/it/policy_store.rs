@@ -92,9 +92,6 @@ fn snapshot_holds_a_rule_once_however_many_classes_need_it() {
     let bytes = fleet.mesh.encode();
     assert!(bytes.len() - initial_bytes < 6 * rule_bytes, "byte_count={}", bytes.len());
     assert!(Mesh::decode(&bytes).unwrap().encode() == bytes);
-    assert!(
-        Mesh::decode(&bytes).unwrap().to_version_2().encode() == fleet.mesh.to_version_2().encode()
-    );
 }
 
 #[test]

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ceview_model::ChangeId;
-use ceview_model::encoding::Encoding;
+use ceview_model::encoding::{Encoding, encode_for_previous_release};
 use ceview_rollout::*;
 
 use crate::fleet::Fleet;
@@ -11,7 +11,7 @@ fn get_sample_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
 }
 
-fn read_sample(name: &str) -> Vec<u8> {
+pub fn read_sample(name: &str) -> Vec<u8> {
     std::fs::read(get_sample_path(name)).unwrap()
 }
 
@@ -54,9 +54,9 @@ fn equal_histories_encode_to_equal_bytes() {
 #[test]
 fn the_version_2_sample_opens_with_its_changes_in_progress() {
     let sample = read_sample("mesh-v2.bin");
-    let mesh = Mesh::decode(&sample).unwrap();
+    assert!(matches!(Mesh::decode(&sample), Err(DecodeError::NeedsMigration)));
+    let mesh = Mesh::migrate_version_2(&sample, []).unwrap();
     mesh.check_invariants().unwrap();
-    assert!(mesh.encode() == sample);
     let states = mesh.iter_open_changes().map(|it| format!("{} {}", it.kind, it.state));
     let expected = [
         "key_rotation enforced",
@@ -72,61 +72,39 @@ fn the_version_2_sample_opens_with_its_changes_in_progress() {
     assert!(mesh.get_saved_policy().1.text.contains("100.64.0.1"));
 }
 
-/// `CEVIEW_WRITE_SAMPLES=1` writes the sample. A released sample never changes.
 #[test]
 fn the_version_3_sample_opens_with_its_changes_in_progress() {
-    let expected = build_busy_mesh();
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        std::fs::write(get_sample_path("mesh-v3.bin"), expected.encode()).unwrap();
-    }
-    let mesh = Mesh::decode(&read_sample("mesh-v3.bin")).unwrap();
+    let sample = read_sample("mesh-v3.bin");
+    let mesh = Mesh::decode(&sample).unwrap();
     mesh.check_invariants().unwrap();
     assert_eq!(mesh.format_version(), FormatVersion::V3);
-    let list_open_changes =
-        |mesh: &Mesh| Vec::from_iter(mesh.iter_open_changes().map(|it| (it.id, it.kind, it.state)));
-    assert!(list_open_changes(&mesh).len() >= 5);
-    assert_eq!(list_open_changes(&mesh), list_open_changes(&expected));
+    assert!(mesh.iter_open_changes().count() >= 5);
+    assert!(encode_for_previous_release(&(FormatVersion::V3, &mesh)).unwrap() == sample);
+}
+
+/// Lists what operators and nodes have saved, as opposed to the progress of its rollout.
+fn list_saved_data(mesh: &Mesh) -> Vec<String> {
+    let nodes = mesh.iter_nodes().map(|node| {
+        let newest_key = mesh.iter_identity_keys(node.id()).last();
+        format!("{:?} {:?} {newest_key:?}", node.record.identity, node.record.addresses.target())
+    });
+    let changes = mesh.iter_changes().filter(|change| change.actor != "controller");
+    let changes = changes.map(|change| format!("{} {}", change.description, change.is_aborting));
+    let others = format!("{:?} {:?}", mesh.get_saved_policy().1.text, mesh.settings());
+    nodes.chain(changes).chain([others]).collect()
 }
 
 /// The sample holds logs that release 0.1.0 applied, each with the state before and after it.
 #[test]
-fn a_version_2_log_gives_the_bytes_that_release_0_1_0_gave() {
+fn a_migrated_version_2_log_keeps_what_release_0_1_0_saved() {
     let logs: Vec<(Vec<u8>, Vec<Entry>, Vec<u8>)> =
         Encoding::V1.decode(&read_sample("replay-v2.bin")).unwrap();
     assert!(!logs.is_empty());
-    for (index, (initial, entries, expected)) in logs.iter().enumerate() {
-        let mut mesh = Mesh::decode(initial).unwrap();
-        for entry in entries {
-            mesh.apply(entry, &mut ());
-            mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
-        }
-        assert!(mesh.encode() == *expected, "log={index}");
-        assert!(Mesh::decode(expected).unwrap().encode() == *expected, "log={index}");
-    }
-}
-
-/// A replica that was restarted from a snapshot and one that was not must agree after the upgrade.
-#[test]
-fn an_upgrade_keeps_the_history_and_depends_only_on_stored_state() {
-    let logs: Vec<(Vec<u8>, Vec<Entry>, Vec<u8>)> =
-        Encoding::V1.decode(&read_sample("replay-v2.bin")).unwrap();
-    for (index, (initial, entries, expected)) in logs.iter().enumerate() {
-        let mut replayed = Mesh::decode(initial).unwrap();
-        entries.iter().for_each(|entry| drop(replayed.apply(entry, &mut ())));
-        let [first, second] = [replayed, Mesh::decode(expected).unwrap()].map(|mut mesh| {
-            let (head, stamp) = (mesh.head(), entries.last().unwrap().stamp);
-            for idempotency_key in [u128::MAX, u128::MAX - 1] {
-                let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion3);
-                mesh.apply(&Entry { stamp, command: Command::Operate(Box::new(request)) }, &mut ());
-                mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
-            }
-            let mesh = Mesh::decode(&mesh.encode()).unwrap();
-            assert_eq!((mesh.format_version(), mesh.head().epoch), (FormatVersion::V3, head.epoch));
-            assert!(mesh.head().generation >= head.generation);
-            assert_eq!(mesh.iter_audit().filter(|it| it.message.contains("upgrade")).count(), 1);
-            mesh.encode()
-        });
-        assert!(first == second, "log={index}");
+    for (index, (initial, entries, expected)) in logs.into_iter().enumerate() {
+        let mesh = Mesh::migrate_version_2(&initial, entries).unwrap();
+        mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
+        let expected = Mesh::migrate_version_2(&expected, []).unwrap();
+        assert_eq!(list_saved_data(&mesh), list_saved_data(&expected), "log={index}");
     }
 }
 
@@ -136,6 +114,6 @@ fn a_truncated_obsolete_or_newer_state_is_an_error() {
     assert!(matches!(Mesh::decode(&bytes[..bytes.len() / 2]), Err(DecodeError::Corrupt(_))));
     bytes[0] = 1;
     assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::ObsoleteVersion)));
-    bytes[0] = 4;
-    assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::UnknownVersion(4))));
+    bytes[0] = 5;
+    assert!(matches!(Mesh::decode(&bytes), Err(DecodeError::UnknownVersion(5))));
 }

@@ -1,0 +1,83 @@
+//! Everything that only state version 3, that of release 0.2.0, needs: the behavior in which it
+//! differs, the limits on its log, and the upgrade from it. The next release can delete this module.
+//!
+//! Controllers of both releases apply one log until [`Action::UpgradeToVersion4`]. So at version 3
+//! [`Mesh::apply`] does exactly what 0.2.0 does, down to the texts of events, and
+//! `tests/it/replay.rs` compares the two.
+//!
+//! - **A changed behavior** gets a predicate on [`FormatVersion`] here, named for what version 3
+//!   does. Call it as `common.version.predicate()`, and compare versions nowhere else.
+//! - **A new field of the state** is an `added` field that keeps its default at version 3, because a
+//!   replica can have its state from 0.2.0. [`Mesh::convert_to_version_4`] fills it.
+//! - **A new request, report or field of either** is a last variant or an `added` field, and needs no
+//!   check: every proposal passes [`Command::restrict_to`]. At version 3 that refuses a request with a
+//!   new variant, or with a new field that is not at its default. It drops a report with a new
+//!   variant, and resets the new fields of other reports. So [`Mesh::prepare_request`] and the API
+//!   must not set a new field by themselves at version 3. If nodes have to repeat what was dropped,
+//!   send their sessions [`crate::Notice::StateUpgraded`] in the conversion.
+
+use ceview_model::encoding::{Encoding, encode_for_previous_release};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Action, Command, FormatVersion, Mesh, Observer, Refusal};
+
+/// Each predicate names one way in which version 3 behaves differently.
+impl FormatVersion {
+    /// Controllers of release 0.2.0 may read the log.
+    fn has_restricted_log(self) -> bool {
+        self == Self::V3
+    }
+}
+
+impl Mesh {
+    /// Returns what release 0.2.0 stores of this state, for tests of the upgrade.
+    ///
+    /// # Panics
+    /// If the state has a variant that 0.2.0 lacks.
+    pub fn to_version_3(&self) -> Self {
+        let mut mesh: Self = convert_to_previous_release(self).expect("0.2.0 has every variant");
+        mesh.common.version = FormatVersion::V3;
+        mesh
+    }
+
+    /// Returns whether the state had an earlier version.
+    pub(crate) fn upgrade_to_version_4(&mut self, observer: &mut dyn Observer) -> bool {
+        if self.common.version >= FormatVersion::V4 {
+            return false;
+        }
+        self.common.version = FormatVersion::V4;
+        self.convert_to_version_4(observer);
+        true
+    }
+
+    /// Derives what version 4 adds from nothing but what version 3 stores.
+    fn convert_to_version_4(&mut self, _observer: &mut dyn Observer) {}
+}
+
+impl Command {
+    /// Returns the command as it may enter the log of a state at `version`.
+    pub fn restrict_to(mut self, version: FormatVersion) -> Result<Self, Refusal> {
+        // The leader proposes the upgrade once every controller can read it.
+        let is_upgrade =
+            matches!(&self, Self::Operate(it) if it.action == Action::UpgradeToVersion4);
+        if !version.has_restricted_log() || is_upgrade {
+            return Ok(self);
+        }
+        if let Self::Reports { reports, .. } = &mut self {
+            reports.retain(|report| encode_for_previous_release(report).is_ok());
+        }
+        let is_request = matches!(self, Self::Operate(_));
+        convert_to_previous_release(&self).filter(|it| !is_request || *it == self).ok_or_else(
+            || {
+                Refusal::conflict("this request needs every controller to run release 0.3.0")
+                    .with_help("`ceview controller status` names those that are not upgraded")
+            },
+        )
+    }
+}
+
+/// Resets the fields of `value` that release 0.2.0 lacks. Returns `None` for a variant that it lacks.
+fn convert_to_previous_release<T: Serialize + DeserializeOwned>(value: &T) -> Option<T> {
+    Encoding::V2.decode(&encode_for_previous_release(value).ok()?).ok()
+}

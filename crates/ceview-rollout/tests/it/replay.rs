@@ -1,0 +1,114 @@
+//! Applies logs that release 0.2.0 applied, and requires the same results at state version 3.
+//!
+//! `journal/state-versions.md` says how the sample was recorded.
+
+use std::sync::LazyLock;
+
+use ceview_model::Head;
+use ceview_model::encoding::{Encoding, encode_for_previous_release};
+use ceview_rollout::*;
+
+use crate::stored_format::read_sample;
+
+/// A name, the initial state, the steps and the final state. Tuples never gain fields.
+type Log = (String, Vec<u8>, Vec<Step>, Vec<u8>);
+/// An entry and its reply. Some also have the head and a digest of the state after them.
+type Step = (Entry, Reply, Option<(Head, [u8; 3])>);
+
+static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
+    let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&read_sample("replay-v3.zlib"));
+    Encoding::V2.decode(&bytes.unwrap()).unwrap()
+});
+
+/// The wording of a refusal is not part of the state.
+fn remove_messages(mut reply: Reply) -> Reply {
+    let remove = |it: &mut Refusal| (it.message, it.help) = Default::default();
+    match &mut reply {
+        Reply::Enrolled(results) => {
+            results.iter_mut().filter_map(|it| it.as_mut().err()).for_each(remove)
+        }
+        Reply::Operated(Err(refusal)) => remove(refusal),
+        _ => {}
+    }
+    reply
+}
+
+fn describe_difference(actual: &Mesh, expected: &Mesh) -> String {
+    let [actual, expected] = [actual, expected].map(|mesh| format!("{mesh:#?}"));
+    let pairs = actual.lines().zip(expected.lines());
+    let index = pairs.take_while(|(actual, expected)| actual == expected).count();
+    let quote =
+        |text: &str| Vec::from_iter(text.lines().skip(index.saturating_sub(8)).take(12)).join("\n");
+    format!("actual:\n{}\nexpected:\n{}", quote(&actual), quote(&expected))
+}
+
+fn check_log((name, initial, steps, expected): &Log) {
+    let (mut mesh, mut first_difference) = (Mesh::decode(initial).unwrap(), None);
+    for (index, (entry, reply, checkpoint)) in steps.iter().enumerate() {
+        assert_eq!(
+            entry.command.clone().restrict_to(FormatVersion::V3).as_ref(),
+            Ok(&entry.command)
+        );
+        let is_same_reply =
+            remove_messages(mesh.apply(entry, &mut ())) == remove_messages(reply.clone());
+        let is_same_state = checkpoint.is_none_or(|(head, digest)| {
+            let bytes = encode_for_previous_release(&mesh).unwrap();
+            mesh.head() == head && blake3::hash(&bytes).as_bytes().starts_with(&digest)
+        });
+        if !(is_same_reply && is_same_state) {
+            first_difference.get_or_insert((index, entry));
+        }
+    }
+    let expected = Mesh::decode(expected).unwrap();
+    // This comparison includes the later fields, which must have their defaults.
+    assert!(
+        first_difference.is_none() && mesh.encode() == expected.encode(),
+        "log={name:?} differs, first at or just before {first_difference:?}; the final states:\n{}",
+        describe_difference(&Mesh::decode(&mesh.encode()).unwrap(), &expected)
+    );
+    mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
+}
+
+#[test]
+fn a_version_3_log_gives_the_replies_hashes_and_state_that_release_0_2_0_gave() {
+    assert!(LOGS.len() > 100);
+    LOGS.iter().for_each(check_log);
+}
+
+/// One replica has applied the log itself, and the other has its state from release 0.2.0.
+#[test]
+fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
+    for (name, initial, steps, _) in LOGS.iter() {
+        let mut mesh = Mesh::decode(initial).unwrap();
+        for part in steps.chunks(steps.len().div_ceil(4)) {
+            let (before, after) = part.split_at(part.len().div_ceil(2));
+            before.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
+            let stamp = before[before.len() - 1].0.stamp;
+            let upgrade = |mut mesh: Mesh| {
+                for idempotency_key in [u128::MAX, u128::MAX - 1] {
+                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion4);
+                    mesh.apply(
+                        &Entry { stamp, command: Command::Operate(request.into()) },
+                        &mut (),
+                    );
+                }
+                assert_eq!(
+                    mesh.iter_audit().filter(|it| it.message.contains("upgrade")).count(),
+                    1
+                );
+                mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
+                after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
+                mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
+                assert_eq!(mesh.format_version(), FormatVersion::V4);
+                mesh
+            };
+            let (first, second) = (upgrade(mesh.clone()), upgrade(mesh.to_version_3()));
+            assert!(
+                first.encode() == second.encode(),
+                "log={name:?}: {}",
+                describe_difference(&first, &second)
+            );
+            after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
+        }
+    }
+}
