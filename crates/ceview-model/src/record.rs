@@ -98,17 +98,6 @@ impl Addresses {
     pub fn has_replaced(self, address: Ipv4Addr) -> bool {
         address != self.active() && address != self.target()
     }
-
-    /// Returns the `(local, remote)` addresses that a tunnel to a node of release 0.1.0 carries: new
-    /// addresses only when both ends are switched.
-    pub fn select_wire_pair(local: Self, remote: Self) -> (Ipv4Addr, Ipv4Addr) {
-        let is_ready = |end| matches!(end, Self::Single(_) | Self::Switched { .. });
-        if is_ready(local) && is_ready(remote) {
-            (local.active(), remote.active())
-        } else {
-            (local.original(), remote.original())
-        }
-    }
 }
 
 /// A node's WireGuard keys and its step in a rotation.

@@ -34,20 +34,3 @@ fn unchanged_address_is_listed_once() {
     let (old, ..) = list_steps(1);
     assert_eq!(Vec::from_iter(Addresses::Switched { old, new: old }.iter()), [old]);
 }
-
-#[test]
-fn tunnel_carries_new_addresses_only_when_both_ends_are_switched() {
-    let (local_old, local_new, local_steps) = list_steps(1);
-    let (remote_old, remote_new, remote_steps) = list_steps(2);
-    for (local_index, remote_index) in [1, 2, 4].into_iter().flat_map(|a| [1, 2, 4].map(|b| (a, b)))
-    {
-        let (local, remote) = (local_steps[local_index], remote_steps[remote_index]);
-        let is_switched = (local_index, remote_index) == (2, 2);
-        let expected = if is_switched { (local_new, remote_new) } else { (local_old, remote_old) };
-        assert_eq!(Addresses::select_wire_pair(local, remote), expected, "{local:?} {remote:?}");
-    }
-    assert_eq!(
-        Addresses::select_wire_pair(local_steps[2], remote_steps[3]),
-        (local_new, remote_new)
-    );
-}

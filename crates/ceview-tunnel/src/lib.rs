@@ -23,7 +23,6 @@ mod shared_state;
 mod shedding;
 mod time;
 mod tunnel;
-mod upgrade;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
 pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch};

@@ -203,7 +203,11 @@ fn check_tunnel(
     check_keys(initiator, remote, responder, local)?;
     let own = &initiator.view.local;
     let names = (&own.identity.name, &remote.identity.name);
-    let (source, destination) = Addresses::select_wire_pair(own.addresses, remote.addresses);
+    let is_switched = |end| matches!(end, Addresses::Single(_) | Addresses::Switched { .. });
+    let (source, destination) = match [own.addresses, remote.addresses].map(is_switched) {
+        [true, true] => (own.addresses.active(), remote.addresses.active()),
+        _ => (own.addresses.original(), remote.addresses.original()),
+    };
     ensure!(
         local.addresses.contains(source) && responder.view.local.addresses.contains(destination),
         "P4: {names:?} share no addresses: the first sends {source} -> {destination}, the second has {:?} and sees {:?}",

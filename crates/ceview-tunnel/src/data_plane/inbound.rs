@@ -7,15 +7,15 @@ use ceview_model::NodeId;
 use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
 use super::{Context, DataPlane};
-use crate::DropReason;
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::fragment::Fragment;
-use crate::packet::{Packet, Payload};
+use crate::packet::{Packet, Payload, build_rejection};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
 use crate::relay::{Frame, Hop};
 use crate::shared_state::parse_unknown_session;
 use crate::tunnel::{Plaintext, TransportPayload, TunnelContext};
+use crate::{DropReason, RefusalReason};
 
 impl DataPlane {
     /// Handles one UDP datagram. The driver splits a GRO buffer into its segments.
@@ -161,7 +161,18 @@ impl DataPlane {
             match state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet) {
                 Ok(addresses) => addresses,
                 Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
-                Err(Denial::InvalidAddress) => return Err(DropReason::InvalidAddress),
+                Err(Denial::Consumed) => return Ok(()),
+                Err(Denial::InvalidAddress) => {
+                    // The peer may continue a flow on retired addresses that this node has lost.
+                    let bytes = output.get_staged_packet();
+                    let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);
+                    if let Some((_, answer)) = rejection {
+                        let shared = &mut self.shared;
+                        let context = &mut TunnelContext { node: context, shared, peer };
+                        state.tunnel.send_packet(context, &answer);
+                    }
+                    return Err(DropReason::InvalidAddress);
+                }
                 Err(Denial::OrphanFragment) => {
                     let bytes = &output.get_staged_packet()[..packet.length];
                     let is_queued =

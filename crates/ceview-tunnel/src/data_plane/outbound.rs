@@ -183,6 +183,7 @@ impl DataPlane {
         let AddressPair { local: source, remote: destination } = match verdict {
             Ok(addresses) => addresses,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
+            Err(Denial::Consumed) => return Ok(()),
             Err(Denial::OrphanFragment) => {
                 return Err(Failure::Dropped(DropReason::OrphanFragment));
             }

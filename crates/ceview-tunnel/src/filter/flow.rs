@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
 
-use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
+use super::{Direction, FilterContext, FlowAddresses, ServiceKey};
 use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
@@ -85,14 +85,6 @@ impl Flow {
             verdict: Verdict::Allowed,
             rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
-        }
-    }
-
-    /// Returns the addresses of this flow's packets as they enter the filter in `direction`.
-    pub fn get_input_addresses(&self, direction: Direction) -> AddressPair {
-        match direction {
-            Direction::Outbound => self.addresses.application,
-            Direction::Inbound => self.addresses.wire,
         }
     }
 
@@ -194,7 +186,11 @@ impl TcpState {
             let sent = segment.sequence.wrapping_add(segment.sequence_length);
             self.local_numbers = Some((sent, segment.acknowledgment.unwrap_or(0)));
         }
-        if self.has_segment == [true; 2] && !self.is_closed() {
+        // The local application vouches for a connection whose entry was lost in a restart.
+        let is_resumed = self.initial_sequence.is_none()
+            && self.has_segment[Direction::Outbound as usize]
+            && self.has_fin == [false; 2];
+        if (self.has_segment == [true; 2] || is_resumed) && !self.is_closed() {
             TCP_ESTABLISHED_TIMEOUT
         } else {
             TCP_TRANSITORY_TIMEOUT

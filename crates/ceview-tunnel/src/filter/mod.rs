@@ -1,27 +1,28 @@
 //! The default-deny stateful filter for the traffic with one peer (R7, R16).
 
-mod addresses;
 mod flow;
 mod fragments;
 mod history;
 mod table;
+mod translation;
 mod version;
 
 use std::time::Instant;
 
 use ceview_model::control::OldAddressUse;
-use ceview_model::{FlowSummary, NodeId, NodeRecord, NodeView, TCP};
+use ceview_model::{FlowSummary, NodeId, NodeRecord, NodeView, TCP, UDP};
 use foldhash::fast::FixedState;
 
-pub(crate) use addresses::{AddressPair, FlowAddresses};
 use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
 pub(crate) use history::{ServiceHistory, ServiceKey};
 use table::FlowTable;
+pub(crate) use translation::AddressPair;
+use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{Output, RefusalReason, upgrade};
+use crate::{Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
@@ -81,6 +82,10 @@ impl FilterContext<'_> {
             )
     }
 
+    fn get_addresses(&self) -> TunnelAddresses {
+        TunnelAddresses { own: self.view.local.addresses, peer: self.peer.addresses }
+    }
+
     pub fn get_denial_reason(&self) -> RefusalReason {
         if self.peer.is_cut_off { RefusalReason::PeerCutOff } else { RefusalReason::DeniedByPolicy }
     }
@@ -89,8 +94,10 @@ impl FilterContext<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Denial {
     NotAllowed,
-    /// An outbound packet has an address that is not valid for its end, and belongs to no flow.
+    /// The packet belongs to no flow, and has an address that is not valid for its end.
     InvalidAddress,
+    /// The filter has acted on the inbound packet, and the application does not get it.
+    Consumed,
     OrphanFragment,
 }
 
@@ -134,13 +141,21 @@ impl Filter {
             result?
         } else {
             // An ICMP error or a later fragment neither opens nor refreshes a flow.
-            flow.and_then(|flow| flow.revalidate(context, ports).then_some(flow.addresses))
-                .ok_or(Denial::NotAllowed)?
+            let flow = flow.ok_or(Denial::NotAllowed)?;
+            if !flow.revalidate(context, ports) {
+                return Err(Denial::NotAllowed);
+            }
+            if matches!(packet.payload, Payload::IcmpError(quote) if quote.is_address_refused)
+                && (direction, flow.origin) == (Direction::Inbound, Direction::Outbound)
+                && ports.protocol == UDP
+                && let Some(wire) = context.get_addresses().select_after_refusal(flow.addresses)
+            {
+                flow.addresses.wire = wire;
+                return Err(Denial::Consumed);
+            }
+            flow.addresses
         };
-        Ok(match direction {
-            Direction::Outbound => upgrade::adapt_wire_addresses(context, packet, addresses.wire),
-            Direction::Inbound => addresses.application,
-        })
+        Ok(addresses.get_output(direction))
     }
 
     /// Returns whether the outbound `packet` belongs to a flow with exactly its addresses, or, with
@@ -236,6 +251,51 @@ impl Filter {
         }
     }
 
+    /// Iterates over the open TCP connections on `ports`.
+    fn iter_connections(&self, now: Instant, ports: FlowPorts) -> impl Iterator<Item = &Flow> {
+        self.flows.get(ports).iter().filter(move |flow| ports.protocol == TCP && flow.is_open(now))
+    }
+
+    fn select_addresses(
+        &self,
+        context: &FilterContext<'_>,
+        direction: Direction,
+        ports: FlowPorts,
+        input: AddressPair,
+    ) -> Result<FlowAddresses, Denial> {
+        let is_taken = |pair| {
+            let mut others = self.iter_connections(context.now, ports).map(|flow| flow.addresses);
+            others.any(|it| it.get_output(direction) == pair && it.get_input(direction) != input)
+        };
+        let addresses = match direction {
+            Direction::Outbound => context.get_addresses().select_outbound(input, is_taken),
+            Direction::Inbound => (context.get_addresses().select_inbound(input))
+                .filter(|it| it.application == input || !is_taken(it.application)),
+        };
+        addresses.ok_or(Denial::InvalidAddress)
+    }
+
+    /// Resets a connection to a retired address that the application cannot tell from the new one
+    /// with `addresses`. The reset replaces the inbound packet, which the peer retransmits.
+    fn reset_displaced_connection(
+        &mut self,
+        now: Instant,
+        output: &mut Output,
+        ports: FlowPorts,
+        addresses: FlowAddresses,
+    ) -> Result<(), Denial> {
+        let is_displaced = |flow: &&Flow| {
+            flow.addresses.application == addresses.application && flow.addresses != addresses
+        };
+        let Some(flow) = self.iter_connections(now, ports).find(is_displaced) else {
+            return Ok(());
+        };
+        flow.report_end(output, ports, RefusalReason::AddressRetired);
+        let displaced = flow.addresses;
+        self.flows.retain(|other, flow| (other, flow.addresses) != (ports, displaced));
+        Err(Denial::Consumed)
+    }
+
     fn open_flow(
         &mut self,
         context: &FilterContext<'_>,
@@ -245,30 +305,7 @@ impl Filter {
         kind: &SegmentKind,
         input: AddressPair,
     ) -> Result<FlowAddresses, Denial> {
-        let mut addresses = match direction {
-            Direction::Outbound => context.select_outbound(input).ok_or(Denial::InvalidAddress)?,
-            Direction::Inbound => context.select_inbound(input),
-        };
-        // Another source address must not merge this connection with an open one.
-        let is_merged = |other: &Flow| {
-            other.addresses.wire == addresses.wire
-                && other.addresses.application != input
-                && other.is_open(context.now)
-        };
-        if addresses.wire != input && self.flows.get(ports).iter().any(is_merged) {
-            addresses.wire = input;
-        }
-        // Nor must the replacement of a retired address, after which replies would go astray.
-        let is_shadowed = |other: &Flow| {
-            other.addresses.application == addresses.application
-                && other.addresses.wire != addresses.wire
-                && other.is_open(context.now)
-        };
-        if (direction, ports.protocol) == (Direction::Inbound, TCP)
-            && self.flows.get(ports).iter().any(is_shadowed)
-        {
-            return Err(Denial::InvalidAddress);
-        }
+        let addresses = self.select_addresses(context, direction, ports, input)?;
         let origins: &[Direction] = match kind {
             SegmentKind::EchoReply => &[],
             // A local server may resume a connection whose entry was lost. The client's filter
@@ -280,6 +317,9 @@ impl Filter {
         };
         let origin = origins.iter().find(|&&origin| context.allows(origin, ports));
         let mut flow = Flow::new(context, *origin.ok_or(Denial::NotAllowed)?, addresses);
+        if direction == Direction::Inbound {
+            self.reset_displaced_connection(context.now, output, ports, addresses)?;
+        }
         flow.observe(context.now, direction, kind);
         let peer = context.peer;
         if flow.origin == Direction::Outbound
@@ -294,7 +334,7 @@ impl Filter {
         let share = NODE_FLOW_BUDGET / context.view.peers.len().max(1);
         let is_replaced = |other: &Flow| {
             other.addresses.wire == addresses.wire
-                || ports.protocol == TCP && upgrade::identifies_flows_by_ports(context)
+                && (ports.protocol == TCP || other.addresses.application.remote == input.remote)
         };
         let max_flow_count = share.clamp(min_limit, max_limit);
         self.flows.insert(ports, flow, is_replaced, max_flow_count, context.now);
@@ -322,26 +362,19 @@ fn find_flow_index(
     let input = direction.get_addresses(packet);
     let mut candidates = (table.get(ports).iter().enumerate())
         .filter(|(_, flow)| can_continue(flow, context.now, direction, packet));
-    let exact = candidates.clone().find(|(_, flow)| flow.get_input_addresses(direction) == input);
+    let exact = candidates.clone().find(|(_, flow)| flow.addresses.get_input(direction) == input);
     let is_source_local = || {
         context.view.local.addresses.contains(input.local)
             || table.iter().any(|(_, other)| other.addresses.application.local == input.local)
     };
-    let is_alias = |flow: &Flow| match direction {
-        // A datagram socket that is bound to no address gets another source when the node switches.
-        // Its replies still have to come from the address that the client dialed.
-        Direction::Outbound => {
-            packet.protocol != TCP
-                && flow.addresses.application.remote == input.remote
-                && is_source_local()
-                && (flow.origin == Direction::Inbound
-                    || context
-                        .select_outbound(input)
-                        .is_none_or(|it| it.wire == flow.addresses.wire))
-        }
-        Direction::Inbound => upgrade::may_have_changed_addresses(context, packet),
+    let has_changed_source = |flow: &Flow| {
+        direction == Direction::Outbound
+            && packet.protocol != TCP
+            && context.get_addresses().continues_flow(flow.addresses, flow.origin, input)
+            && is_source_local()
     };
-    exact.or_else(|| candidates.find(|(_, flow)| is_alias(flow))).map(|(index, _)| index)
+    let flow = exact.or_else(|| candidates.find(|(_, flow)| has_changed_source(flow)));
+    flow.map(|(index, _)| index)
 }
 
 fn continue_flow(

@@ -13,8 +13,8 @@ use crate::HashMap;
 const SWEEP_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_secs(60), Duration::from_secs(600));
 
-/// Bounds a lookup. Two nodes with two addresses each have four pairs.
-const MAX_FLOWS_PER_PORTS: usize = 8;
+/// Bounds a lookup. The addresses that two nodes have over three renumbers make this many pairs.
+const MAX_FLOWS_PER_PORTS: usize = 16;
 
 pub(super) struct FlowTable {
     /// Each list has the newest flow first, and is never empty.

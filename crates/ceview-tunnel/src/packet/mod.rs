@@ -7,12 +7,12 @@ use std::net::Ipv4Addr;
 
 use ceview_model::{ICMP, TCP, UDP};
 use etherparse::icmpv4::{
-    TYPE_DEST_UNREACH, TYPE_ECHO_REPLY, TYPE_ECHO_REQUEST, TYPE_PARAMETER_PROBLEM,
-    TYPE_TIME_EXCEEDED,
+    CODE_DST_UNREACH_HOST_UNKNOWN, TYPE_DEST_UNREACH, TYPE_ECHO_REPLY, TYPE_ECHO_REQUEST,
+    TYPE_PARAMETER_PROBLEM, TYPE_TIME_EXCEEDED,
 };
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 
-pub(crate) use reject::{write_rejection, write_reset};
+pub(crate) use reject::{build_rejection, write_rejection, write_reset};
 
 use crate::MAX_PACKET_SIZE;
 
@@ -92,6 +92,8 @@ pub(crate) struct Quote {
     pub protocol: u8,
     pub source_port: Port,
     pub destination_port: Port,
+    /// The error has the code of [`crate::RefusalReason::AddressRetired`].
+    pub is_address_refused: bool,
 }
 
 impl Packet {
@@ -128,7 +130,7 @@ fn parse_payload(header: &Ipv4HeaderSlice<'_>, body: &[u8]) -> Option<Payload> {
     let kind = match (protocol, body.first()) {
         (TCP, _) => SegmentKind::Tcp(parse_tcp(body)?),
         (ICMP, Some(&(TYPE_DEST_UNREACH | TYPE_TIME_EXCEEDED | TYPE_PARAMETER_PROBLEM))) => {
-            let quote = parse_quote(&body[ICMP_HEADER_LENGTH..]);
+            let quote = parse_quote(body);
             return quote.filter(|_| !header.more_fragments()).map(Payload::IcmpError);
         }
         (ICMP, Some(&TYPE_ECHO_REPLY)) => SegmentKind::EchoReply,
@@ -166,10 +168,13 @@ fn parse_tcp(body: &[u8]) -> Option<TcpFields> {
     })
 }
 
-fn parse_quote(bytes: &[u8]) -> Option<Quote> {
+fn parse_quote(error: &[u8]) -> Option<Quote> {
+    let is_address_refused = error.starts_with(&[TYPE_DEST_UNREACH, CODE_DST_UNREACH_HOST_UNKNOWN]);
+    let bytes = &error[ICMP_HEADER_LENGTH..];
     let header = Ipv4HeaderSlice::from_slice(bytes).ok()?;
     let (header_length, protocol) = (header.slice().len(), header.protocol().0);
     let (source_port, destination_port) = parse_ports(protocol, &bytes[header_length..])?;
-    let quote = Quote { header_length, protocol, source_port, destination_port };
+    let quote =
+        Quote { header_length, protocol, source_port, destination_port, is_address_refused };
     (header.fragments_offset().value() == 0).then_some(quote)
 }

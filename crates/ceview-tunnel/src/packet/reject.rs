@@ -1,4 +1,4 @@
-//! The TCP resets and ICMP errors that tell a local application about a refused flow.
+//! The TCP resets and ICMP errors that tell an application about a refused flow.
 
 use std::net::SocketAddrV4;
 
@@ -15,32 +15,44 @@ const TIME_TO_LIVE: u8 = 64;
 const MAX_QUOTE_LENGTH: usize = 548;
 
 /// Answers `packet`, which a local application sent as `bytes`, and emits the refusal as an event.
-/// A reset, an ICMP error or reply, and a later fragment get no answer.
 pub(crate) fn write_rejection(
     output: &mut Output,
     packet: &Packet,
     bytes: &[u8],
     reason: RefusalReason,
 ) {
-    let Payload::Segment(segment) = packet.payload else { return };
+    if let Some((refusal, answer)) = build_rejection(packet, bytes, reason) {
+        output.append_packet(&answer);
+        output.events.push(crate::Event::FlowRefused(refusal));
+    }
+}
+
+/// Returns the flow of `packet` as its sender sees it, and the answer to that sender. A reset, an
+/// ICMP error or reply, and a later fragment get no answer.
+pub(crate) fn build_rejection(
+    packet: &Packet,
+    bytes: &[u8],
+    reason: RefusalReason,
+) -> Option<(FlowRefusal, Vec<u8>)> {
+    let Payload::Segment(segment) = packet.payload else { return None };
     let refusal = FlowRefusal {
         protocol: packet.protocol,
         local: SocketAddrV4::new(packet.source, segment.source_port as u16),
         remote: SocketAddrV4::new(packet.destination, segment.destination_port as u16),
         reason,
     };
-    match segment.kind {
-        SegmentKind::EchoReply => return,
-        SegmentKind::Tcp(tcp) if tcp.is_reset => return,
+    let answer = match segment.kind {
+        SegmentKind::EchoReply => return None,
+        SegmentKind::Tcp(tcp) if tcp.is_reset => return None,
         SegmentKind::Tcp(tcp) => {
             let acknowledgment = tcp.sequence.wrapping_add(tcp.sequence_length);
-            write_reset(output, &refusal, tcp.acknowledgment.unwrap_or(0), acknowledgment);
+            build_reset(&refusal, tcp.acknowledgment.unwrap_or(0), acknowledgment)
         }
         SegmentKind::Datagram | SegmentKind::IcmpRequest => {
-            write_unreachable(output, &refusal, &bytes[..packet.length.min(MAX_QUOTE_LENGTH)]);
+            build_unreachable(&refusal, &bytes[..packet.length.min(MAX_QUOTE_LENGTH)])
         }
-    }
-    output.events.push(crate::Event::FlowRefused(refusal));
+    };
+    Some((refusal, answer))
 }
 
 /// Writes a reset from the remote end of the TCP connection `flow` to its local end.
@@ -50,20 +62,22 @@ pub(crate) fn write_reset(
     sequence: u32,
     acknowledgment: u32,
 ) {
+    output.append_packet(&build_reset(flow, sequence, acknowledgment));
+}
+
+fn build_reset(flow: &FlowRefusal, sequence: u32, acknowledgment: u32) -> Vec<u8> {
     debug_assert_eq!(flow.protocol, TCP);
     let builder =
         PacketBuilder::ipv4(flow.remote.ip().octets(), flow.local.ip().octets(), TIME_TO_LIVE)
             .tcp(flow.remote.port(), flow.local.port(), sequence, 0)
             .rst()
             .ack(acknowledgment);
-    let size = builder.size(0);
-    builder
-        .write_to_slice(output.stage_packet(size), &[])
-        .expect("the buffer has the packet's size");
-    output.commit_packet(size);
+    let mut bytes = Vec::with_capacity(builder.size(0));
+    builder.write(&mut bytes, &[]).expect("a reset fits in a packet");
+    bytes
 }
 
-fn write_unreachable(output: &mut Output, flow: &FlowRefusal, quote: &[u8]) {
+fn build_unreachable(flow: &FlowRefusal, quote: &[u8]) -> Vec<u8> {
     let code = match flow.reason {
         RefusalReason::DeniedByPolicy => DestUnreachableHeader::FilterProhibited,
         // Unlike "host unreachable", these codes make a connected socket on Linux fail.
@@ -74,9 +88,7 @@ fn write_unreachable(output: &mut Output, flow: &FlowRefusal, quote: &[u8]) {
     let builder =
         PacketBuilder::ipv4(flow.remote.ip().octets(), flow.local.ip().octets(), TIME_TO_LIVE)
             .icmpv4(Icmpv4Type::DestinationUnreachable(code));
-    let size = builder.size(quote.len());
-    builder
-        .write_to_slice(output.stage_packet(size), quote)
-        .expect("the buffer has the packet's size");
-    output.commit_packet(size);
+    let mut bytes = Vec::with_capacity(builder.size(quote.len()));
+    builder.write(&mut bytes, quote).expect("a quote fits in a packet");
+    bytes
 }

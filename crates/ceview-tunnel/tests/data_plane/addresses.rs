@@ -1,9 +1,7 @@
 //! Renumbering (R14, R16).
 
-use std::sync::Arc;
-
-use ceview_model::{Addresses, Capabilities, NodeId, Operation, TCP, UDP};
-use ceview_tunnel::RefusalReason;
+use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
+use ceview_tunnel::{DropReason, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
 use rand::RngExt;
 
@@ -11,7 +9,7 @@ use crate::filter::{
     assert_passes, build_client_segment, build_server_segment, create_network, get_client,
     get_server, open_connection,
 };
-use crate::support::packets::{build_tcp, build_udp, build_unreachable, split_packet};
+use crate::support::packets::{build_tcp, build_udp, build_unreachable, parse_reset, split_packet};
 use crate::support::{Network, build_rule, get_new_address, get_old_address, millis, seconds};
 
 fn renumber(network: &mut Network, steps: std::ops::Range<usize>) {
@@ -114,6 +112,8 @@ fn one_way_flow_on_retired_addresses_outlives_the_entry_of_its_receiver() {
     }
     assert_eq!(count_old_flows(&network), [1, 0]);
     network[1].is_reachable = true;
+    assert!(network.transfer(0, 1, &datagram).is_empty());
+    assert!(network[0].take_packets().is_empty(), "the sender's application got the refusal");
     let expected = build_udp((get_new_address(0), 40_000), (get_new_address(1), 22), b"log line");
     assert_eq!(network.transfer(0, 1, &datagram), [expected]);
     network.run_for(seconds(200));
@@ -182,29 +182,66 @@ fn connection_keeps_its_peer_when_the_address_gets_another_owner() {
 
 #[test]
 fn peer_cannot_use_a_source_address_that_it_does_not_own() {
-    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
-    let address = get_old_address(5);
-    network.apply(0, vec![Operation::SetAddresses(NodeId(0), Addresses::Single(address))]);
-    let [sent, expected] =
-        [address, get_old_address(0)].map(|source| build_udp((source, 1), get_server(), b""));
-    assert_eq!(network.transfer(0, 1, &sent), [expected]);
+    let mut network = create_network(&[build_rule(0, 1, UDP, None), build_rule(0, 1, TCP, None)]);
+    open_connection(&mut network);
+    let (source, other) = (get_old_address(5), get_old_address(6));
+    let set_address = |id, address| Operation::SetAddresses(NodeId(id), Addresses::Single(address));
+    for destination in [get_old_address(1), other] {
+        network.apply(0, vec![set_address(0, source), set_address(1, destination)]);
+        let (client, server) = ((source, get_client().1), (destination, 22));
+        // The first packet has the ports and sequence numbers of the open connection.
+        for packet in [
+            build_tcp(client, server, "", 101, Some(501)),
+            build_tcp(client, server, "S", 7777, None),
+            build_udp(client, server, b""),
+        ] {
+            let previous_count = network[1].get_drop_count(DropReason::InvalidAddress);
+            assert!(network.transfer(0, 1, &packet).is_empty(), "packet={packet:?}");
+            assert_eq!(network[1].get_drop_count(DropReason::InvalidAddress), previous_count + 1);
+        }
+    }
+    assert_passes(&mut network, 0, &build_client_segment());
 }
 
 #[test]
-fn connection_outlives_its_addresses_when_an_end_takes_its_peer_for_the_previous_release() {
-    for indexes in [&[0][..], &[1], &[0, 1]] {
-        let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
-        for &index in indexes {
-            let peer = network[index].view.peers.values_mut().next().unwrap();
-            Arc::make_mut(&mut peer.endpoints).capabilities = Capabilities::NONE;
-        }
-        open_connection(&mut network);
-        for step in 0..3 {
-            renumber(&mut network, step..step + 1);
-            assert_passes(&mut network, 1, &build_server_segment());
-            assert_passes(&mut network, 0, &build_client_segment());
-        }
-    }
+fn connection_on_retired_addresses_is_reset_when_its_peer_has_restarted() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    network.restart(1);
+    network[0].inbox.clear();
+    assert!(network.transfer(0, 1, &build_client_segment()).is_empty());
+    assert!(network.transfer(0, 1, &build_client_segment()).is_empty());
+    assert_eq!(parse_reset(&network[0].take_packets()[0]), Some((501, 101)));
+}
+
+#[test]
+fn node_that_has_moved_reaches_a_peer_that_knows_only_its_old_address() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
+    let unmoved = Addresses::Accepting { old: get_old_address(1), new: get_old_address(1) };
+    let switch = Network::plan_renumber(0)[1].clone();
+    network.apply(0, vec![switch, Operation::SetAddresses(NodeId(1), unmoved)]);
+    let sent = build_udp((get_new_address(0), 40_000), get_server(), b"");
+    assert_eq!(network.transfer(0, 1, &sent), [build_udp(get_client(), get_server(), b"")]);
+}
+
+#[test]
+fn connection_from_a_peer_that_missed_an_abort_yields_its_ports_to_a_valid_address() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    let [accept, _, _] = Network::plan_renumber(0);
+    network.apply(0, vec![accept, Network::plan_renumber(1)[1].clone()]);
+    let (client, aborted) = (get_client(), (get_new_address(1), 22));
+    let [sent, expected] = [aborted, get_server()].map(|it| build_tcp(client, it, "S", 1, None));
+    assert_eq!(network.transfer(0, 1, &sent), [expected]);
+    let [sent, expected] = [get_server(), aborted].map(|it| build_tcp(it, client, "S", 9, Some(2)));
+    assert_eq!(network.transfer(1, 0, &sent), [expected]);
+
+    let received = network.transfer(0, 1, &build_tcp(client, get_server(), "S", 100, None));
+    assert_eq!(Vec::from_iter(received.iter().map(|it| parse_reset(it))), [Some((2, 10))]);
+    open_connection(&mut network);
+    assert!(network.transfer(0, 1, &build_tcp(client, aborted, "", 2, Some(10))).is_empty());
+    assert_eq!(parse_reset(&network[0].take_packets().pop().unwrap()), Some((10, 2)));
+    assert_passes(&mut network, 1, &build_server_segment());
 }
 
 #[test]
@@ -228,4 +265,17 @@ fn late_connection_to_a_retired_address_does_not_displace_one_on_its_ports() {
     network.apply(1, [0, 1].map(|index| Network::plan_renumber(index)[2].clone()).into());
     network.transfer(0, 1, &build_tcp(get_client(), get_server(), "S", 7777, None));
     assert_passes(&mut network, 1, &build_tcp(server, client, "S", 500, Some(101)));
+}
+
+#[test]
+fn late_connection_to_a_retired_address_is_reset_and_blocks_no_other() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    renumber(&mut network, 0..2);
+    network.apply(1, [0, 1].map(|index| Network::plan_renumber(index)[2].clone()).into());
+    assert!(
+        network.transfer(0, 1, &build_tcp(get_client(), get_server(), "S", 7, None)).is_empty()
+    );
+    assert_eq!(parse_reset(&network[0].take_packets()[0]), Some((0, 8)));
+    let (client, server) = ((get_new_address(0), 40_000), (get_new_address(1), 22));
+    assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
 }

@@ -266,6 +266,16 @@ fn reordered_fragments_are_all_delivered() {
 }
 
 #[test]
+fn unanswered_segment_restores_a_lost_entry_as_established() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    network.restart(0);
+    assert_passes(&mut network, 0, &build_client_segment());
+    network.run_for(seconds(600));
+    assert_passes(&mut network, 1, &build_server_segment());
+}
+
+#[test]
 fn connection_survives_the_loss_of_either_entry() {
     for restarted in [0, 1] {
         let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);

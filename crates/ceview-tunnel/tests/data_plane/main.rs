@@ -13,5 +13,6 @@ mod relay_failover;
 mod relay_trust;
 mod robustness;
 mod support;
+mod translation;
 mod underlays;
 mod usage;
