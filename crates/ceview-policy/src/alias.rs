@@ -35,6 +35,8 @@ pub struct Resolver {
     groups: HashMap<SmolStr, Selectors>,
     hosts: HashMap<SmolStr, Selectors>,
     ip_sets: HashMap<SmolStr, Selectors>,
+    /// The `ip_sets` that include `autogroup:internet`, which adds nothing to their selectors.
+    internet_sets: HashSet<SmolStr>,
     /// `None` without a `tagOwners` section, in which case every tag is valid.
     declared_tags: Option<HashMap<SmolStr, ()>>,
     references: References,
@@ -122,6 +124,19 @@ impl Resolver {
         Ok(selectors)
     }
 
+    /// Like [`Self::resolve`], for the destination of a rule.
+    pub fn resolve_destination(
+        &mut self,
+        alias: &str,
+        string: &StringLit<'_>,
+    ) -> Result<Selectors> {
+        if normalize_name(alias) == "autogroup:danger-all" {
+            let error = Diagnostic::new(string.start(), "autogroup:danger-all is only a source");
+            self.diagnostics.add_widening(error.with_help("to open every node, write *"));
+        }
+        self.resolve(alias, string)
+    }
+
     fn count_selectors(&mut self, added_count: usize, offset: usize) -> Result<()> {
         self.selector_count += added_count;
         if self.selector_count <= self.max_selector_count {
@@ -158,7 +173,8 @@ impl Resolver {
                     .with_suggestion(name, AUTOGROUPS));
             }
         };
-        self.diagnostics.add_warning(offset, format!("{name} selects no node, because {reason}"));
+        let message = format!("{name} selects no node, because {reason}");
+        self.diagnostics.add_ineffective_part(offset, message);
         Ok(Selectors::new())
     }
 
@@ -173,7 +189,7 @@ impl Resolver {
         let span = string.start()..string.end();
         if is_ipv6(text) {
             let message = "IPv6 addresses select no node, because the overlay is IPv4";
-            self.diagnostics.add_warning(span.start, message);
+            self.diagnostics.add_ineffective_part(span.start, message);
             return Ok(Selectors::new());
         }
         let networks =

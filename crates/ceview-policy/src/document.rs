@@ -67,6 +67,8 @@ pub struct Document {
     pub assertions: Vec<Assertion>,
     pub references: References,
     pub warnings: Vec<Diagnostic>,
+    /// See [`Diagnostics::ineffective_parts`].
+    pub ineffective_parts: Vec<Diagnostic>,
 }
 
 impl Document {
@@ -99,7 +101,8 @@ impl Document {
                 .add_warning(root.start(), "the policy has no rules, and denies all traffic");
         }
         let warnings = std::mem::take(&mut diagnostics.warnings);
-        Ok((Self { references, warnings, ..reader.document }, diagnostics))
+        let ineffective_parts = std::mem::take(&mut diagnostics.ineffective_parts);
+        Ok((Self { references, warnings, ineffective_parts, ..reader.document }, diagnostics))
     }
 }
 
@@ -112,8 +115,8 @@ impl Reader {
     fn read_grant(&mut self, resolver: &mut Resolver, grant: &Value<'_>) -> Result<()> {
         let [sources, destinations, capabilities, application, routers] =
             read_entry(&GRANT, &[&["src"], &["dst"], &["ip", "app"]], grant, resolver)?;
-        let sources = read_aliases(resolver, sources);
-        let destinations = read_aliases(resolver, destinations);
+        let sources = read_aliases(resolver, sources, Resolver::resolve);
+        let destinations = read_aliases(resolver, destinations, Resolver::resolve_destination);
         let mut services = Services::new();
         resolver.read_each(capabilities, |_, capability| {
             let string = read_string(capability)?;
@@ -126,7 +129,7 @@ impl Reader {
         }
         if let Some(router) = read_list(routers)?.first() {
             let message = "a grant with \"via\" allows nothing, because nodes route no subnets";
-            resolver.diagnostics.add_warning(router.start(), message);
+            resolver.diagnostics.add_ineffective_part(router.start(), message);
             return Ok(());
         }
         self.add_statement(Statement {
@@ -143,14 +146,14 @@ impl Reader {
             read_entry(&ACL, &[&["action"], &["src"], &["dst"]], acl, resolver)?;
         resolver.diagnostics.record(action.map_or(Ok(()), validate_action));
         let protocol = resolver.diagnostics.record(read_protocol(protocol)).flatten();
-        let sources = read_aliases(resolver, sources);
+        let sources = read_aliases(resolver, sources, Resolver::resolve);
         resolver.read_each(targets, |resolver, target| {
             let string = read_string(target)?;
             let (alias, ports) = split_target(string)?;
             let mut services = Services::new();
             service::append_port_list(protocol, ports, &mut services)
                 .map_err(|message| describe_invalid_target(string, message))?;
-            let destinations = resolver.resolve(alias, string)?;
+            let destinations = resolver.resolve_destination(alias, string)?;
             if destinations.is_empty() {
                 return Ok(());
             }
@@ -263,11 +266,15 @@ fn read_entry<'a, 't, const N: usize>(
     Ok(values)
 }
 
-fn read_aliases(resolver: &mut Resolver, list: Option<&Value<'_>>) -> Selectors {
+fn read_aliases(
+    resolver: &mut Resolver,
+    list: Option<&Value<'_>>,
+    resolve: fn(&mut Resolver, &str, &StringLit<'_>) -> Result<Selectors>,
+) -> Selectors {
     let mut selectors = Selectors::new();
     resolver.read_each(list, |resolver, alias| {
         let string = read_string(alias)?;
-        selectors.extend(resolver.resolve(&string.value, string)?);
+        selectors.extend(resolve(resolver, &string.value, string)?);
         Ok(())
     });
     selectors

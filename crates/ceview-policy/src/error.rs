@@ -78,6 +78,10 @@ impl std::error::Error for PolicyErrors {}
 pub(crate) struct Diagnostics {
     errors: Vec<Diagnostic>,
     pub warnings: Vec<Diagnostic>,
+    /// The warnings about parts of rules that allow nothing here, and can allow traffic in Tailscale.
+    pub ineffective_parts: Vec<Diagnostic>,
+    /// Constructs that open more than in Tailscale. Errors in new text, and warnings in a saved one.
+    pub widenings: Vec<Diagnostic>,
 }
 
 impl Diagnostics {
@@ -110,6 +114,22 @@ impl Diagnostics {
         }
     }
 
+    pub fn add_ineffective_part(&mut self, offset: usize, message: impl Into<String>) {
+        let warning_count = self.warnings.len();
+        self.add_warning(offset, message);
+        self.ineffective_parts.extend_from_slice(&self.warnings[warning_count..]);
+    }
+
+    pub fn add_widening(&mut self, widening: Diagnostic) {
+        if self.widenings.len() < PolicyErrors::MAX_COUNT {
+            self.widenings.push(widening);
+        }
+    }
+
+    pub fn refuse_widenings(&mut self) {
+        std::mem::take(&mut self.widenings).into_iter().for_each(|error| self.add_error(error));
+    }
+
     pub fn into_errors(mut self, text: &str) -> PolicyErrors {
         self.errors.sort_by_key(|error| error.offset);
         PolicyErrors {
@@ -125,7 +145,7 @@ impl Diagnostics {
 
 impl From<Diagnostic> for Diagnostics {
     fn from(error: Diagnostic) -> Self {
-        Self { errors: vec![error], warnings: Vec::new() }
+        Self { errors: vec![error], ..Self::default() }
     }
 }
 

@@ -21,6 +21,8 @@ mod syntax;
 mod table;
 mod test_runner;
 mod text_patch;
+mod token_diff;
+mod unified_diff;
 mod upgrade;
 
 pub use address::may_have_literals;
@@ -37,4 +39,5 @@ pub use policy::{CheckReport, Explanation, Policy, PolicyEntry, RuleMatch};
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};
 pub use text_patch::{Splice, TextPatch};
+pub use unified_diff::diff_texts;
 pub use upgrade::translate_as_previous_release;

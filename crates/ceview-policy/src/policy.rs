@@ -55,6 +55,15 @@ pub enum Explanation {
 
 impl Policy {
     pub fn parse(text: &str) -> Result<Self, PolicyErrors> {
+        let (document, mut diagnostics) = Document::parse(text, Limits::DEFAULT);
+        diagnostics.refuse_widenings();
+        diagnostics.into_result(text)?;
+        Ok(Self::from_document(text, document))
+    }
+
+    /// Parses a text from the replicated state. It keeps the rules with which it was saved, even if
+    /// [`Self::parse`] refuses one of its constructs by now.
+    pub fn parse_saved(text: &str) -> Result<Self, PolicyErrors> {
         Self::parse_within(text, Limits::DEFAULT)
     }
 
@@ -65,6 +74,7 @@ impl Policy {
         list_subjects: impl FnOnce() -> Vec<Subject<'a>>,
     ) -> Result<Self, PolicyErrors> {
         let (document, mut diagnostics) = Document::parse(text, Limits::DEFAULT);
+        diagnostics.refuse_widenings();
         if diagnostics.get_error_count() > 0 {
             validate_node_names(&document, &list_subjects(), &mut diagnostics);
             return Err(diagnostics.into_errors(text));
@@ -77,7 +87,8 @@ impl Policy {
     }
 
     pub(crate) fn parse_within(text: &str, limits: Limits) -> Result<Self, PolicyErrors> {
-        let (document, diagnostics) = Document::parse(text, limits);
+        let (mut document, mut diagnostics) = Document::parse(text, limits);
+        document.warnings.append(&mut diagnostics.widenings);
         diagnostics.into_result(text)?;
         Ok(Self::from_document(text, document))
     }
@@ -122,7 +133,9 @@ impl Policy {
         let mut diagnostics = Diagnostics::default();
         validate_node_names(&self.document, subjects, &mut diagnostics);
         if diagnostics.get_error_count() == 0 {
-            run_assertions(assertions, &self.rules, subjects, &mut diagnostics);
+            let parts = self.document.ineffective_parts.iter();
+            let notes = Vec::from_iter(parts.map(|part| part.clone().locate(&self.text)));
+            run_assertions(assertions, &self.rules, subjects, &notes, &mut diagnostics);
         }
         diagnostics.into_result(&self.text)?;
         Ok(CheckReport {

@@ -9,7 +9,7 @@ use ipnet::Ipv4Net;
 use smallvec::SmallVec;
 
 use crate::coverage::{BlockIndex, Coverage};
-use crate::error::{Diagnostic, Diagnostics};
+use crate::error::{Diagnostic, Diagnostics, PolicyError};
 use crate::node_sets::{Bounded, NodeSets, NodeSetsBuilder, SetId, select_members};
 
 /// Expects one verdict for every node of `source` and every node of `destination`.
@@ -32,15 +32,16 @@ impl Assertion {
     }
 }
 
-/// Reports each assertion that fails.
+/// Reports each assertion that fails. `ineffective_parts` may be why a rule is missing.
 pub fn run_assertions(
     assertions: &[Assertion],
     rules: &RuleSet,
     subjects: &[Subject<'_>],
+    ineffective_parts: &[PolicyError],
     diagnostics: &mut Diagnostics,
 ) {
     let Some(first) = assertions.first() else { return };
-    if report_failures(assertions, rules, subjects, diagnostics).is_err() {
+    if report_failures(assertions, rules, subjects, ineffective_parts, diagnostics).is_err() {
         let message = format!(
             "{} assertions on {} rules and {} nodes exceed the work limit for tests",
             assertions.len(),
@@ -56,6 +57,7 @@ fn report_failures(
     assertions: &[Assertion],
     rules: &RuleSet,
     subjects: &[Subject<'_>],
+    ineffective_parts: &[PolicyError],
     diagnostics: &mut Diagnostics,
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
@@ -88,7 +90,7 @@ fn report_failures(
                 find_counterexample(&sets, &index, assertion, ends)?
             {
                 let pair = [source, destination].map(|node| subjects[node as usize]);
-                diagnostics.add_error(describe_failure(assertion, pair, rules));
+                diagnostics.add_error(describe_failure(assertion, pair, rules, ineffective_parts));
                 break;
             }
         }
@@ -169,6 +171,7 @@ fn describe_failure(
     assertion: &Assertion,
     [source, destination]: [Subject<'_>; 2],
     rules: &RuleSet,
+    ineffective_parts: &[PolicyError],
 ) -> Diagnostic {
     let describe_node = |subject: Subject<'_>, selector: &Selector| match &subject.identity.name {
         name if name.is_empty() || matches!(selector, Selector::Node(_)) => selector.to_string(),
@@ -194,5 +197,9 @@ fn describe_failure(
         is_match
     });
     message += &cause;
-    Diagnostic::new(assertion.offset, message).with_help("correct the rules, or update the test")
+    let mut help = "correct the rules, or update the test".to_owned();
+    for part in ineffective_parts.iter().filter(|_| assertion.is_allowed) {
+        help += &format!("; on line {}, {}", part.location.line, part.message);
+    }
+    Diagnostic::new(assertion.offset, message).with_help(help)
 }

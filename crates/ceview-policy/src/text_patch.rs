@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use imara_diff::{Algorithm, Diff, InternedInput};
 use serde::{Deserialize, Serialize};
+
+use crate::token_diff::diff_tokens;
 
 /// Replaces `removed_length` bytes at `offset` of the base text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,19 +42,14 @@ impl TextPatch {
         let [old_tokens, new_tokens] = [old, new].map(|text| text.split_inclusive(['\n', '}']));
         let [old_offsets, new_offsets] =
             [&old_tokens, &new_tokens].map(|it| list_offsets(it.clone().map(str::len)));
-        let mut input = InternedInput::default();
-        input.update_before(old_tokens);
-        input.update_after(new_tokens);
-        let diff = Diff::compute(Algorithm::Myers, &input);
-        let to_bytes = |tokens: Range<u32>, offsets: &[usize]| {
-            offsets[tokens.start as usize]..offsets[tokens.end as usize]
-        };
-        let splices = diff.hunks().filter_map(|hunk| {
-            let removed = to_bytes(hunk.before, &old_offsets);
+        let to_bytes =
+            |tokens: Range<usize>, offsets: &[usize]| offsets[tokens.start]..offsets[tokens.end];
+        let splices = diff_tokens(old_tokens, new_tokens).into_iter().filter_map(|hunk| {
+            let removed = to_bytes(hunk.removed, &old_offsets);
             Splice::between(
                 prefix_length + removed.start,
                 &old[removed],
-                &new[to_bytes(hunk.after, &new_offsets)],
+                &new[to_bytes(hunk.inserted, &new_offsets)],
             )
         });
         Self(splices.collect())

@@ -319,3 +319,45 @@ fn no_truncation_or_deletion_panics() {
     }
     assert!(refusal_count > text.len() / 4);
 }
+
+#[test]
+fn constructs_that_would_open_more_than_in_tailscale_are_refused_unless_saved_already() {
+    let format_ip_set = |entries: &str| {
+        let sets = format!(
+            r#""ipset:a": [{entries}], "ipset:b": ["ipset:c"], "ipset:c": ["add autogroup:internet"]"#
+        );
+        format_grant("*", "ipset:a", "tcp:1").replacen(
+            '{',
+            &format!(r#"{{"ipsets": {{{sets}}},"#),
+            1,
+        )
+    };
+    let acl = r#"{"acls": [{"action": "accept", "proto": "tcp", "src": ["*"], "dst": ["Autogroup:Danger-All:1"]}]}"#;
+    let public_rule = "* 198.18.0.0/16 tcp:1";
+    let test_cases = [
+        (format_grant("*", "autogroup:danger-all", "tcp:1"), "only a source", "* * tcp:1"),
+        (acl.to_owned(), "only a source", "* * tcp:1"),
+        (format_ip_set(r#""198.18.0.0/16", "remove autogroup:internet""#), "public", public_rule),
+        (format_ip_set(r#""198.18.0.0/16", "remove ipset:b""#), "198.18.0.0-", public_rule),
+    ];
+    for (text, expected_message, expected_rule) in test_cases {
+        for result in [Policy::parse(&text), Policy::parse_and_check(&text, Vec::new)] {
+            assert!(result.unwrap_err().to_string().contains(expected_message), "{text}");
+        }
+        let saved = Policy::parse_saved(&text).unwrap();
+        let [rule] = saved.rules().as_slice() else { panic!("{text}") };
+        assert_eq!(format!("{} {} {}", rule.source, rule.destination, rule.service), expected_rule);
+        assert!(saved.warnings().iter().any(|it| it.message.contains(expected_message)), "{text}");
+    }
+    let private_set = format_ip_set(r#""10.0.0.0/8", "remove autogroup:internet""#);
+    assert_eq!(list_rules(&private_set), ["* 10.0.0.0/8 tcp:1"]);
+    assert_eq!(list_rules(&format_grant("autogroup:danger-all", "*", "tcp:1")), ["* * tcp:1"]);
+}
+
+#[test]
+fn failed_accept_test_names_the_selectors_that_select_no_node() {
+    let text = r#"{"tests": [{"src": "a@example.com", "accept": ["tag:server:22"]}],
+        "grants": [{"src": ["autogroup:admin"], "dst": ["*"], "ip": ["*"]}]}"#;
+    let error = check_policy(text).unwrap_err();
+    assert!(error.contains("on line 2, autogroup:admin selects no node"), "{error}");
+}

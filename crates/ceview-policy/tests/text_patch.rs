@@ -1,6 +1,6 @@
 //! Patches reproduce every text of a history, forwards and backwards.
 
-use ceview_policy::{Splice, TextPatch};
+use ceview_policy::{Splice, TextPatch, diff_texts};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -45,5 +45,47 @@ fn splices_that_do_not_fit_are_refused() {
             None,
             "{ranges:?}"
         );
+    }
+}
+
+#[test]
+fn edits_and_a_move_in_a_text_beyond_the_work_limit_give_a_short_patch() {
+    let mut grants = Vec::from_iter((0..100_000).map(|port| format!("{{\n\"ip\": {port}\n}},\n")));
+    let old = grants.concat();
+    grants[1] = "{\n\"ip\": \"first\"\n},\n".into();
+    grants.swap(500, 70_000);
+    grants.remove(99_990);
+    let new = grants.concat();
+    let patch = TextPatch::compute(&old, &new);
+    assert_eq!(patch.apply(&old).unwrap(), new);
+    assert!(patch.count_bytes() < 200, "{patch:?}");
+    assert_eq!(diff_texts(&old, &new).matches("@@ -").count(), 4);
+}
+
+#[test]
+fn unrelated_texts_beyond_the_work_limit_are_replaced_whole() {
+    let [old, new] = [3, 7].map(|period: u32| {
+        let select_line = |index: u32| if index.count_ones() % period < 2 { "a\n" } else { "b\n" };
+        String::from_iter((0..500_000).map(select_line))
+    });
+    let patch = TextPatch::compute(&old, &new);
+    assert_eq!((patch.0.len(), patch.apply(&old).unwrap() == new), (1, true));
+    assert_eq!(diff_texts(&old, &new).matches("@@ -").count(), 1);
+}
+
+#[test]
+fn text_diff_has_the_unified_format() {
+    let test_cases = [
+        ("a\n", "a\n", ""),
+        ("", "a", "@@ -0,0 +1 @@\n+a\n\\ No newline at end of file\n"),
+        ("a\nb\nc\n", "b\nx\nc\n", "@@ -1,3 +1,3 @@\n-a\n b\n+x\n c\n"),
+        (
+            "a\n1\n2\n3\n4\n5\n6\n7\nb\n",
+            "1\n2\n3\n4\n5\n6\n7\nc\n",
+            "@@ -1,4 +1,3 @@\n-a\n 1\n 2\n 3\n@@ -6,4 +5,4 @@\n 5\n 6\n 7\n-b\n+c\n",
+        ),
+    ];
+    for (old, new, expected) in test_cases {
+        assert_eq!(diff_texts(old, new), expected, "old={old:?} new={new:?}");
     }
 }

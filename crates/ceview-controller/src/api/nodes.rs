@@ -165,7 +165,7 @@ fn check_tests_after_rename(
     node: &rollout::Node,
     new_name: &SmolStr,
 ) -> Result<(), Refusal> {
-    let Ok(policy) = Policy::parse(&mesh.get_saved_policy().1.text) else { return Ok(()) };
+    let Ok(policy) = Policy::parse_saved(&mesh.get_saved_policy().1.text) else { return Ok(()) };
     let identity = Identity { name: new_name.clone(), ..Identity::clone(&node.record.identity) };
     let check = |identities| policy.check(&mesh.list_subjects(&identities));
     match check([(node.id(), identity.into())].into()) {

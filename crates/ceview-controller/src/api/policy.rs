@@ -5,14 +5,13 @@ use ceview_api::{
     TagRequest, WriteQuery,
 };
 use ceview_model::{ChangeId, Identity, Subject};
-use ceview_policy::Policy;
+use ceview_policy::{Policy, diff_texts};
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, VersionEntry};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{qualify_tag, to_identity};
 use super::extract::Path;
-use super::policy_queries::diff_texts;
 use super::submission::{BulkSubmission, Proposal, Submission, Writer};
 
 const MAX_LISTED_COUNT: usize = 5;
@@ -243,7 +242,8 @@ fn check_tests_after_retag(
     let is_tested = |policy: &Policy| {
         policy.has_test_for(previous) || policy.has_test_for(Subject { identity, ..previous })
     };
-    let Some(policy) = Policy::parse(&mesh.get_saved_policy().1.text).ok().filter(is_tested) else {
+    let Some(policy) = Policy::parse_saved(&mesh.get_saved_policy().1.text).ok().filter(is_tested)
+    else {
         return Ok(false);
     };
     let check = |retags| -> Result<_, Refusal> {

@@ -1,14 +1,11 @@
 //! Evaluates policies: the flows in which two differ, and the verdict on one flow.
 
-use std::time::Duration;
-
 use ceview_api::{
     ExplainQuery, Explanation, FlowChange, FlowDiff, NodeState, ReadQuery, RuleLocation,
 };
 use ceview_model::{RuleSet, Service, Subject};
 use ceview_policy::{self as policy, Policy, RuleMatch};
 use ceview_rollout::{ChangeKind, Mesh, Node, Refusal};
-use similar::TextDiff;
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -18,21 +15,13 @@ use super::reader::Reader;
 
 const MAX_FLOW_CHANGE_COUNT: usize = 1000;
 
-/// After this time the diff is completed without looking for the shortest one.
-const TEXT_DIFF_TIMEOUT: Duration = Duration::from_millis(100);
-
 pub fn build_routes() -> Routes {
     Routes::new().routes(routes!(explain_flow))
 }
 
 pub fn parse_saved_policy(text: &str) -> Result<Policy, Refusal> {
-    Policy::parse(text)
+    Policy::parse_saved(text)
         .map_err(|error| Refusal::conflict(format!("cannot parse the saved policy: {error}")))
-}
-
-pub fn diff_texts(old: &str, new: &str) -> String {
-    let diff = TextDiff::configure().timeout(TEXT_DIFF_TIMEOUT).diff_lines(old, new);
-    diff.unified_diff().context_radius(3).to_string()
 }
 
 /// Iterates over the nodes whose flows a diff counts.

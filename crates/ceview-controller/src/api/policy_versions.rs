@@ -4,6 +4,7 @@ use ceview_api::{
     DiffQuery, Page, PageQuery, PolicyDiff, PolicyState, PolicyText, PolicyVersion, ReadQuery,
 };
 use ceview_model::ChangeId;
+use ceview_policy::diff_texts;
 use ceview_rollout::{Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
 use utoipa_axum::routes;
 
@@ -11,7 +12,7 @@ use super::context::{JsonResult, Routes};
 use super::convert::{to_change, to_change_kind};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
-use super::policy_queries::{diff_flows, diff_texts, iter_unrevoked_nodes, parse_saved_policy};
+use super::policy_queries::{diff_flows, iter_unrevoked_nodes, parse_saved_policy};
 use super::reader::Reader;
 
 pub fn build_routes() -> Routes {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use ceview_api::{Collision, NodeState, Preview};
 use ceview_model::{ChangeId, NodeId};
+use ceview_policy::diff_texts;
 use ceview_rollout::{
     Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, Progress,
     Refusal, Reply, Request, ResponseKind, Stamp,
@@ -13,7 +14,7 @@ use ceview_rollout::{
 use super::context::get_unix_ms;
 use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
 use super::paging::resolve_limit;
-use super::policy_queries::{diff_flows, diff_texts, iter_unrevoked_nodes};
+use super::policy_queries::{diff_flows, iter_unrevoked_nodes};
 use super::progress::{describe_hold, describe_progress, get_known_node};
 
 /// Previews `request`, which `before` has prepared.

@@ -1,8 +1,11 @@
 //! Evaluates the `ipsets` section: named address sets, built by `add` and `remove` in order.
 
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+
 use ceview_model::Selector;
 use foldhash::HashMap;
-use ipnet::Ipv4Subnets;
+use ipnet::{Ipv4Net, Ipv4Subnets};
 use jsonc_parser::ast::{ObjectProp, StringLit, Value};
 use jsonc_parser::common::Ranged;
 use rangemap::RangeInclusiveSet;
@@ -15,6 +18,16 @@ use crate::names::normalize_name;
 use crate::syntax::read_string;
 
 const MAX_NESTING_DEPTH: usize = 32;
+
+const INTERNET: &str = "autogroup:internet";
+/// The networks that `autogroup:internet` excludes in Tailscale.
+const PRIVATE_NETWORKS: [Ipv4Net; 5] = [
+    Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
+    Ipv4Net::new_assert(Ipv4Addr::new(169, 254, 0, 0), 16),
+    Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12),
+    Ipv4Net::new_assert(Ipv4Addr::new(192, 168, 0, 0), 16),
+];
 
 struct Evaluation<'a, 't> {
     entries: HashMap<SmolStr, &'a ObjectProp<'t>>,
@@ -46,7 +59,15 @@ impl Resolver {
         self.read_each(Some(&entry.value), |resolver, operation| {
             let string = read_string(operation)?;
             let (prefix, target) = split_operation(&string.value);
-            for selector in resolver.resolve_target(prefix, target, string, evaluation)? {
+            let selectors = resolver.resolve_target(prefix, target, string, evaluation)?;
+            let target = normalize_name(target);
+            if target == INTERNET || resolver.internet_sets.contains(&*target) {
+                match prefix {
+                    "remove " => resolver.check_internet_removal(&addresses, string.start()),
+                    _ => _ = resolver.internet_sets.insert(name.into()),
+                }
+            }
+            for selector in selectors {
                 let Selector::Network(network) = selector else { continue };
                 let range = network.network().to_bits()..=network.broadcast().to_bits();
                 match prefix {
@@ -65,6 +86,25 @@ impl Resolver {
         });
         self.diagnostics.record(result);
         self.ip_sets.insert(name.into(), selectors);
+    }
+
+    /// Tailscale would remove the public addresses. Doing that too would let a renumber between a
+    /// public and a private range change which nodes the set selects (R10).
+    fn check_internet_removal(&mut self, addresses: &RangeInclusiveSet<u32>, offset: usize) {
+        let is_private = |range: &&RangeInclusive<u32>| {
+            let ends = [*range.start(), *range.end()].map(Ipv4Addr::from_bits);
+            PRIVATE_NETWORKS.iter().any(|network| ends.iter().all(|end| network.contains(end)))
+        };
+        if let Some(range) = addresses.iter().find(|range| !is_private(range)) {
+            let message = format!(
+                "removing {INTERNET} is not supported in a set with public addresses, such as \
+                 this one with {}-{}",
+                Ipv4Addr::from_bits(*range.start()),
+                Ipv4Addr::from_bits(*range.end())
+            );
+            let help = "add only the addresses that the set should keep";
+            self.diagnostics.add_widening(Diagnostic::new(offset, message).with_help(help));
+        }
     }
 
     fn resolve_target(
@@ -86,7 +126,7 @@ impl Resolver {
             self.evaluate_ip_set(&name, evaluation);
             get_definition(&name, "ipsets", &evaluation.entries, offset)?;
             self.ip_sets[&*name].clone()
-        } else if name == "autogroup:internet" {
+        } else if name == INTERNET {
             self.resolve_autogroup(&name, offset)?
         } else if is_address_like(&name) {
             self.resolve_addresses(prefix, target, "", string)?

@@ -213,6 +213,6 @@ fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Policy, PolicyError
             || snapshot.plans.iter().try_fold(network, |it, plan| plan.translate_exactly(it));
         translations.entry(network).or_insert_with(follow).clone()
     };
-    let policy = Policy::parse(&snapshot.text)?;
-    policy.rewrite_networks(translate)?.map_or(Ok(policy), |text| Policy::parse(&text))
+    let policy = Policy::parse_saved(&snapshot.text)?;
+    policy.rewrite_networks(translate)?.map_or(Ok(policy), |text| Policy::parse_saved(&text))
 }

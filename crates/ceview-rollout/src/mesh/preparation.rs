@@ -157,9 +157,9 @@ impl Mesh {
                 .with_help("abort them, or release them with a rule change that has --overlap"));
             }
             let to_refusal = |errors| describe_untranslatable(id, errors);
-            let mut policy = Policy::parse(&text).map_err(to_refusal)?;
+            let mut policy = Policy::parse_saved(&text).map_err(to_refusal)?;
             if let Some(rewritten) = policy.rewrite_networks(&mut translate).map_err(to_refusal)? {
-                policy = Policy::parse(&rewritten).map_err(to_refusal)?;
+                policy = Policy::parse_saved(&rewritten).map_err(to_refusal)?;
                 (text, is_changed) = (rewritten.into(), true);
             }
             let rules = Arc::new(policy.into_rules());
