@@ -148,6 +148,31 @@ fn format_millis(time_ms: Option<f64>) -> String {
 }
 
 impl Report {
+    fn write_controller_load(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let get_value = |name: &str| self.measurements.get(name);
+        if let [Some(connection_count), Some(move_count)] =
+            ["controller_connection_count", "node_move_count"].map(get_value)
+        {
+            let names = (0..).map(|index| format!("controller-{index}.peak_node_count"));
+            let node_counts = names.map_while(|name| get_value(&name).map(f64::to_string));
+            let node_counts = Vec::from_iter(node_counts).join(", ");
+            writeln!(
+                formatter,
+                "controllers: at most {connection_count} connections; \
+                 {move_count} moves of nodes; peak nodes on each: {node_counts}"
+            )?;
+        }
+        let names = ["", "tcp_", "udp_"].map(|it| format!("rotation_{it}packets_per_node"));
+        if let [Some(total), Some(tcp), Some(udp)] = names.map(|name| get_value(&name)) {
+            writeln!(
+                formatter,
+                "controller packets for each node in the first rotation: \
+                 {total:.1} ({tcp:.1} TCP, {udp:.1} UDP)"
+            )?;
+        }
+        Ok(())
+    }
+
     fn write_changes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
@@ -210,6 +235,7 @@ impl fmt::Display for Report {
                 writeln!(formatter, "  {label}: {flow}, {:.3} s after warm-up", started_ms / 1e3)?;
             }
         }
+        self.write_controller_load(formatter)?;
         writeln!(formatter)?;
         self.write_changes(formatter)?;
         writeln!(formatter)?;

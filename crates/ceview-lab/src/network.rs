@@ -60,6 +60,19 @@ impl Network {
         ControllerAddresses { nodes: at(0), peers: at(1), api: at(2), proxied_peers: at(3) }
     }
 
+    pub fn is_controller_address(&self, address: SocketAddr) -> bool {
+        let offset = usize::from(address.port().wrapping_sub(self.base_port));
+        let controller = offset / PORTS_PER_CONTROLLER;
+        controller < self.placement.controller_count
+            && self.get_controller_addresses(controller).nodes == address
+    }
+
+    /// Returns whether each controller has a kernel to itself. Loopback addresses share one.
+    pub fn has_dedicated_controller_machines(&self) -> bool {
+        self.placement.has_reserved_machines()
+            && !self.machine_addresses.iter().any(Ipv4Addr::is_loopback)
+    }
+
     pub fn get_node_address(&self, node: u32) -> SocketAddr {
         let (machine, mut index) = self.placement.locate_node(node);
         let address = self

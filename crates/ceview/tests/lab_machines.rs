@@ -72,6 +72,9 @@ faults = [
     let report = cluster.run.read_report();
     assert_eq!((&report["node_count"], &report["violation_count"]), (&12.into(), &0.into()));
     assert!(report["clock_error_ms"].as_f64().unwrap() > 0.0);
+    for name in ["controller_connection_count", "rotation_packets_per_node"] {
+        assert!(report["measurements"][name].as_f64().unwrap() > 0.0, "name={name}");
+    }
 }
 
 #[test]

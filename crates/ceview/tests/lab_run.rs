@@ -42,6 +42,24 @@ fn demo_passes_all_three_transitions_and_a_leader_kill() {
 }
 
 #[test]
+fn report_has_the_load_on_the_controllers() {
+    let timeline = r#"
+changes = [{ name = "rotate", action.rotate_keys = {} }]
+faults = [{ name = "crash", kind = "kill", controllers = "all", at = "rotate.done+2s", for = "1s" }]"#;
+    let scenario = format!("{SMALL_MESH}{timeline}").replace("count = 10 }", "count = 38 }");
+    let report = ScenarioRun::new(&scenario).run_expecting(0);
+    let get_value = |name: &str| report["measurements"][name].as_f64().unwrap();
+    assert!((40.0..80.0).contains(&get_value("controller_connection_count")), "{report}");
+    let peak_counts = (0..3).map(|index| get_value(&format!("controller-{index}.peak_node_count")));
+    assert!((40.0..=120.0).contains(&peak_counts.sum::<f64>()), "{report}");
+    // All 40 nodes choose their earlier controller again with a negligible probability.
+    assert!(get_value("node_move_count") > 0.0, "{report}");
+    let [total, tcp, udp] =
+        ["", "tcp_", "udp_"].map(|it| get_value(&format!("rotation_{it}packets_per_node")));
+    assert!(tcp >= 3.0 && (total - tcp - udp).abs() < 1e-9, "{report}");
+}
+
+#[test]
 fn documented_example_passes() {
     let page = include_str!("../../../docs/lab.md");
     let scenario = page.split("```toml").nth(1).unwrap().split("```").next().unwrap();

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Coordinator;
 use crate::plan::list_steps;
-use crate::scenario::{self, Trigger, WaitState};
+use crate::scenario::{self, Action, Trigger, WaitState};
 
 const STEP_POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// The steps that are states of the change, and need no polling.
@@ -45,6 +45,9 @@ impl Coordinator {
         self.events.wait_for(&item.at.clone().or(after_previous).unwrap_or_default()).await;
         for index in 0..item.repeat {
             super::events::sleep_until(Instant::now() + item.pause).await;
+            if matches!(item.action, Action::RotateKeys { .. }) && item.refused.is_none() {
+                self.measure_first_rotation(&item.name).await;
+            }
             if index == 0 {
                 self.print(&format!("{}: starting", item.name));
                 self.events.emit(format!("{}.start", item.name));

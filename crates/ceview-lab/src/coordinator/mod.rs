@@ -4,6 +4,7 @@
 mod changes;
 mod clocks;
 mod controller_faults;
+mod controller_load;
 mod events;
 mod expectations;
 mod faults;
@@ -71,6 +72,7 @@ pub struct Coordinator {
     changes: Mutex<Vec<changes::SubmittedChange>>,
     revocations: Mutex<observations::Revocations>,
     controller_faults: Mutex<controller_faults::ControllerFaults>,
+    controller_load: controller_load::ControllerLoad,
     /// Numbers the requests and the occurrences of faults. The first request of a change has that
     /// change's index instead, by which flows refer to it.
     next_id: AtomicU32,
@@ -103,6 +105,7 @@ impl Coordinator {
             changes: Mutex::default(),
             revocations: Mutex::default(),
             controller_faults: Mutex::default(),
+            controller_load: Default::default(),
             next_id: AtomicU32::new(plan.scenario.changes.len() as u32),
             background_tasks: Mutex::default(),
             failures: Mutex::default(),
@@ -133,10 +136,12 @@ impl Coordinator {
         self.history.record(Event::Steady);
         let steady_at = Instant::now();
         self.wait_for_start().await;
+        self.start_load_sampling().await;
         let idle = (self.count_control_bytes().await?, steady_at.elapsed());
         self.play_timeline().await;
         let pending = self.limit_phase("waiting for recovery", self.wait_for_recovery()).await?;
         tokio::time::sleep(self.plan.scenario.cooldown).await;
+        self.finish_load_sampling().await;
         self.history.record(Event::Draining);
         self.declare_run(&awaited_flows, steady_at.elapsed())?;
         self.record_control_bytes(idle, self.count_control_bytes().await?);

@@ -20,6 +20,10 @@ pub enum HostRequest {
     CountPending,
     /// Returns the control bytes since the previous such request.
     CountControlBytes,
+    /// Returns the nodes of each controller, and the moves since the previous such request.
+    CountSessions,
+    /// Returns the packets from controllers since the previous such request.
+    CountReceivedPackets,
     /// Copies the nodes' disks for a later restart by `fault`.
     CopyDisks {
         fault: usize,
@@ -60,6 +64,17 @@ pub struct Tally {
     pub open_measurements: Vec<String>,
     /// The nodes that are down or do not forward.
     pub stopped_nodes: Vec<u32>,
+    /// The nodes that have a session with a controller, which can be listed more than once.
+    pub node_counts: Vec<(SocketAddr, u64)>,
+    pub move_count: u64,
+    pub connection_count: u64,
+    pub packet_counts: PacketCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PacketCounts {
+    pub tcp: u64,
+    pub udp: u64,
 }
 
 impl std::iter::Sum for Tally {
@@ -70,6 +85,11 @@ impl std::iter::Sum for Tally {
             sum.control_byte_counts.extend(tally.control_byte_counts);
             sum.open_measurements.extend(tally.open_measurements);
             sum.stopped_nodes.extend(tally.stopped_nodes);
+            sum.node_counts.extend(tally.node_counts);
+            sum.move_count += tally.move_count;
+            sum.connection_count += tally.connection_count;
+            sum.packet_counts.tcp += tally.packet_counts.tcp;
+            sum.packet_counts.udp += tally.packet_counts.udp;
             sum
         })
     }

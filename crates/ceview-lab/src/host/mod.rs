@@ -63,6 +63,7 @@ impl HostProcess {
             network: setup.network,
             history: history.clone(),
             blocked_controllers: Default::default(),
+            controller_packets: Default::default(),
         });
         let is_traffic_stopped = Arc::<AtomicBool>::default();
         let create_node =
@@ -104,6 +105,11 @@ impl HostProcess {
             }
             HostRequest::CountControlBytes => {
                 tally.control_byte_counts = self.count_control_bytes().await
+            }
+            HostRequest::CountSessions => tally = self.count_sessions(),
+            HostRequest::CountReceivedPackets => {
+                self.nodes.values().for_each(|node| node.platform.count_open_connections());
+                tally.packet_counts = std::mem::take(&mut self.underlay.controller_packets.lock());
             }
             HostRequest::CopyDisks { fault, nodes } => {
                 self.faults.copy_disks(fault, &self.select_nodes(&nodes)).await?
@@ -153,6 +159,17 @@ impl HostProcess {
                 node.recorder.measure_reconnect(&stopwatch);
             }
         }
+    }
+
+    fn count_sessions(&self) -> Tally {
+        let (mut node_counts, mut move_count) = (BTreeMap::<_, u64>::new(), 0);
+        for node in self.nodes.values() {
+            move_count += node.recorder.take_move_count();
+            if let Some(controller) = node.with_handle(|_| ()).and(node.recorder.get_controller()) {
+                *node_counts.entry(controller).or_default() += 1;
+            }
+        }
+        Tally { node_counts: node_counts.into_iter().collect(), move_count, ..Tally::default() }
     }
 
     async fn count_control_bytes(&self) -> Vec<u64> {

@@ -44,7 +44,7 @@ impl LabNode {
         let history = underlay.history.clone();
         let link = Arc::new(EmulatedLink::new(setup.index, setup.uplink.clone(), underlay));
         Self {
-            platform: Arc::new(EmulatedPlatform { link, disk: Mutex::default() }),
+            platform: Arc::new(EmulatedPlatform::new(link)),
             recorder: Arc::new(Recorder::new(setup.index, history.clone())),
             token: Mutex::new(setup.token.as_str().into()),
             datagram_flows: OnceLock::new(),

@@ -1,6 +1,6 @@
 //! Turns one node's events into history records, and times its recovery from faults.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -36,6 +36,9 @@ struct State {
     epoch: u64,
     generation: u64,
     is_connected: bool,
+    /// That of the last session.
+    controller: Option<SocketAddr>,
+    move_count: u64,
     addresses: Option<NodeEvent>,
     keys: Option<NodeEvent>,
     reconnect: Option<Stopwatch>,
@@ -61,6 +64,16 @@ impl Recorder {
 
     pub fn get_address_version(&self) -> u32 {
         self.address_version.load(Relaxed)
+    }
+
+    pub fn get_controller(&self) -> Option<SocketAddr> {
+        let state = self.state.lock();
+        state.controller.filter(|_| state.is_connected)
+    }
+
+    /// Returns how often the node has changed controllers since the previous call.
+    pub fn take_move_count(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().move_count)
     }
 
     /// Stops `stopwatch` at the first delivery after the node has reached `generation`.
@@ -167,7 +180,9 @@ impl Observer for Recorder {
                 self.record(now, NodeEvent::Forwarding(result.is_ok()))
             }
             AgentEvent::ResyncRequired(ResyncReason::CutOff) => self.record(now, NodeEvent::CutOff),
-            AgentEvent::Connected { incarnation, .. } => {
+            AgentEvent::Connected { controller, incarnation, .. } => {
+                let previous = state.controller.replace(controller);
+                state.move_count += u64::from(previous.is_some_and(|it| it != controller));
                 (state.incarnation, state.is_connected) = (incarnation, true);
                 self.stop_stopwatch(state.reconnect.take(), now);
             }

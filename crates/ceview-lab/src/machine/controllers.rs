@@ -143,6 +143,16 @@ impl Controllers {
         Ok(MachineReply::Done)
     }
 
+    /// Counts the connections of nodes and proxies, relay connections included.
+    pub fn count_connections(&self) -> Result<u64> {
+        let count = |&index| {
+            let address = self.launcher.network.get_controller_addresses(index).nodes;
+            let is_ipv6 = self.launcher.to_listen_address(address).is_ipv6();
+            super::kernel_counters::count_connections(address, is_ipv6)
+        };
+        self.processes.keys().map(count).sum()
+    }
+
     /// The log goes through a pipe, so that a full-disk fault does not affect it.
     async fn spawn(&self, index: usize) -> Result<Child> {
         let mut command = process::build_child_command(&self.launcher.build_run_argv(index)?);

@@ -26,6 +26,12 @@ pub enum MachineRequest {
     StartTraffic(Vec<FlowStart>),
     CountPending,
     CountControlBytes,
+    CountSessions,
+    CountReceivedPackets,
+    /// Counts the connections to the node listeners of this machine's controllers.
+    CountConnections,
+    /// Counts what this machine's kernel has sent since the previous such request.
+    CountSentPackets,
     CopyDisks {
         fault: usize,
     },

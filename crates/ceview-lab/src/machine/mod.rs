@@ -4,6 +4,7 @@
 mod controllers;
 mod cores;
 mod hosts;
+mod kernel_counters;
 pub mod messages;
 mod proxy;
 
@@ -21,7 +22,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::controller_launcher::ControllerLauncher;
-use crate::host::messages::{HostRequest, Tally};
+use crate::host::messages::{HostRequest, PacketCounts, Tally};
 use crate::network::Network;
 use crate::plan::Plan;
 use crate::scenario::FaultKind;
@@ -78,6 +79,7 @@ pub struct Machine {
     hosts: OnceLock<Hosts>,
     partitions: watch::Sender<Vec<Partition>>,
     proxies: parking_lot::Mutex<JoinSet<()>>,
+    previous_packet_counts: parking_lot::Mutex<Option<PacketCounts>>,
     is_dismissed: AtomicBool,
 }
 
@@ -85,8 +87,16 @@ impl Machine {
     pub fn new(plan: Arc<Plan>, options: MachineOptions) -> Result<Arc<Self>> {
         std::fs::create_dir_all(options.get_history_directory())?;
         std::fs::create_dir_all(options.get_log_directory())?;
-        let (controllers, hosts, partitions, proxies, is_dismissed) = Default::default();
-        Ok(Arc::new(Self { plan, options, controllers, hosts, partitions, proxies, is_dismissed }))
+        Ok(Arc::new(Self {
+            plan,
+            options,
+            controllers: OnceLock::new(),
+            hosts: OnceLock::new(),
+            partitions: Default::default(),
+            proxies: Default::default(),
+            previous_packet_counts: Default::default(),
+            is_dismissed: AtomicBool::new(false),
+        }))
     }
 
     /// Answers the coordinator until it closes the stream.
@@ -127,6 +137,12 @@ impl Machine {
             MachineRequest::ReadHistory { file_index, offset } => {
                 MachineReply::HistoryChunk(self.read_history(file_index, offset)?)
             }
+            MachineRequest::CountConnections => {
+                let count = move || self.get_controllers()?.count_connections();
+                let connection_count = tokio::task::spawn_blocking(count).await??;
+                MachineReply::Tally(Tally { connection_count, ..Tally::default() })
+            }
+            MachineRequest::CountSentPackets => MachineReply::Tally(self.count_sent_packets()?),
             MachineRequest::Dismiss => {
                 self.is_dismissed.store(true, Ordering::Relaxed);
                 MachineReply::Done
@@ -175,6 +191,8 @@ impl Machine {
             }
             MachineRequest::CountPending => HostRequest::CountPending,
             MachineRequest::CountControlBytes => HostRequest::CountControlBytes,
+            MachineRequest::CountSessions => HostRequest::CountSessions,
+            MachineRequest::CountReceivedPackets => HostRequest::CountReceivedPackets,
             MachineRequest::StopTraffic => HostRequest::StopTraffic,
             MachineRequest::Finish => HostRequest::Finish,
             request => anyhow::bail!("{request:?} is not for the hosts"),
@@ -221,6 +239,16 @@ impl Machine {
         self.hosts.get_or_init(|| hosts);
         self.controllers.get_or_init(|| controllers);
         Ok(())
+    }
+
+    fn count_sent_packets(&self) -> Result<Tally> {
+        let total = kernel_counters::read_sent_packets()?;
+        let previous = self.previous_packet_counts.lock().replace(total);
+        // A resumed machine has lost its previous reading.
+        ensure!(previous.is_some() || !self.options.is_resumed, "the machine has restarted");
+        let PacketCounts { tcp, udp } = previous.unwrap_or_default();
+        let packet_counts = PacketCounts { tcp: total.tcp - tcp, udp: total.udp - udp };
+        Ok(Tally { packet_counts, ..Tally::default() })
     }
 
     fn get_controllers(&self) -> Result<&Controllers> {

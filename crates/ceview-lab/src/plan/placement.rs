@@ -31,9 +31,13 @@ impl Placement {
         u32::try_from(index * machines.len() + machine.checked_sub(machines.start)?).ok()
     }
 
+    /// Returns whether the coordinator and each controller have a machine without nodes.
+    pub fn has_reserved_machines(self) -> bool {
+        self.machine_count > self.controller_count + 1
+    }
+
     fn get_node_machines(self) -> Range<usize> {
-        let reserved_count = self.controller_count + 1;
-        let first = if self.machine_count > reserved_count { reserved_count } else { 0 };
+        let first = if self.has_reserved_machines() { self.controller_count + 1 } else { 0 };
         first..self.machine_count
     }
 }

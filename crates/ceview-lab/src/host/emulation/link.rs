@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use ceview_checker::{Event, HistoryWriter};
 use parking_lot::{Mutex, RwLock};
 
-use crate::host::messages::Impairment;
+use crate::host::messages::{Impairment, PacketCounts};
 use crate::network::Network;
 use crate::plan::Uplink;
 use crate::scenario::{Direction, Link, Protocol};
@@ -29,6 +29,8 @@ pub struct Underlay {
     pub history: HistoryWriter,
     /// The partitioned controllers, each with the direction that it loses.
     pub blocked_controllers: RwLock<Vec<(SocketAddr, Direction)>>,
+    /// What the real sockets have received from controllers, before any emulated loss.
+    pub controller_packets: Mutex<PacketCounts>,
 }
 
 /// One direction between this node and a controller or peer.
@@ -44,7 +46,7 @@ pub struct EmulatedLink {
     pub(super) uplink: Uplink,
     /// By the fault's occurrence.
     impairments: RwLock<Vec<(u32, Impairment)>>,
-    underlay: Arc<Underlay>,
+    pub(super) underlay: Arc<Underlay>,
     /// When the queue of the rate limit is empty, indexed by `is_inbound`. TCP and UDP share it.
     drained_at: Mutex<[Instant; 2]>,
 }

@@ -11,7 +11,7 @@ mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ceview_agent::platform::{ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform};
@@ -32,6 +32,18 @@ pub struct DiskCondition {
 pub struct EmulatedPlatform {
     pub link: Arc<EmulatedLink>,
     pub disk: Mutex<DiskCondition>,
+    connections: Mutex<Vec<Weak<tcp::Shared>>>,
+}
+
+impl EmulatedPlatform {
+    pub fn new(link: Arc<EmulatedLink>) -> Self {
+        Self { link, disk: Mutex::default(), connections: Mutex::default() }
+    }
+
+    /// Adds the new segments of the open connections to [`Underlay::controller_packets`].
+    pub fn count_open_connections(&self) {
+        self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.count_segments());
+    }
 }
 
 impl Platform for EmulatedPlatform {
@@ -62,6 +74,9 @@ impl Platform for EmulatedPlatform {
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
             let stream = EmulatedStream::connect(self.link.clone(), source, remote).await?;
+            let mut connections = self.connections.lock();
+            connections.retain(|connection| connection.strong_count() > 0);
+            connections.push(Arc::downgrade(&stream.shared));
             Ok(Box::new(stream) as Box<dyn ByteStream>)
         })
     }

@@ -25,7 +25,7 @@ const MAX_SEGMENT_COUNT: usize = 256;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 
 pub struct EmulatedStream {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     /// An empty segment is the end of the stream.
     inbound: DelayQueue<io::Result<Vec<u8>>>,
     has_inbound_ended: bool,
@@ -35,11 +35,12 @@ pub struct EmulatedStream {
 
 /// What the stream shares with the task that sends its delayed segments. Like a kernel, that task
 /// keeps the connection open until they are sent.
-struct Shared {
+pub(super) struct Shared {
     link: Arc<EmulatedLink>,
     remote: SocketAddr,
     stream: Mutex<Pin<Box<dyn ByteStream>>>,
     outbound: Mutex<Outbound>,
+    counted_segment_count: Mutex<u64>,
 }
 
 /// The task runs while `segments` is not empty.
@@ -61,7 +62,25 @@ pub async fn wait_for_route(link: &EmulatedLink, remote: SocketAddr) -> [(Path, 
     }
 }
 
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.count_segments();
+    }
+}
+
 impl Shared {
+    /// Counts the segments that have come from a controller since the previous call.
+    pub(super) fn count_segments(&self) {
+        let (underlay, mut counted) = (&self.link.underlay, self.counted_segment_count.lock());
+        if underlay.network.is_controller_address(self.remote)
+            && let Ok(statistics) = self.stream.lock().read_statistics()
+        {
+            let total = statistics.received_segment_count;
+            underlay.controller_packets.lock().tcp +=
+                total.saturating_sub(std::mem::replace(&mut counted, total));
+        }
+    }
+
     fn get_path(&self, is_inbound: bool) -> Path {
         Path { protocol: Protocol::Tcp, is_inbound, remote: self.remote }
     }
@@ -115,8 +134,9 @@ impl EmulatedStream {
             tokio::time::sleep_until(established_at.into()).await;
         }
         let stream = Mutex::new(Pin::new(OperatingSystem.connect_tcp(source, remote).await?));
+        let (outbound, counted_segment_count) = Default::default();
         Ok(Self {
-            shared: Arc::new(Shared { link, remote, stream, outbound: Mutex::default() }),
+            shared: Arc::new(Shared { link, remote, stream, outbound, counted_segment_count }),
             inbound: DelayQueue::default(),
             has_inbound_ended: false,
             received_at: established_at,

@@ -23,13 +23,14 @@ impl Testbed {
         let (network, reservation) = Network::reserve_loopback(1).unwrap();
         let directory = tempfile::tempdir().unwrap();
         let history = HistoryWriter::create(&directory.path().join("history"), "test").unwrap();
-        let underlay = Underlay { network, history, blocked_controllers: Default::default() };
+        let (blocked_controllers, controller_packets) = Default::default();
+        let underlay = Underlay { network, history, blocked_controllers, controller_packets };
         Self { underlay: Arc::new(underlay), _resources: (reservation, directory) }
     }
 
     fn create_platform(&self, node: u32, uplink: Uplink) -> EmulatedPlatform {
         let link = Arc::new(EmulatedLink::new(node, uplink, self.underlay.clone()));
-        EmulatedPlatform { link, disk: Mutex::default() }
+        EmulatedPlatform::new(link)
     }
 
     fn bind_node(&self, node: u32, uplink: Uplink) -> Box<dyn DatagramSocket> {

@@ -94,6 +94,12 @@ impl EmulatedSocket {
             if socket.poll_receive(context, buffer).is_pending() {
                 continue;
             }
+            let underlay = &self.link.underlay;
+            for (remote, _) in buffer.iter_datagrams() {
+                if underlay.network.is_controller_address(remote) {
+                    underlay.controller_packets.lock().udp += 1;
+                }
+            }
             if nat.is_none()
                 && buffer.iter_datagrams().all(|(remote, _)| self.is_transparent(true, remote))
             {
