@@ -16,7 +16,7 @@ pub(crate) struct Change<'a> {
     pub action: &'a Action,
     pub requested_at: Timestamp,
     pub saved_at: Timestamp,
-    /// When the request was scheduled.
+    /// When the request would have been sent, had the cluster not held up an earlier one.
     pub due_at: Timestamp,
     /// The change may wait for its operator until this time.
     pub approved_at: Timestamp,

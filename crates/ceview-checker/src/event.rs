@@ -74,7 +74,7 @@ pub enum Event {
     DatagramLost { node: NodeIndex, peer: Option<NodeIndex> },
     /// The mesh's settings, as the API gives them at the start and after each change of them.
     Timing(Box<MeshTiming>),
-    /// `request` was scheduled for the time of this event.
+    /// `request` would have been sent at the time of this event, had the cluster not held it up.
     Due { request: RequestId },
     /// The change of `request` may wait until an `ApproveRetire` or an `Abort`.
     NeedsApproval { request: RequestId },
@@ -189,7 +189,7 @@ pub struct RunDeclaration {
     /// Node pairs with a delivery between `Steady` and `Draining`.
     pub min_tunnel_count: u64,
     pub min_sent_count: u64,
-    /// Changes saved after `Steady`.
+    /// Changes saved after `Steady`, without revocations.
     pub min_change_count: u64,
     pub min_fault_count: u64,
 }

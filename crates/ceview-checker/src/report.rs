@@ -58,7 +58,7 @@ impl Findings {
     }
 }
 
-/// Times start just before the request was sent. `None` means that the event was never seen.
+/// Times start when the request was due. `None` means that the event was never seen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChangeReport {
     pub id: ChangeId,
@@ -76,7 +76,7 @@ pub struct ChangeReport {
     pub node_max_ms: Option<f64>,
     /// Of the tunnels that lost traffic and have a live end: when the last had an end that enforced it.
     pub closed_ms: Option<f64>,
-    /// How long after its scheduled time the request was sent. The other times do not include it.
+    /// How long the request waited for earlier requests and reads. The other times include it.
     pub submit_delay_ms: f64,
     pub saved_ms: f64,
     /// How long the change was seen waiting for an earlier one (R9).
@@ -118,7 +118,7 @@ pub struct Report {
     /// As `max_gap_ms`, for the slower UDP flows, less the interval of the flow.
     pub max_slow_gap_ms: Option<f64>,
     pub max_slow_gap_origin: Option<GapOrigin>,
-    /// As `max_gap_ms`, for TCP connections of any interval.
+    /// As `max_gap_ms`, for TCP connections, less an interval of over 20 ms.
     pub max_stream_gap_ms: Option<f64>,
     pub max_stream_gap_origin: Option<GapOrigin>,
     /// The longest time to the first delivery after a rule opened a flow or a fault ended.
@@ -226,10 +226,13 @@ impl fmt::Display for Report {
         )?;
         let (resets, excused) = (self.stream_reset_count, self.excused_stream_reset_count);
         writeln!(formatter, "TCP resets: {resets}, and {excused} after a fault or a rule change")?;
+        let recovery = format_millis(self.max_recovery_ms);
+        writeln!(formatter, "longest wait for a delivery after a new rule or a fault: {recovery}")?;
         for (label, origin) in [
             ("UDP", &self.max_gap_origin),
             ("slower", &self.max_slow_gap_origin),
             ("TCP", &self.max_stream_gap_origin),
+            ("wait", &self.max_recovery_origin),
         ] {
             if let Some(GapOrigin { flow, started_ms, .. }) = origin {
                 writeln!(formatter, "  {label}: {flow}, {:.3} s after warm-up", started_ms / 1e3)?;

@@ -143,6 +143,31 @@ expectations = [{ name = "queued", at = "open.saved", change = "open", state = "
 }
 
 #[test]
+fn times_of_an_operator_include_the_wait_for_the_cluster() {
+    let timeline = r#"
+controllers = 1
+faults = [{ name = "pause", kind = "pause", controllers = 0, for = "2s" }]
+changes = [{ name = "close", at = "pause.start", action.policy = { operator = "a", remove = "legacy" } }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
+    assert_eq!(report["changes"][0]["audience_count"], 12);
+    assert!(report["changes"][0]["node_p50_ms"].as_f64().unwrap() > 1000.0, "{report}");
+}
+
+#[test]
+fn refused_edit_is_no_part_of_the_next_one() {
+    let timeline = r#"
+controllers = 1
+changes = [
+  { name = "typo", refused = "not a name", action.policy.add = "invalid" },
+  { name = "close", action.policy.remove = "legacy" },
+]"#;
+    let rules = r#"rules = [
+  { name = "invalid", src = "*", dst = "tag:not a name", ip = "udp:7", enabled = false },"#;
+    let scenario = format!("{SMALL_MESH}{timeline}").replace("rules = [", rules);
+    assert_eq!(list_kinds(&ScenarioRun::new(&scenario).run_expecting(0)), ["policy"]);
+}
+
+#[test]
 fn unmet_expectation_and_refused_change_fail_the_run() {
     let timeline = r#"
 controllers = 1

@@ -1,16 +1,16 @@
-//! P6: every change takes effect on all of its live audience. Also measures how long that took.
+//! P6: every change takes effect on all of its live audience.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::Context;
+use super::latency::measure_change;
 use crate::changes::Change;
 use crate::node::Credential;
-use crate::report::{Findings, Promise, to_millis};
+use crate::report::{Findings, Promise};
 use crate::restore::Restore;
-use crate::{
-    ChangeKind, ChangeReport, ChangeState, FaultKind, History, NodeIndex, Report, Timestamp,
-};
+use crate::{Action, ChangeState, FaultKind, History, NodeIndex, Report, Timestamp};
 
 /// The nodes of a silent controller count as live for the heartbeat timeout of 10 s, less the age
 /// of their last heartbeat report. After that, `enforced` does not wait for them.
@@ -23,18 +23,20 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
             check_stragglers(context, change, audience, findings);
             if change.requested_at >= history.steady && change.id != Restore::CHANGE_ID {
                 check_final_values(context, change, audience, findings);
-                let latencies = measure_audience(context, change, audience, findings);
-                let closed_at = find_closing_time(context, change, closed_pairs);
-                report.changes.push(build_report(history, change, latencies, closed_at));
+                check_enforcement(context, change, audience, findings);
+                report.changes.push(measure_change(context, change, audience, closed_pairs));
             }
         };
     for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
         check_change(change, &effect.audience, &effect.closed_pairs);
     }
-    for change in
-        context.changes.saved.values().filter(|change| change.get_kind() != ChangeKind::Revocation)
-    {
-        if let Some(subjects) = context.list_subjects(change) {
+    let peers_by_node = list_peers_of_revoked_nodes(context);
+    for change in context.changes.saved.values() {
+        if let Action::Revoke(node) = change.action {
+            let peers = Vec::from_iter(peers_by_node.get(node).into_iter().flatten().copied());
+            // The revoked node is not trusted to enforce anything.
+            check_change(change, &peers, &Vec::from_iter(peers.iter().map(|&peer| [peer; 2])));
+        } else if let Some(subjects) = context.list_subjects(change) {
             check_change(change, &subjects, &[]);
         }
     }
@@ -43,22 +45,21 @@ pub(super) fn check_completion(context: &Context, findings: &mut Findings, repor
         report.changes.iter().filter(|change| change.is_overdue).count() as u64;
 }
 
-/// Returns when the last of `pairs` that has a live end had an end that enforced `change`.
-fn find_closing_time(
-    context: &Context,
-    change: &Change,
-    pairs: &[[NodeIndex; 2]],
-) -> Option<Timestamp> {
-    let generation = change.generation.filter(|_| !pairs.is_empty())?;
-    let effect_times =
-        Vec::from_iter(context.history.nodes.iter().map(|node| node.find_time_of(generation)));
-    pairs.iter().fold(None, |latest, ends| {
-        let closed_at = ends.iter().filter_map(|&end| effect_times[end as usize]).min();
-        let has_live_end = |&time: &Timestamp| {
-            ends.iter().any(|&end| is_member_live(context, end, change.requested_at, time))
-        };
-        closed_at.filter(|_| closed_at > latest).filter(has_live_end).or(latest)
-    })
+/// Lists, for each revoked node, the peers that it had an allowed flow with until its revocation.
+fn list_peers_of_revoked_nodes(context: &Context) -> BTreeMap<NodeIndex, BTreeSet<NodeIndex>> {
+    let mut peers = BTreeMap::<_, BTreeSet<_>>::new();
+    for (record, verdicts) in context.history.flows.iter().zip(&context.reference.verdicts) {
+        let [first, second] = record.get_declaration().get_pair();
+        for (node, peer) in [(first, second), (second, first)] {
+            if let Some(&time) = context.changes.revoked_at.get(&node)
+                && record.deliveries[0].first().is_some_and(|it| it.delivered_at < time)
+                && verdicts.allows_any(context.versions.get_range(time, time))
+            {
+                peers.entry(node).or_default().insert(peer);
+            }
+        }
+    }
+    peers
 }
 
 /// Returns whether `node` was live from `from` to `to`, and not revoked.
@@ -182,7 +183,11 @@ fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
 }
 
 /// Returns when `node` enforced the rules of `change`, or switched its address or key.
-fn find_effect_time(context: &Context, index: NodeIndex, change: &Change) -> Option<Timestamp> {
+pub(super) fn find_effect_time(
+    context: &Context,
+    index: NodeIndex,
+    change: &Change,
+) -> Option<Timestamp> {
     let node = context.history.get_node(index);
     let Some(credential) = Credential::from_kind(change.get_kind()) else {
         return node.find_time_of(change.generation?);
@@ -202,20 +207,19 @@ fn to_address(value: u64) -> Ipv4Addr {
     Ipv4Addr::from_bits(value as u32)
 }
 
-/// Returns the sorted latencies of the live nodes, and checks the API's claim of `enforced`.
-fn measure_audience(
+/// Checks the API's claim of `enforced`, and that no node switches before its stage.
+fn check_enforcement(
     context: &Context,
     change: &Change,
     audience: &[NodeIndex],
     findings: &mut Findings,
-) -> Vec<Duration> {
+) {
     let history = context.history;
     let enforced_at = change.find_time_of(ChangeState::Enforced);
     // Such a change claims nothing about some live nodes, but they still have to apply it.
     let is_extended =
         change.is_overdue || enforced_at.is_some_and(|at| is_controller_failing_over(history, at));
     let extension = history.run.recovery_timeout * u32::from(is_extended);
-    let mut latencies = Vec::new();
     for &index in audience {
         let node = history.get_node(index);
         let effect_at = find_effect_time(context, index, change);
@@ -232,8 +236,6 @@ fn measure_audience(
                 .add(Promise::P6, || format!("change={id} switched node={name} before its stage"));
         }
         let is_live_until = |time| is_member_live(context, index, change.requested_at, time);
-        let measured_at = effect_at.filter(|&time| is_live_until(time));
-        latencies.extend(measured_at.map(|time| time.since(requested_at)));
         let Some(enforced_at) = enforced_at.filter(|&time| is_live_until(time + extension)) else {
             continue;
         };
@@ -250,38 +252,5 @@ fn measure_audience(
             }
             Some(_) => {}
         }
-    }
-    latencies.sort_unstable();
-    latencies
-}
-
-fn build_report(
-    history: &History,
-    change: &Change,
-    latencies: Vec<Duration>,
-    closed_at: Option<Timestamp>,
-) -> ChangeReport {
-    let get_elapsed_ms = |time: Timestamp| to_millis(time.since(change.requested_at));
-    // The nearest-rank percentile, which is always a measured value.
-    let get_percentile_ms = |percent: usize| {
-        let rank = (latencies.len() * percent).div_ceil(100);
-        rank.checked_sub(1).map(|index| to_millis(latencies[index]))
-    };
-    ChangeReport {
-        id: change.id,
-        kind: change.get_kind(),
-        state: change.get_last_state(),
-        is_overdue: change.is_overdue,
-        requested_ms: to_millis(change.requested_at.since(history.steady)),
-        audience_count: latencies.len() as u64,
-        node_p50_ms: get_percentile_ms(50),
-        node_p99_ms: get_percentile_ms(99),
-        node_max_ms: get_percentile_ms(100),
-        closed_ms: closed_at.map(get_elapsed_ms),
-        submit_delay_ms: to_millis(change.requested_at.since(change.due_at)),
-        saved_ms: get_elapsed_ms(change.saved_at),
-        queued_ms: get_elapsed_ms(change.get_last_time_before(ChangeState::Running)),
-        enforced_ms: change.find_time_of(ChangeState::Enforced).map(get_elapsed_ms),
-        complete_ms: change.find_time_of(ChangeState::Complete).map(get_elapsed_ms),
     }
 }

@@ -109,19 +109,13 @@ fn check_segment(
         times.clone().zip(times.skip(1)).map(|(from, to)| (to.since(from.max(history.steady)), to));
     let (gap, gap_end) = gaps.clone().max().unwrap_or_default();
     let gap_start = gap_end - gap;
-    if flow.is_stream {
-        let origin = &mut report.max_stream_gap_origin;
-        update_max(&mut report.max_stream_gap_ms, origin, gap_start, gap_end);
-    } else if flow.interval <= SAMPLING_INTERVAL {
-        update_max(&mut report.max_gap_ms, &mut report.max_gap_origin, gap_start, gap_end);
-    } else {
-        update_max(
-            &mut report.max_slow_gap_ms,
-            &mut report.max_slow_gap_origin,
-            gap_start + flow.interval,
-            gap_end,
-        );
-    }
+    let is_slow = flow.interval > SAMPLING_INTERVAL;
+    let (max_ms, origin) = match (flow.is_stream, is_slow) {
+        (true, _) => (&mut report.max_stream_gap_ms, &mut report.max_stream_gap_origin),
+        (false, true) => (&mut report.max_slow_gap_ms, &mut report.max_slow_gap_origin),
+        (false, false) => (&mut report.max_gap_ms, &mut report.max_gap_origin),
+    };
+    update_max(max_ms, origin, gap_start + flow.interval * u32::from(is_slow), gap_end);
     let long_gaps = gaps
         .filter(|entry| entry.0 > max_gap)
         .map(|(gap, end)| (gap, end, get_limit(end - gap, end)));

@@ -3,18 +3,19 @@
 use foldhash::HashSet;
 
 use crate::report::{Findings, Promise, to_millis};
-use crate::{Event, History, Report};
+use crate::{ChangeKind, Event, History, Report};
 
 pub(super) fn check_load(history: &History, findings: &mut Findings, report: &mut Report) {
     count_load(history, report);
     let run = &history.run;
     let reported_node_count = history.nodes.iter().filter(|node| !node.reports.is_empty()).count();
+    let changes = report.changes.iter().filter(|change| change.kind != ChangeKind::Revocation);
     let minimums = [
         ("node_count", report.node_count, run.min_node_count),
         ("tunnel_count", report.tunnel_count, run.min_tunnel_count.max(1)),
         ("sent_count", report.sent_count, run.min_sent_count),
         ("forbidden_sent_count", report.forbidden_sent_count, 1),
-        ("change_count", report.changes.len() as u64, run.min_change_count),
+        ("change_count", changes.count() as u64, run.min_change_count),
         ("fault_count", report.fault_count, run.min_fault_count),
         ("reported_node_count", reported_node_count as u64, 1),
     ];

@@ -5,6 +5,7 @@ mod continuity;
 mod cut_off;
 mod generations;
 mod isolation;
+mod latency;
 mod load;
 mod progress;
 mod retirement;

@@ -3,6 +3,7 @@
 use super::Context;
 use super::cut_off::{find_entitlement, is_cut_off_between};
 use crate::changes::Change;
+use crate::faults::Fault;
 use crate::history::FlowHistory;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
@@ -136,18 +137,29 @@ fn estimate_missed_switch(
     time: Timestamp,
 ) -> Option<(Timestamp, u64)> {
     let history = context.history;
-    let mut changes = context.changes.saved.values().filter(|change| {
+    let changes = context.changes.saved.values().filter(|change| {
         Credential::from_kind(change.get_kind()) == Some(credential) && change.requested_at < time
     });
-    let faults =
-        history.iter_faults(owner).filter(|fault| fault.blocks_control() && fault.start < time);
-    let absence = faults.last()?;
-    let is_open =
-        |change: &&Change| change.find_end().is_none_or(|ended_at| ended_at > absence.start);
-    let requested_at = changes.clone().find(is_open).or(changes.next_back())?.requested_at;
-    let cut_off =
-        find_entitlement(context, owner, absence).filter(|_| absence.start < requested_at);
-    let switched_at =
-        cut_off.map_or(requested_at, |times| requested_at.max(*times.start()).min(time));
+    let estimate_switch = |absence: &Fault| {
+        let is_open =
+            |change: &&Change| change.find_end().is_none_or(|ended_at| ended_at > absence.start);
+        let requested_at =
+            changes.clone().find(is_open).or(changes.clone().next_back())?.requested_at;
+        let cut_off =
+            find_entitlement(context, owner, absence).filter(|_| absence.start < requested_at);
+        Some(cut_off.map_or(requested_at, |times| requested_at.max(*times.start()).min(time)))
+    };
+    let mut absences = Vec::from_iter(
+        history.iter_faults(owner).filter(|fault| fault.blocks_control() && fault.start < time),
+    );
+    // Of faults that overlap, each can be the one that cut the node off.
+    let mut absent_since = absences.last()?.start;
+    absences.sort_by_key(|fault| std::cmp::Reverse(fault.end));
+    let overlapping = absences.into_iter().take_while(|fault| {
+        let is_overlapping = fault.end >= absent_since;
+        absent_since = absent_since.min(fault.start);
+        is_overlapping
+    });
+    let switched_at = overlapping.filter_map(estimate_switch).min()?;
     Some((switched_at, history.get_newest_generation(switched_at - history.clock_error) + 1))
 }

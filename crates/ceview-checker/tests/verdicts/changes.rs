@@ -146,6 +146,10 @@ fn unrelated_offline_node_does_not_excuse_an_open_revocation() {
         let mut fixture = Fixture::new();
         fixture.add_fault(FaultKind::ControlPartition, &[node], 39_000..END_MS);
         fixture.add_request(5, 40_000, Action::Revoke(GATEWAY));
+        if node != SERVER {
+            fixture.add_generation(40_010, SERVER, 10);
+            fixture.remove_deliveries(STREAM_FLOW, 40_000..2 * END_MS);
+        }
         fixture.add_read(5, 41_000, ChangeState::Enforced, Some(10));
         assert_eq!(fixture.check().violation_count, u64::from(is_stuck), "node={node}");
     }
@@ -158,15 +162,13 @@ fn report_leaves_no_figure_at_zero_for_lack_of_data() {
         fixture.get_flow_mut(flow).interval = Duration::from_millis(100);
     }
     fixture.remove_deliveries(KEPT_FLOW, 40_000..41_000);
-    fixture.add(9_750, Event::Due { request: 2 });
-    fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 9_000..9_900);
+    fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 9_000..10_001);
     fixture.add_fault(FaultKind::NodeDown, &[GATEWAY], 40_000..41_000);
     fixture.add(40_500, Event::StreamReset { flow: STREAM_FLOW });
     let report = fixture.assert_passes();
     assert_eq!((report.max_gap_ms, report.max_slow_gap_ms), (None, Some(920.0)));
     assert_eq!(report.excused_stream_reset_count, 1);
-    let ChangeReport { node_p99_ms, closed_ms, submit_delay_ms, .. } = report.changes[0];
-    assert_eq!((node_p99_ms, closed_ms, submit_delay_ms), (None, None, 250.0));
+    assert_eq!((report.changes[0].node_p99_ms, report.changes[0].closed_ms), (None, None));
 }
 
 #[test]

@@ -128,6 +128,15 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
 }
 
 #[test]
+fn second_fault_of_a_node_that_is_cut_off_strands_no_peer() {
+    let mut fixture = add_resync(create_cut_off(40_500, 40_600));
+    fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 42_000..45_000);
+    fixture.add_request(5, 43_000, Action::RotateKeys { nodes: Some(vec![]), deadline: None });
+    fixture.add_read(5, 43_010, ChangeState::Complete, None);
+    fixture.assert_passes();
+}
+
+#[test]
 fn cut_off_just_after_a_return_exempts_traffic_until_the_resync() {
     let create_fixture = |stopped_ms: std::ops::Range<i64>| {
         let mut fixture = add_resync(create_cut_off(45_400, 40_600));

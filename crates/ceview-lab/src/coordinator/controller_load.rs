@@ -119,13 +119,16 @@ impl Coordinator {
         machines: &BTreeSet<usize>,
         request: &MachineRequest,
     ) -> Vec<Option<Tally>> {
-        let call = async |machine| {
-            match tokio::time::timeout(REPLY_TIMEOUT, self.machines.call(machine, request)).await {
-                Ok(Ok(MachineReply::Tally(tally))) => Some(tally),
-                result => {
-                    self.print(&format!("machine {machine} missed {request:?}: {result:?}"));
-                    None
-                }
+        let call = async |machine| match tokio::time::timeout(
+            REPLY_TIMEOUT,
+            self.machines.call(machine, request),
+        )
+        .await
+        {
+            Ok(Ok(MachineReply::Tally(tally))) => Some(tally),
+            result => {
+                self.print(&format!("machine {machine} missed {request:?}: {result:?}"));
+                None
             }
         };
         join_all(Vec::from_iter(machines.iter().copied().map(call))).await

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ceview_api::{
@@ -23,7 +24,8 @@ pub struct IntendedMesh {
     pub policy_id: u64,
     /// For each grant of the plan, whether the policy contains it.
     pub grant_flags: Vec<bool>,
-    node_tags: Vec<Vec<String>>,
+    /// Shared with the drafts, which rarely change it.
+    node_tags: Arc<Vec<Vec<String>>>,
     declared_tags: BTreeSet<String>,
     /// Each renumber that was not aborted, with its range.
     renumbers: Vec<(u64, Ipv4Net)>,
@@ -40,7 +42,7 @@ impl IntendedMesh {
             policy_id: 0,
             grant_flags: plan.rules.initial_flags.clone(),
             declared_tags: node_tags.iter().flatten().cloned().collect(),
-            node_tags,
+            node_tags: Arc::new(node_tags),
             renumbers: Vec::new(),
             is_overlapping: false,
         }
@@ -76,7 +78,7 @@ impl IntendedMesh {
         for retag in &edit.retag {
             self.declared_tags.extend(retag.tags.iter().cloned());
             for node in plan.fleet.select(&retag.nodes)? {
-                self.node_tags[node as usize] = retag.tags.clone();
+                Arc::make_mut(&mut self.node_tags)[node as usize] = retag.tags.clone();
                 retags.push((node, retag.tags.clone()));
                 let name = plan.fleet.get_node(node).name.clone();
                 inventory.push(InventoryRow {
@@ -172,19 +174,22 @@ impl Coordinator {
         {
             return self.submit_concurrent_edit(edit, repetition).await;
         }
-        let mut due_at = Timestamp::now();
-        let mesh = &mut *self.mesh.lock().await;
+        let due_at = Timestamp::now();
+        let intended_mesh = &mut *self.mesh.lock().await;
+        // The wait for earlier requests counts. A dry run and the lab's own rendering do not.
+        let submit_delay = Timestamp::now().since(due_at);
+        // A refusal discards the draft.
+        let mut draft = intended_mesh.clone();
+        let mesh = &mut draft;
         if let Action::Policy(edit) = action
             && self.plan.scenario.check_impact
         {
             self.check_impact(mesh, edit, repetition).await?;
-            // The operator submits the change once the dry run has answered.
-            due_at = Timestamp::now();
         }
         let mut changes = Vec::new();
         for (operation, recorded) in self.build_requests(mesh, action, repetition).await? {
             let request = first_request.take().unwrap_or_else(|| self.allocate_id());
-            self.history.record_at(due_at, Event::Due { request });
+            self.history.record_at(Timestamp::now() - submit_delay, Event::Due { request });
             if let Action::Renumber { staged: true, .. } = action {
                 self.history.record(Event::Staged { request });
             }
@@ -209,6 +214,7 @@ impl Coordinator {
             (Action::Settings(_), _) => self.observe_settings(mesh).await?,
             _ => {}
         }
+        *intended_mesh = draft;
         Ok(changes)
     }
 

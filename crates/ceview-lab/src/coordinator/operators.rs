@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use ceview_api::{Change, Client, ClientError, Problem, ProblemCode, TokenScope};
+use ceview_checker::{Event, Timestamp};
 
 use super::Coordinator;
-use crate::scenario::PolicyEdit;
+use crate::scenario::{Action, PolicyEdit};
 
 impl Coordinator {
     /// Reads the policy, edits it and submits it, until no other operator's change comes between.
@@ -16,6 +17,8 @@ impl Coordinator {
         repetition: usize,
     ) -> Result<Vec<Change>> {
         let client = self.get_operator_client(edit.operator.as_deref()).await?;
+        // The reads and the attempts that lose a conflict count toward the change's times.
+        let due_at = Timestamp::now();
         loop {
             let read_id = client.get_policy().await?.id;
             let mut draft = self.mesh.lock().await.clone();
@@ -24,10 +27,9 @@ impl Coordinator {
             }
             let base_id = draft.policy_id;
             let (operation, recorded) = draft.edit_policy(&self.plan, edit, repetition)?;
-            let change = match self
-                .submit_request(&client, self.allocate_id(), &operation, recorded)
-                .await
-            {
+            let request = self.allocate_id();
+            self.history.record_at(due_at, Event::Due { request });
+            let change = match self.submit_request(&client, request, &operation, recorded).await {
                 Err(error) if is_conflict(&error) => {
                     self.record_measurement(
                         "policy_conflict_count",
@@ -46,6 +48,16 @@ impl Coordinator {
             mesh.adopt_policy(draft, change.as_ref().map_or(base_id, |change| change.id));
             return Ok(Vec::from_iter(change));
         }
+    }
+
+    /// Creates the operators' tokens, which during the timeline would hide a wait for the cluster.
+    pub(super) async fn create_operator_clients(&self) -> Result<()> {
+        for change in &self.plan.scenario.changes {
+            if let Action::Policy(edit) = &change.action {
+                self.get_operator_client(edit.operator.as_deref()).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn get_operator_client(&self, name: Option<&str>) -> Result<Client> {

@@ -76,6 +76,7 @@ impl Coordinator {
                 .await?;
         }
         self.observe_settings(&mut *self.mesh.lock().await).await?;
+        self.create_operator_clients().await?;
         let tokens = self.create_tokens().await?;
         let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (index, node) in nodes.iter().enumerate() {

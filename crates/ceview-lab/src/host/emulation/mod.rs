@@ -4,6 +4,7 @@
 mod delay_queue;
 mod link;
 mod nat;
+mod sender;
 mod tcp;
 #[cfg(test)]
 mod tests;

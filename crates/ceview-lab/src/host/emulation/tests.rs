@@ -97,6 +97,26 @@ async fn mtu_drops_a_datagram_that_is_one_byte_too_large() {
 }
 
 #[tokio::test]
+async fn delayed_datagrams_leave_in_order_without_a_turn_of_the_node() {
+    let testbed = Testbed::new();
+    let link = Link { delay: Duration::from_millis(50), ..Link::default() };
+    let node = testbed.bind_node(0, Uplink { link, ..Uplink::default() });
+    let peer = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let started_at = Instant::now();
+    (0..100).for_each(|index| send_datagram(&*node, peer.local_addr().unwrap(), &[index]));
+    for index in 0..100 {
+        let mut payload = [0];
+        let receive = tokio::time::timeout(Duration::from_secs(30), peer.recv(&mut payload));
+        receive.await.unwrap().unwrap();
+        assert!(payload == [index] && started_at.elapsed() >= link.delay, "index={index}");
+    }
+    // A datagram in transit does not keep the port of a crashed node.
+    send_datagram(&*node, peer.local_addr().unwrap(), b"1");
+    drop(node);
+    testbed.bind_node(0, Uplink::default());
+}
+
+#[tokio::test]
 async fn stream_keeps_its_bytes_through_a_partition_and_obeys_the_rate() {
     let link = Link { rate_kbit_s: 800.try_into().ok(), ..Link::default() };
     let platform = Testbed::new().create_platform(0, Uplink { link, ..Uplink::default() });
