@@ -6,11 +6,11 @@ use ceview_tunnel::{
 };
 
 use crate::support::packets::build_udp;
-use crate::support::{Datagram, ECHO_PORT, Network, get_old_address, millis, seconds};
+use crate::support::{ECHO_PORT, Network, get_old_address, millis, seconds};
 
 const LEAF_COUNT: usize = 300;
 
-fn build_request(client: usize, server: usize) -> Vec<u8> {
+pub fn build_request(client: usize, server: usize) -> Vec<u8> {
     build_udp((get_old_address(client), 40_000), (get_old_address(server), ECHO_PORT), b"request")
 }
 
@@ -22,13 +22,6 @@ fn connect_star(leaf_count: usize) -> Network {
     let mut network = Network::new_star(1, leaf_count + 1);
     network.run_echoes(&list_pairs(&network), seconds(1), seconds(1), |_, _| {});
     network
-}
-
-/// Returns the datagrams that `action` sends.
-fn capture_datagrams(network: &mut Network, action: impl FnOnce(&mut Network)) -> Vec<Datagram> {
-    network.capture = Some(Vec::new());
-    action(network);
-    network.capture.take().unwrap()
 }
 
 /// Sends a packet each way on each tunnel, with no timer in between, and returns how many of them
@@ -44,7 +37,7 @@ fn count_passing_packets(network: &mut Network) -> u64 {
             network.send(hub, &build_request(hub, leaf));
             continue;
         }
-        for sent in capture_datagrams(network, |it| it.send(leaf, &build_request(leaf, hub))) {
+        for sent in network.capture_datagrams(|it| it.send(leaf, &build_request(leaf, hub))) {
             network.call(hub, |plane, context| {
                 plane.handle_datagram(context, sent.source, &sent.bytes)
             });
@@ -109,7 +102,7 @@ fn result_of_a_job_is_discarded_if_its_key_was_retired_meanwhile() {
         network.call(0, |plane, context| batch = Some(plane.take_handshakes(context, class, 8)));
         network.apply(0, vec![retire]);
         let results = batch.unwrap().compute_results();
-        let sent = capture_datagrams(&mut network, |network| {
+        let sent = network.capture_datagrams(|network| {
             network.call(0, |plane, context| plane.finish_handshakes(context, results));
         });
         assert_eq!(sent, [], "retiring={retiring} class={class:?}");
@@ -123,7 +116,7 @@ fn slow_hub_renews_first_the_session_that_expires_first() {
         network.transfer(leaf, 0, &build_request(leaf, 0));
     }
     network[0].busy_until = network.now + seconds(125);
-    let sent = capture_datagrams(&mut network, |network| {
+    let sent = network.capture_datagrams(|network| {
         network.run_echoes(&list_pairs(network), seconds(5), seconds(130), |_, _| {});
     });
     let initiations = sent.iter().filter(|datagram| datagram.bytes[0] == 1);
@@ -140,7 +133,7 @@ fn restarted_hub_has_new_sessions_before_its_peers_send_again() {
     network.run_for(millis(300));
     let report = network.run_echoes(&list_pairs(&network)[1..], seconds(2), seconds(2), |_, _| {});
     assert_eq!(report.lost_count, 0);
-    assert_eq!(capture_datagrams(&mut network, |network| network.run_for(seconds(300))), []);
+    assert_eq!(network.capture_datagrams(|network| network.run_for(seconds(300))), []);
     assert_eq!(network[0].data_plane.get_peer_status(NodeId(1), network.now), None);
 }
 
@@ -156,7 +149,7 @@ fn system_entropy_repeats_no_ephemeral_key() {
             plane.set_forwarding(context, true);
         });
         let sent =
-            capture_datagrams(&mut network, |it| drop(it.transfer(0, 1, &build_request(0, 1))));
+            network.capture_datagrams(|it| drop(it.transfer(0, 1, &build_request(0, 1))));
         sent[0].bytes[8..40].to_vec()
     };
     assert_ne!(capture_ephemeral_key(), capture_ephemeral_key());

@@ -11,6 +11,8 @@ mod overload;
 mod peerings;
 mod relay_failover;
 mod relay_trust;
+mod relay_load;
+mod retries;
 mod robustness;
 mod support;
 mod translation;

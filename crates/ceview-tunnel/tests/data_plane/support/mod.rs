@@ -293,6 +293,26 @@ impl Network {
             .map(|keys| Operation::SetKeys(NodeId(index as u32), Arc::new(keys)))
     }
 
+    /// Gives every node a second key, and switches to it in every view.
+    pub fn switch_all_keys(&mut self) {
+        let plans: Vec<_> = (0..self.nodes.len()).map(|index| self.generate_key(index)).collect();
+        for step in 0..2 {
+            for index in 0..self.nodes.len() {
+                let view = &self[index].view;
+                let operations = (plans.iter().map(|plan| plan[step].clone()))
+                    .filter(|it| it.get_node_id().is_some_and(|id| view.get_record(id).is_some()));
+                self.apply(index, operations.collect());
+            }
+        }
+    }
+
+    /// Returns the datagrams that are sent during `action`.
+    pub fn capture_datagrams(&mut self, action: impl FnOnce(&mut Self)) -> Vec<Datagram> {
+        self.capture = Some(Vec::new());
+        action(self);
+        self.capture.take().unwrap()
+    }
+
     /// Returns the accept, switch and retire operations that renumber a node.
     pub fn plan_renumber(index: usize) -> [Operation; 3] {
         let (old, new) = (get_old_address(index), get_new_address(index));

@@ -28,6 +28,13 @@ impl Nat {
         Self { kind, public_address, mappings: BTreeMap::new() }
     }
 
+    /// Returns the mappings of one of several nodes that share the public IP address `host`.
+    pub fn new_shared(host: u8, node_index: usize) -> Self {
+        let mut nat = Self::new(NatKind::PortRestricted, host);
+        nat.public_address.set_port(20_000 + node_index as u16);
+        nat
+    }
+
     pub fn translate(&mut self, remote: SocketAddr, now: Instant) -> SocketAddr {
         self.mappings.retain(|_, &mut (_, expires_at)| now < expires_at);
         let (public_address, expires_at) = self.mappings.entry(remote).or_insert_with(|| {

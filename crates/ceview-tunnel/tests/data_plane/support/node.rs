@@ -33,6 +33,8 @@ pub struct Node {
     pub socket_address: SocketAddr,
     pub endpoints: Arc<Endpoints>,
     pub nat: Option<Nat>,
+    /// Whether the node reaches the socket addresses of other such nodes without passing its NAT.
+    pub is_on_lan: bool,
     pub has_udp: bool,
     /// The TLS connections, by relay address.
     pub streams: BTreeMap<SocketAddr, Stream>,
@@ -79,6 +81,7 @@ impl Node {
                 relay: None,
             }),
             nat: None,
+            is_on_lan: false,
             has_udp: true,
             streams: BTreeMap::new(),
             is_reachable: true,
@@ -111,13 +114,16 @@ impl Node {
         now: Instant,
     ) -> SocketAddr {
         self.wire_byte_count += size + get_header_size(destination);
-        self.nat.as_mut().map_or(self.socket_address, |nat| nat.translate(destination, now))
+        let is_local = self.is_on_lan && destination.ip() == self.socket_address.ip();
+        let nat = self.nat.as_mut().filter(|_| !is_local);
+        nat.map_or(self.socket_address, |nat| nat.translate(destination, now))
     }
 
     pub fn accepts(&self, source: SocketAddr, destination: SocketAddr, now: Instant) -> bool {
+        let is_local = self.is_on_lan && source.ip() == self.socket_address.ip();
         self.is_reachable
             && self.has_udp
-            && match &self.nat {
+            && match self.nat.as_ref().filter(|_| !is_local) {
                 Some(nat) => nat.accepts(source, destination, now),
                 None => destination == self.socket_address,
             }
