@@ -14,7 +14,7 @@ use crate::local_keys::LocalKeys;
 use crate::path::Path;
 use crate::relay::RelayClient;
 use crate::time::TimestampClock;
-use crate::tunnel::ChangeCounts;
+use crate::tunnel::{ChangeCounts, RetryBudget};
 use crate::{Config, Context, Counters, HashMap};
 
 /// Starts the unauthenticated answer to a transport message for an unknown session. The receiver
@@ -30,6 +30,7 @@ pub(crate) struct SharedState {
     pub hasher: FixedState,
     pub clock: TimestampClock,
     pub handshakes: HandshakeQueue,
+    pub retry_budget: RetryBudget,
     pub relays: RelayClient,
     pub reassembler: Reassembler,
     pub counters: Counters,
@@ -52,6 +53,7 @@ impl SharedState {
             cookies: CookieIssuer::new(random.generate_value()),
             clock: TimestampClock::new(now, config.unix_time),
             handshakes: HandshakeQueue::new(&hasher),
+            retry_budget: RetryBudget::new(now),
             relays: RelayClient::new(random.generate_value()),
             reassembler: Reassembler::default(),
             counters: Counters::default(),

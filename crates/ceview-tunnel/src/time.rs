@@ -38,6 +38,11 @@ impl Backoff {
         self.due_at.is_none_or(|due_at| deadline.has_passed(due_at))
     }
 
+    /// Makes the next round due now if it is more than `max_delay` away.
+    pub fn end_long_delay(&mut self, now: Instant, max_delay: Duration) {
+        self.due_at.take_if(|due_at| *due_at > now + max_delay);
+    }
+
     /// If a round is due, schedules the next one and returns the number of the due one.
     pub fn take_round(
         &mut self,

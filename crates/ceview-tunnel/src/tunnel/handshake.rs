@@ -27,8 +27,7 @@ impl Tunnel {
         self.find_initiated_index(keys, now).is_some()
     }
 
-    /// Sends an initiation on the current path, and unless `is_path_trusted` on all the others. A
-    /// new one is sent when its job has been computed.
+    /// Sends an initiation on the paths of `scope`. A new one is sent when its job has been computed.
     ///
     /// A retransmission repeats the same bytes. It costs neither end a Diffie-Hellman operation,
     /// and a response to any copy completes the handshake, however long the round trip is.
@@ -36,18 +35,18 @@ impl Tunnel {
         &mut self,
         context: &mut TunnelContext<'_, '_>,
         keys: StaticKeys,
-        is_path_trusted: bool,
+        scope: PathScope,
     ) {
         let now = context.node.now;
         if let Some(index) = self.find_initiated_index(keys, now) {
-            return self.transmit_initiation(context, index, is_path_trusted);
+            return self.transmit_initiation(context, index, scope);
         }
         let local_key = context.shared.local_keys.get_private_key(keys.local);
         let Some(local_key) = local_key.cloned() else { return };
         let index = context.shared.allocate_index(context.peer.record.id);
         // A peer that demanded a cookie for the previous attempt is probably still under load.
         let cookie = self.sessions.iter_mut().rev().find_map(|it| it.get_attempt()?.cookie);
-        let attempt = Attempt { is_path_trusted, cookie, ..Attempt::default() };
+        let attempt = Attempt { scope, cookie, ..Attempt::default() };
         let state = State::Initiated(Box::new(attempt));
         let session = Session::new(context, index, keys, state, self.count_event());
         let shared = &mut *context.shared;
@@ -76,8 +75,8 @@ impl Tunnel {
             && let State::Initiated(attempt) = &mut session.state
         {
             (attempt.initiator, session.created_at) = (Some(initiator), context.node.now);
-            let is_path_trusted = attempt.is_path_trusted;
-            self.transmit_initiation(context, index, is_path_trusted);
+            let scope = attempt.scope;
+            self.transmit_initiation(context, index, scope);
         }
     }
 
@@ -192,20 +191,17 @@ impl Tunnel {
         &mut self,
         context: &mut TunnelContext<'_, '_>,
         index: usize,
-        is_path_trusted: bool,
+        mut scope: PathScope,
     ) {
         let has_session = self.can_send(context.node.now);
         let State::Initiated(attempt) = &mut self.sessions[index].state else { return };
         let Some(initiation) = attempt.build_initiation() else { return };
         attempt.send_count += 1;
-        let scope = if is_path_trusted {
-            PathScope::Current
-        } else if has_session || attempt.send_count == 1 {
-            PathScope::Published
-        } else {
+        if has_session || attempt.send_count == 1 {
+            scope = scope.min(PathScope::Published);
+        } else if scope == PathScope::AllRelays {
             self.reachability.handle_silence(context);
-            PathScope::AllRelays
-        };
+        }
         for path in self.reachability.list_paths(context, scope) {
             context.shared.send_datagram(context.node, path, initiation.as_datagram());
         }

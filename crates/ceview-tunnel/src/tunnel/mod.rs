@@ -11,6 +11,7 @@ mod path_mtu;
 mod reachability;
 mod receive;
 mod refresh;
+mod retries;
 mod schedule;
 mod session;
 
@@ -25,6 +26,7 @@ use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
 use reachability::Reachability;
 pub(crate) use receive::{Plaintext, TransportPayload};
 pub(crate) use refresh::{ChangeCounts, LocalChange};
+pub(crate) use retries::RetryBudget;
 use schedule::Schedule;
 use session::Session;
 
@@ -121,6 +123,7 @@ impl Tunnel {
         let now = context.node.now;
         self.refresh(context);
         self.record_activity(now);
+        self.needs_poll |= self.reachability.record_offered_packet(now);
         let (Some(index), Some(path)) = (self.find_sending_index(now), self.get_path()) else {
             self.needs_poll = true;
             return false;
@@ -243,7 +246,10 @@ impl Tunnel {
     }
 
     fn record_activity(&mut self, now: Instant) {
-        self.needs_poll |= !self.is_active(now);
+        if !self.is_active(now) {
+            self.schedule.end_idle_backoff(now);
+            self.needs_poll = true;
+        }
         self.last_packet_at = Some(now);
     }
 

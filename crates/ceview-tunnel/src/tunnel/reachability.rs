@@ -8,8 +8,10 @@ use ceview_model::Peer;
 use smallvec::SmallVec;
 
 use super::message::TunnelMessage;
+use super::retries::MAX_IDLE_RETRY_INTERVAL;
 use super::session::State;
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
 use crate::time::{Backoff, Deadline};
 
@@ -54,6 +56,10 @@ pub(super) struct Reachability {
     pub path: Option<Path>,
     path_heard_at: Option<Instant>,
     unanswered_since: Option<Instant>,
+    /// The newest packet since the peer's last message that was no reply to that message.
+    last_request_at: Option<Instant>,
+    /// The peer has answered a probe at once on the direct path, and has sent no packet since.
+    is_traffic_one_way: bool,
     /// When a probe starts even without another packet.
     probes_at: Option<Instant>,
     probe: Option<Probe>,
@@ -79,19 +85,49 @@ struct Probe {
     pings: Backoff,
     /// The next packet takes every path, so that it does not wait for a retransmission timer.
     is_copy_due: bool,
+    /// No traffic has failed. The probe only finds out whether the sessions are worth keeping.
+    is_background: bool,
+}
+
+impl Probe {
+    fn new(now: Instant, is_background: bool) -> Self {
+        Self { started_at: now, pings: Backoff::default(), is_copy_due: false, is_background }
+    }
 }
 
 /// The paths on which a message is sent. Each scope includes the earlier ones.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PathScope {
+    #[default]
     Current,
-    /// The peer's addresses and its home relay.
+    /// The peer's addresses.
+    Direct,
+    /// The peer's home relay.
     Published,
     /// For a peer behind NAT, also every relay that can be its standby.
     AllRelays,
 }
 
 impl Reachability {
+    /// Records an outbound packet. Returns whether that has made a ping due.
+    pub fn record_offered_packet(&mut self, now: Instant) -> bool {
+        if self.path_heard_at.is_some_and(|at| now < at + MAX_REPLY_DELAY) {
+            return false;
+        }
+        let was_waiting = self.is_traffic_waiting(now);
+        self.last_request_at = Some(now);
+        match &mut self.probe {
+            Some(probe) if probe.is_background => *probe = Probe::new(now, false),
+            Some(probe) if !was_waiting => probe.pings.end_long_delay(now, MAX_RETRY_INTERVAL),
+            Some(_) | None => return false,
+        }
+        true
+    }
+
+    pub fn is_traffic_waiting(&self, now: Instant) -> bool {
+        self.last_request_at.is_some_and(|at| now < at + QUEUE_TIMEOUT)
+    }
+
     /// Returns whether the tunnel needs a poll.
     pub fn record_send(&mut self, peer: &Peer, now: Instant, min_probe_interval: Duration) -> bool {
         let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
@@ -112,14 +148,18 @@ impl Reachability {
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
     pub fn record_receive(&mut self, arrival: Arrival, now: Instant) -> bool {
         let Arrival { path, is_newest, is_ping, is_traffic } = arrival;
-        let is_probing = self.probe.is_some();
-        (self.unanswered_since, self.probes_at, self.probe) = (None, None, None);
+        let probe = self.probe.take();
+        (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
+        if let Some(probe) = probe.as_ref().filter(|probe| !probe.is_background) {
+            self.is_traffic_one_way = probe.pings.round <= 1 && self.path == Some(path);
+        }
+        self.is_traffic_one_way &= !is_traffic;
         let is_adopted = match (self.path, path) {
             (None, _) => true,
             (Some(Path::Relayed { .. }), Path::Direct(_)) => !is_ping,
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
                 // The relayed copy of a probe can arrive long after the direct one was answered.
-                (is_traffic || is_probing)
+                (is_traffic || probe.is_some())
                     && self.path_heard_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
             }
             (Some(current), _) => is_newest || current == path,
@@ -145,20 +185,33 @@ impl Reachability {
     }
 
     pub fn start_probe(&mut self, now: Instant) {
-        self.probe.get_or_insert(Probe {
-            started_at: now,
-            pings: Backoff::default(),
-            is_copy_due: false,
-        });
+        self.probe.take_if(|probe| probe.is_background);
+        self.probe.get_or_insert(Probe::new(now, false));
+    }
+
+    pub fn start_background_probe(&mut self, now: Instant) {
+        self.probe.get_or_insert(Probe::new(now, true));
+    }
+
+    /// Returns the paths for a message that no traffic waits for. Failing traffic has its own probes.
+    pub fn select_background_scope(&self, context: &TunnelContext<'_, '_>) -> PathScope {
+        if self.may_have_lost_mapping(context) { PathScope::Published } else { PathScope::Current }
+    }
+
+    /// Returns whether the current path may cross a NAT that has dropped its mapping.
+    fn may_have_lost_mapping(&self, context: &TunnelContext<'_, '_>) -> bool {
+        let is_on_lan = |public_ip| {
+            matches!(self.path, Some(Path::Direct(address))
+                if address.is_ipv4() && address.ip() != public_ip)
+        };
+        self.path_heard_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME)
+            && !context.shared.relays.find_shared_public_ip(context.peer).is_some_and(is_on_lan)
     }
 
     /// Lists the paths for an IP packet, or returns `None` if the current one is enough.
     pub fn list_packet_paths(&mut self, context: &TunnelContext<'_, '_>) -> Option<Paths> {
         let is_copy_due = self.probe.as_mut().is_some_and(|it| std::mem::take(&mut it.is_copy_due));
-        // The current path may have lost its NAT mapping.
-        let is_stale =
-            self.path_heard_at.is_some_and(|at| context.node.now >= at + MAPPING_LIFETIME);
-        if !is_copy_due && !is_stale {
+        if !is_copy_due && !self.may_have_lost_mapping(context) {
             return None;
         }
         let relay_path = context.shared.get_relay_path(context.peer)?;
@@ -182,8 +235,9 @@ impl Reachability {
             .filter(|&relay| needs_all_relays && home.is_some_and(|home| home != relay));
         let own_relay = (relays.get_home())
             .filter(|_| is_exhaustive && self.is_silent_for(OWN_RELAY_DELAY, context.node.now));
-        let relayed =
-            standbys.chain(home.or(own_relay)).map(|relay| Path::Relayed { relay, peer_id });
+        let relayed = (standbys.chain(home.or(own_relay)))
+            .filter(|_| scope != PathScope::Direct)
+            .map(|relay| Path::Relayed { relay, peer_id });
         let direct = context.peer.endpoints.direct.iter().copied().map(Path::Direct);
         paths.extend(direct.chain(relayed).filter(|&path| Some(path) != self.path));
         paths
@@ -192,7 +246,7 @@ impl Reachability {
     /// Looks for the cause when a probe or a handshake has to be repeated.
     pub fn handle_silence(&mut self, context: &mut TunnelContext<'_, '_>) {
         let (now, peer, shared) = (context.node.now, context.peer, &mut *context.shared);
-        self.unanswered_since.get_or_insert(now);
+        let silent_since = *self.unanswered_since.get_or_insert(now);
         // The peer's controller asks it for a keepalive, in case its NAT has dropped its mappings.
         if shared.relays.has_unknown_home(peer) {
             shared.relays.request_lookup(now);
@@ -204,7 +258,7 @@ impl Reachability {
             shared.send_datagram(context.node, path, &[]);
         }
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
-            shared.relays.check_route(now);
+            shared.relays.check_route_after_silence(silent_since, now);
         }
         if self.is_silent_for(FAILURE_DELAY, now) {
             shared.relays.record_failure(peer.record.id, now);
@@ -222,7 +276,7 @@ impl Tunnel {
         self.schedule.expedite_retries();
         self.reachability.hole_punches = Backoff::default();
         if self.is_active(now) {
-            self.reachability.probe = None;
+            (self.reachability.probe, self.reachability.is_traffic_one_way) = (None, false);
             self.reachability.start_probe(now);
         }
     }
@@ -257,16 +311,21 @@ impl Tunnel {
 
     fn poll_confirmations(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
         let first_interval = self.get_handshake_retry_interval(context);
+        let max_interval = self.get_max_retry_interval(deadline.now);
         for index in 0..self.sessions.len() {
             if let State::Keyed { pings } = &mut self.sessions[index].state
-                && let Some(round) = pings.take_round(deadline, first_interval, MAX_RETRY_INTERVAL)
+                && let Some(round) = pings.take_round(deadline, first_interval, max_interval)
+                && let Some(max_scope) = self.admit_round(context, round)
             {
+                let has_working_session =
+                    self.sessions.iter().any(|it| it.is_confirmed() && !it.is_suspect);
                 let scope = match round {
                     0 => PathScope::Current,
+                    _ if has_working_session => self.reachability.select_background_scope(context),
                     1 => PathScope::Published,
                     _ => PathScope::AllRelays,
                 };
-                let paths = self.reachability.list_paths(context, scope);
+                let paths = self.reachability.list_paths(context, scope.min(max_scope));
                 self.send_pings(context, index, paths);
             }
         }
@@ -275,7 +334,7 @@ impl Tunnel {
     fn poll_probe(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
         let min_interval = self.get_min_probe_interval(context);
         let first_interval = self.get_retry_interval().max(min_interval);
-        let max_interval = MAX_RETRY_INTERVAL.max(min_interval);
+        let max_interval = self.get_max_retry_interval(deadline.now).max(min_interval);
         let index = self.find_sending_index(deadline.now);
         if self.reachability.probes_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             self.reachability.start_probe(deadline.now);
@@ -286,19 +345,29 @@ impl Tunnel {
             (self.reachability.probe, self.reachability.unanswered_since) = (None, None);
             return self.remove_sessions(context.shared, |old| is_expired && old.is_live());
         };
-        if deadline.has_passed(probe.started_at + SUSPECT_TIMEOUT) {
+        let is_background = probe.is_background;
+        if !is_background && deadline.has_passed(probe.started_at + SUSPECT_TIMEOUT) {
             self.sessions.iter_mut().for_each(|session| session.is_suspect |= session.is_live());
         }
+        let max_interval = if is_background { MAX_IDLE_RETRY_INTERVAL } else { max_interval };
         let Some(round) = probe.pings.take_round(deadline, first_interval, max_interval) else {
             return;
         };
-        // One-way traffic causes a first round twice a second, which has to stay cheap.
-        let scope = if round == 0 { PathScope::Published } else { PathScope::AllRelays };
+        let Some(max_scope) = self.admit_round(context, round) else { return };
+        let scope = max_scope.min(match round {
+            _ if is_background => self.reachability.select_background_scope(context),
+            // One-way traffic causes a first round twice a second, which has to stay cheap.
+            0 if self.reachability.is_traffic_one_way => PathScope::Current,
+            0 => PathScope::Published,
+            _ => PathScope::AllRelays,
+        });
         if scope == PathScope::AllRelays {
-            probe.is_copy_due = true;
+            self.reachability.probe.iter_mut().for_each(|probe| probe.is_copy_due = true);
             self.reachability.handle_silence(context);
         }
-        context.shared.relays.expedite_keepalive();
+        if scope >= PathScope::Published {
+            context.shared.relays.expedite_keepalive();
+        }
         let paths = self.reachability.list_paths(context, scope);
         self.send_pings(context, index, paths);
     }

@@ -8,6 +8,8 @@ use smallvec::{SmallVec, smallvec};
 
 use super::key_choice::{KeyChoice, get_replaced_key};
 use super::message::TunnelMessage;
+use super::reachability::PathScope;
+use super::retries::{MAX_IDLE_RETRY_INTERVAL, PERSISTENT_FAILURE_ROUND};
 use super::session::{REKEY_AFTER_TIME, SEND_TIMEOUT, Session, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::HandshakeClass;
@@ -36,14 +38,8 @@ const UPGRADE_REQUEST_FRACTIONS: [f64; 4] = [0.33, 0.6, 0.75, 0.9];
 /// A `DeferUpgrade` restarts the takeover delay after this time.
 const UPGRADE_DEFERRAL: Duration = Duration::from_secs(10);
 
-/// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
-const MAX_UPGRADE_INTERVAL: Duration = Duration::from_secs(120);
-
 /// How long a restarted node offers a peer a new session.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// From this round on, silence is more than a lost datagram or a short backlog.
-const PERSISTENT_FAILURE_ROUND: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Goal {
@@ -53,7 +49,8 @@ enum Goal {
     Renew,
     /// A session uses a key that is being replaced.
     Upgrade,
-    /// The node has restarted, and the peer may still send on a session from before.
+    /// One end has lost the session, and no traffic waits. Either this node has restarted, or the
+    /// session would delay a key confirmation.
     Reconnect,
 }
 
@@ -96,6 +93,10 @@ impl Schedule {
 
     pub fn cancel_reconnect(&mut self) {
         self.reconnects_until = None;
+    }
+
+    pub fn end_idle_backoff(&mut self, now: Instant) {
+        self.retries.end_long_delay(now, MAX_RETRY_INTERVAL);
     }
 
     /// Makes pending retries due now, because the reason for their failure may be gone.
@@ -186,7 +187,10 @@ impl Tunnel {
             return;
         }
         let key_pairs = self.list_key_pairs(context, goal, retries.round);
-        if !may_compute && !key_pairs.iter().all(|&keys| self.has_initiation(keys, deadline.now)) {
+        if !may_compute
+            && self.can_admit_round(context, retries.round)
+            && !key_pairs.iter().all(|&keys| self.has_initiation(keys, deadline.now))
+        {
             let class = goal.get_class();
             if !std::mem::replace(&mut self.schedule.is_queued[class as usize], true) {
                 let current = self.find_sending_index(deadline.now);
@@ -196,18 +200,34 @@ impl Tunnel {
             }
             return;
         }
-        let max_interval =
-            if goal == Goal::Upgrade { MAX_UPGRADE_INTERVAL } else { MAX_RETRY_INTERVAL };
+        let is_background = goal.get_class() == HandshakeClass::Background;
+        let max_interval = if is_background { MAX_IDLE_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL };
         let first_interval = self.get_handshake_retry_interval(context);
         self.schedule.get_retries(goal).take_round(deadline, first_interval, max_interval);
-        let is_path_trusted = matches!(goal, Goal::Renew | Goal::Upgrade) && retries.round == 0;
-        for keys in key_pairs {
-            self.send_initiation(context, keys, is_path_trusted);
+        if let Some(max_scope) = self.admit_round(context, retries.round) {
+            let scope = self.select_scope(context, goal, retries.round).min(max_scope);
+            key_pairs.into_iter().for_each(|keys| self.send_initiation(context, keys, scope));
         }
         // If the peer is gone, its sessions must not delay a key confirmation until they expire.
         if retries.round >= PERSISTENT_FAILURE_ROUND && self.can_send(deadline.now) {
-            self.reachability.start_probe(deadline.now);
+            match is_background {
+                true => self.reachability.start_background_probe(deadline.now),
+                false => self.reachability.start_probe(deadline.now),
+            }
             deadline.record(Some(deadline.now));
+        }
+    }
+
+    /// Leaves the relays out while a direct path is likely to work, because they share the
+    /// controllers' network interfaces.
+    fn select_scope(&self, context: &TunnelContext<'_, '_>, goal: Goal, round: u32) -> PathScope {
+        let is_on_lan = || context.shared.relays.find_shared_public_ip(context.peer).is_some();
+        match goal {
+            Goal::Renew | Goal::Upgrade if round == 0 => PathScope::Current,
+            Goal::Renew | Goal::Upgrade => self.reachability.select_background_scope(context),
+            Goal::Connect | Goal::Reconnect if round == 0 && is_on_lan() => PathScope::Direct,
+            Goal::Reconnect => PathScope::Published,
+            Goal::Connect => PathScope::AllRelays,
         }
     }
 
@@ -230,10 +250,11 @@ impl Tunnel {
         }
         let current = self.find_sending_index(now).map(|index| &self.sessions[index]);
         let Some(current) = current.filter(|session| !session.is_suspect) else {
-            let is_needed = self.is_active(now) || (current.is_some() && outdated_jitter.is_some());
             self.schedule.reconnects_until.take_if(|until| deadline.has_passed(*until));
-            let reconnect = self.schedule.reconnects_until.map(|_| Goal::Reconnect);
-            let goal = is_needed.then_some(Goal::Connect).or(reconnect);
+            let needs_reconnect = self.schedule.reconnects_until.is_some()
+                || (current.is_some() && outdated_jitter.is_some());
+            let reconnect = needs_reconnect.then_some(Goal::Reconnect);
+            let goal = self.is_active(now).then_some(Goal::Connect).or(reconnect);
             return goal.filter(|_| !self.is_peer_connecting(deadline));
         };
         let renewal_age = if self.is_busier_end(context) {

@@ -9,6 +9,7 @@ use ceview_wireguard::{
 
 use super::TunnelContext;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
+use super::reachability::PathScope;
 use crate::handshake::InitiationDigest;
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
@@ -35,8 +36,8 @@ pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);
 pub(super) struct Attempt {
     /// `None` while the initiation is being computed.
     pub initiator: Option<Initiator>,
-    /// The first copy takes only the current path.
-    pub is_path_trusted: bool,
+    /// The paths of the first copy.
+    pub scope: PathScope,
     pub cookie: Option<Cookie>,
     pub send_count: u32,
     pub queued_response_count: u8,

@@ -6,7 +6,7 @@ mod route;
 mod standby;
 mod table;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::{Capabilities, Endpoints, Keys, NodeId, Peer};
@@ -171,6 +171,13 @@ impl RelayClient {
         self.home.filter(|_| has_no_direct_path && !direct.is_empty())
     }
 
+    /// Returns the public IP address of the NAT that this node and `peer` are both behind.
+    pub fn find_shared_public_ip(&self, peer: &Peer) -> Option<IpAddr> {
+        let own = self.endpoints.as_ref()?.direct.last();
+        let public_ip = own.filter(|address| !self.local_addresses.contains(address))?.ip();
+        peer.endpoints.direct.iter().any(|address| address.ip() == public_ip).then_some(public_ip)
+    }
+
     /// Returns the relay that sent a delivery from `source`, or `None` if the node uses no such relay.
     pub fn accept_delivery(&mut self, source: Hop, now: Instant) -> Option<SocketAddr> {
         let relay = self.table.resolve_address(source.get_address()).primary;
@@ -233,6 +240,18 @@ impl RelayClient {
     /// Tests the route to the home relay, because traffic fails and UDP may have stopped working.
     pub fn check_route(&mut self, now: Instant) {
         self.update_home_link(|link| link.check_route(now));
+    }
+
+    /// Like [`Self::check_route`], for a peer that has not answered since `silent_since`. While the
+    /// route passes its tests, their interval doubles.
+    pub fn check_route_after_silence(&mut self, silent_since: Instant, now: Instant) {
+        let is_due = self.find_home_link().is_some_and(|Link { selector, .. }| {
+            let interval = (selector.answered_at - silent_since).min(DEFAULT_INTERVALS.check);
+            selector.is_querying() || now >= selector.answered_at + interval
+        });
+        if is_due {
+            self.check_route(now);
+        }
     }
 
     /// Records that traffic has waited for `peer_id` for several seconds.
