@@ -4,6 +4,7 @@ use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, UNIX_EPOCH};
 
 use ceview_proto::{bind_udp_socket, to_canonical_address, to_socket_family};
 use ceview_tunnel::Transmit;
@@ -50,6 +51,12 @@ impl ReceiveBuffer {
         self.is_congested
     }
 
+    /// Returns how long ago the kernel received the newest datagram, or zero if that is unknown.
+    pub fn measure_delay(&self) -> Duration {
+        let timestamp = self.messages[..self.message_count].last().and_then(|it| it.timestamp);
+        timestamp.and_then(|it| (UNIX_EPOCH + it).elapsed().ok()).unwrap_or_default()
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.messages[..self.message_count].iter().map(|message| message.len).sum()
     }
@@ -62,6 +69,7 @@ impl ReceiveBuffer {
     pub fn push_datagram(&mut self, source: SocketAddr, bytes: &[u8]) {
         let message = &mut self.messages[self.message_count];
         (message.addr, message.len, message.stride) = (source, bytes.len(), bytes.len());
+        message.timestamp = None;
         self.bytes[self.message_count * MESSAGE_CAPACITY..][..bytes.len()].copy_from_slice(bytes);
         self.message_count += 1;
     }

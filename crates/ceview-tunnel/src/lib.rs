@@ -30,7 +30,7 @@ pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};
 pub use output::{Output, PendingTransmit, StreamCommand, Transmit};
-pub use shedding::LoadShedder;
+pub use shedding::{Backlog, LoadShedder};
 
 /// The overlay's MTU. A tunnel fragments the datagrams that its path may not carry.
 pub const DEFAULT_MTU: usize = 1280;

@@ -3,8 +3,12 @@
 //! A full socket buffer loses the same share of each sender's datagrams, so one bulk transfer would
 //! cost every other peer its packets and its handshakes. Discarding the datagrams of the heaviest
 //! senders is far cheaper than handling them, and keeps the buffer from filling.
+//!
+//! A slow node needs many seconds for a full buffer, and would answer only senders that have timed
+//! out. So a backlog that lasts is also limited by age (`journal/handshake-pacing.md`).
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
 use ceview_wireguard::Message;
@@ -18,9 +22,27 @@ const HALVING_INTERVAL: usize = 8 << 20;
 /// A sender with a lower usage is never the cause of an overload.
 const MIN_HEAVY_USAGE: usize = 64 << 10;
 
+/// A backlog that the node has not cleared within this time is no burst.
+const MAX_BURST_TIME: Duration = Duration::from_secs(2);
+/// How long a datagram may then have waited. From half of it, the heaviest senders lose theirs.
+const MAX_STANDING_DELAY: Duration = Duration::from_millis(500);
+/// How long a handshake message may have waited in any backlog.
+const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(2);
+
+/// The state of a socket when some datagrams were read from it.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    pub read_at: Instant,
+    /// How long those datagrams have waited in the socket.
+    pub delay: Duration,
+    /// The backlog is about to cause losses.
+    pub is_congested: bool,
+}
+
 /// Lives for as long as the socket has a backlog.
 #[derive(Default)]
 pub struct LoadShedder {
+    first_read_at: Option<Instant>,
     /// The cost of the datagrams admitted from each address, and from each node behind a relay.
     usages: foldhash::HashMap<(SocketAddr, Option<NodeId>), usize>,
     max_usage: usize,
@@ -28,15 +50,24 @@ pub struct LoadShedder {
 }
 
 impl LoadShedder {
-    /// Returns whether to handle a datagram. `is_congested` tells that the backlog is about to cause
-    /// losses. Handshake messages always pass, because their own queue is fair.
-    pub fn admit_datagram(&mut self, source: SocketAddr, bytes: &[u8], is_congested: bool) -> bool {
+    /// Returns whether to handle a datagram.
+    pub fn admit_datagram(&mut self, source: SocketAddr, bytes: &[u8], backlog: Backlog) -> bool {
+        let Backlog { read_at, delay, is_congested } = backlog;
+        let is_standing = read_at >= *self.first_read_at.get_or_insert(read_at) + MAX_BURST_TIME;
+        let is_stale = is_standing && delay > MAX_STANDING_DELAY;
+        let is_congested = is_congested || (is_standing && delay > MAX_STANDING_DELAY / 2);
         let (sender, message) = match Frame::decode(bytes) {
             Some(Frame::Delivery { source: sender, payload }) => (Some(sender), payload),
             _ => (None, bytes),
         };
-        if Message::parse(message).is_some_and(|it| !matches!(it, Message::Transport(_))) {
-            return true;
+        // Handshake messages have their own fair queue, and a response saves repeating its work.
+        match Message::parse(message) {
+            Some(Message::Response(_)) => return delay <= MAX_HANDSHAKE_DELAY,
+            _ if is_stale => return false,
+            Some(Message::Initiation(_) | Message::CookieReply(_)) => {
+                return delay <= MAX_HANDSHAKE_DELAY;
+            }
+            Some(Message::Transport(_)) | None => {}
         }
         let (usage, cost) =
             (self.usages.entry((source, sender)).or_default(), bytes.len() + DATAGRAM_COST);
@@ -75,6 +106,7 @@ mod tests {
         let (mut buffer, mut counts) = (VecDeque::new(), vec![(0.0, 0.0); loads.len()]);
         let (mut datagram, mut busy_until) = ([0; 1312], 0);
         datagram[0] = 4;
+        let read_at = Instant::now();
         for tick in 0..1_000_000 {
             for (sender, load) in loads.iter().enumerate() {
                 if rng.random_bool(load / HANDLING_TIME as f64) {
@@ -88,7 +120,8 @@ mod tests {
                 let source = SocketAddr::from(([192, 0, 2, 1], sender as u16));
                 let is_congested = sheds && buffer.len() > BUFFER_CAPACITY * 3 / 4;
                 counts[sender].0 += 1.0;
-                if shedder.admit_datagram(source, &datagram, is_congested) {
+                let backlog = Backlog { read_at, delay: Duration::ZERO, is_congested };
+                if shedder.admit_datagram(source, &datagram, backlog) {
                     counts[sender].1 += 1.0;
                     busy_until = tick + HANDLING_TIME;
                 }

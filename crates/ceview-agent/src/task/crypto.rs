@@ -3,6 +3,8 @@
 //! A node computes a few steps in its own turn. With more, it hands batches to the other workers
 //! and keeps forwarding meanwhile.
 
+use std::time::Instant;
+
 use ceview_model::Generation;
 use ceview_node::{KeyPair, SecretKeys};
 use ceview_tunnel::{ComputedHandshakes, HandshakeClass, PrivateKey, generate_secret};
@@ -69,11 +71,13 @@ impl NodeTask {
             let batch = self.node.take_handshakes(class, STEPS_PER_BATCH, turn.now, turn.output);
             let jobs = &mut self.handshake_jobs[class as usize];
             if jobs.count_pending() == 0 && !self.node.has_handshakes(class) {
-                return self.node.finish_handshakes(batch.compute_results(), turn.now, turn.output);
+                let results = batch.compute_results(turn.now.instant);
+                return self.node.finish_handshakes(results, turn.now, turn.output);
             }
             let (scheduler, waker) =
                 (self.host.get_job_scheduler(), self.wakers.clone_waker(Source::Jobs));
-            jobs.spawn_job(scheduler, source.get_class(), waker, || batch.compute_results());
+            let job = || batch.compute_results(Instant::now());
+            jobs.spawn_job(scheduler, source.get_class(), waker, job);
         }
     }
 

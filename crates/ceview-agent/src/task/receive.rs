@@ -10,8 +10,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
-use ceview_tunnel::{DatagramBatch, DecryptedBatch, LoadShedder};
+use ceview_tunnel::{Backlog, DatagramBatch, DecryptedBatch, LoadShedder};
 use parking_lot::Mutex;
 
 use super::bulk::BulkDetector;
@@ -73,9 +74,12 @@ impl Reception {
         self.has_backlog = buffer.is_full();
         self.shedder =
             (is_congested || self.has_backlog).then(|| self.shedder.take().unwrap_or_default());
+        let backlog = self.shedder.is_some().then(|| {
+            Backlog { read_at: Instant::now(), delay: buffer.measure_delay(), is_congested }
+        });
         buffer.iter_datagrams().filter(move |&(source, bytes)| {
-            let shedder = self.shedder.as_mut();
-            let is_shed = shedder.is_some_and(|it| !it.admit_datagram(source, bytes, is_congested));
+            let is_shed = (self.shedder.as_mut().zip(backlog))
+                .is_some_and(|(shedder, backlog)| !shedder.admit_datagram(source, bytes, backlog));
             self.shed_count += u64::from(is_shed);
             !is_shed
         })

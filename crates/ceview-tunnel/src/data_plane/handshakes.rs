@@ -29,7 +29,7 @@ impl DataPlane {
             false => self.shared.handshakes.select_class(),
         };
         let batch = self.take_handshakes(context, class, 1);
-        self.finish_handshakes(context, batch.compute_results());
+        self.finish_handshakes(context, batch.compute_results(context.now));
     }
 
     pub fn has_handshakes(&self, class: HandshakeClass) -> bool {
@@ -129,9 +129,9 @@ impl DataPlane {
         let peer_id = self.find_session_peer(message.body.receiver_index)?;
         path.check_sender(peer_id)?;
         if let Some(state) = self.peers.get_mut(&peer_id)
-            && let Some(initiator) = state.tunnel.admit_response(message)
+            && let Some((initiator, deadline)) = state.tunnel.admit_response(message)
         {
-            let received = ReceivedResponse { peer_id, path, initiator, message: *message };
+            let received = ReceivedResponse { peer_id, path, initiator, message: *message, deadline };
             self.shared.handshakes.responses.push_back(Box::new(received));
         }
         Ok(())
@@ -160,14 +160,14 @@ impl DataPlane {
             QueueEntry::Response(received) => {
                 shared.handshakes.jobs.push(Job::AcceptResponse(received));
             }
-            QueueEntry::Initiation(received) => {
+            QueueEntry::Initiation(received, deadline) => {
                 let Some(local_key) = shared.local_keys.get_private_key(received.local_key) else {
                     shared.handshakes.initiations.forget_digest(received.digest, context.now);
                     return Err(DropReason::UnknownKey);
                 };
                 let (local_key, ephemeral) =
                     (local_key.clone(), shared.random.create_ephemeral_source());
-                let job = Job::AnswerInitiation { local_key, received, ephemeral };
+                let job = Job::AnswerInitiation { local_key, received, ephemeral, deadline };
                 shared.handshakes.jobs.push(job);
             }
             QueueEntry::ExpiredInitiation => return Err(DropReason::HandshakeOverload),
@@ -212,6 +212,11 @@ impl DataPlane {
                 self.shared.handshakes.initiations.forget_digest(received.digest, context.now);
                 Err(DropReason::InvalidDatagram)
             }
+            JobResult::ExpiredAnswer(received) => {
+                self.shared.handshakes.initiations.forget_digest(received.digest, context.now);
+                Err(DropReason::HandshakeOverload)
+            }
+            JobResult::ExpiredSession => Err(DropReason::HandshakeOverload),
             JobResult::Session(received, cipher) => self
                 .update_tunnel(context, received.peer_id, |tunnel, context| {
                     tunnel.accept_response(context, &received, cipher)

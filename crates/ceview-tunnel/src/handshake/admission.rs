@@ -15,8 +15,9 @@ use foldhash::fast::FixedState;
 use crate::path::Path;
 use crate::{HashMap, HashSet};
 
-/// An initiator has given up on an initiation of this age.
-pub(super) const INITIATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// An answer has to be computed within this time of the initiation's newest copy. The initiator
+/// waits 4 s for the last copy, which leaves 1 s for the socket and the network.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Under a backlog, an initiation is discarded if it has not been retransmitted for this long.
 /// Otherwise a deep queue would answer only senders that have given up, and complete no handshake.
@@ -144,8 +145,9 @@ impl InitiationQueue {
         Admission::Queued
     }
 
-    /// Removes the next initiation, and returns it unless it has timed out.
-    pub fn pop_initiation(&mut self, now: Instant) -> Option<Box<ReceivedInitiation>> {
+    /// Removes the next initiation, and unless it has timed out, returns it with the deadline of
+    /// its answer.
+    pub fn pop_initiation(&mut self, now: Instant) -> Option<(Box<ReceivedInitiation>, Instant)> {
         let group = self.turns.pop_front()?;
         let mut queue = self.queues.remove(&group)?;
         let received = queue.pop_front()?;
@@ -154,12 +156,13 @@ impl InitiationQueue {
             self.turns.push_back(group);
         }
         self.backlog -= 1;
-        let timeout = if self.backlog < MIN_BACKLOG { INITIATION_TIMEOUT } else { BACKLOG_TIMEOUT };
-        if self.arrivals[&received.digest] + timeout <= now {
+        let timeout = if self.backlog < MIN_BACKLOG { ANSWER_TIMEOUT } else { BACKLOG_TIMEOUT };
+        let arrived_at = self.arrivals[&received.digest];
+        if arrived_at + timeout <= now {
             self.forget_digest(received.digest, now);
             return None;
         }
-        Some(received)
+        Some((received, arrived_at + ANSWER_TIMEOUT))
     }
 
     /// Ends the time in which copies of a popped initiation are ignored.

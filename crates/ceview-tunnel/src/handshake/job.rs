@@ -1,5 +1,7 @@
 //! The elliptic-curve arithmetic of handshakes, as values that borrow nothing from a data plane.
 
+use std::time::Instant;
+
 use ceview_model::{NodeId, WireguardKey};
 use ceview_wireguard::{
     Cipher, EphemeralSource, Initiator, PrivateKey, Responder, Response, SessionIndex, Timestamp,
@@ -14,6 +16,8 @@ pub(crate) struct ReceivedResponse {
     pub path: Path,
     pub initiator: Initiator,
     pub message: Response,
+    /// When the tunnel forgets the handshake.
+    pub deadline: Instant,
 }
 
 /// An authentic initiation whose response has been computed and not sent.
@@ -34,6 +38,7 @@ pub(crate) enum Job {
         local_key: PrivateKey,
         received: Box<ReceivedInitiation>,
         ephemeral: EphemeralSource,
+        deadline: Instant,
     },
     AcceptResponse(Box<ReceivedResponse>),
 }
@@ -43,17 +48,24 @@ pub(crate) enum JobResult {
     Initiation(Option<Initiator>),
     Answer(Box<ReceivedInitiation>, Option<Responder>),
     Session(Box<ReceivedResponse>, Option<Cipher>),
+    /// The job was past its deadline, and computed nothing.
+    ExpiredAnswer(Box<ReceivedInitiation>),
+    ExpiredSession,
 }
 
 impl Job {
-    fn compute_result(self) -> JobResult {
+    fn compute_result(self, now: Instant) -> JobResult {
         match self {
+            Self::AnswerInitiation { received, deadline, .. } if deadline <= now => {
+                JobResult::ExpiredAnswer(received)
+            }
+            Self::AcceptResponse(received) if received.deadline <= now => JobResult::ExpiredSession,
             Self::CreateInitiation { local_key, remote_key, index, timestamp, ephemeral } => {
                 let initiator =
                     Initiator::new(&local_key, remote_key, index, timestamp, &ephemeral);
                 JobResult::Initiation(initiator)
             }
-            Self::AnswerInitiation { local_key, received, ephemeral } => {
+            Self::AnswerInitiation { local_key, received, ephemeral, .. } => {
                 let responder = Responder::new(&local_key, &received.message, &ephemeral);
                 JobResult::Answer(received, responder)
             }
@@ -74,8 +86,8 @@ pub struct HandshakeBatch(pub(crate) Vec<Job>);
 pub struct ComputedHandshakes(pub(crate) Vec<JobResult>);
 
 impl HandshakeBatch {
-    /// Takes 50 to 100 µs for each step.
-    pub fn compute_results(self) -> ComputedHandshakes {
-        ComputedHandshakes(self.0.into_iter().map(Job::compute_result).collect())
+    /// Takes 50 to 100 µs for each step. Skips the steps whose results are too late at `now`.
+    pub fn compute_results(self, now: Instant) -> ComputedHandshakes {
+        ComputedHandshakes(self.0.into_iter().map(|job| job.compute_result(now)).collect())
     }
 }

@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::{NodeId, WireguardKey};
 use foldhash::fast::FixedState;
 
-use super::admission::{INITIATION_TIMEOUT, InitiationQueue};
+use super::admission::InitiationQueue;
 use super::{AnsweredInitiation, Job, ReceivedInitiation, ReceivedResponse};
 
 const MAX_EARLY_COUNT: usize = 1024;
+const EARLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What depends on a handshake step. A driver that is short of CPU time prefers earlier classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +32,8 @@ impl HandshakeClass {
 
 pub(crate) enum QueueEntry {
     Response(Box<ReceivedResponse>),
-    Initiation(Box<ReceivedInitiation>),
+    /// With the deadline of its answer.
+    Initiation(Box<ReceivedInitiation>, Instant),
     ExpiredInitiation,
     /// A tunnel that has asked to compute an initiation. It has one entry of each class at most.
     Tunnel(NodeId),
@@ -111,8 +113,10 @@ impl HandshakeQueue {
                 self.renewals.pop().map(|Reverse((_, peer_id))| QueueEntry::Tunnel(peer_id))
             }
             HandshakeClass::Received if self.responses.is_empty() && self.has_entries(class) => {
-                let received = self.initiations.pop_initiation(now);
-                Some(received.map_or(QueueEntry::ExpiredInitiation, QueueEntry::Initiation))
+                Some(match self.initiations.pop_initiation(now) {
+                    Some((received, deadline)) => QueueEntry::Initiation(received, deadline),
+                    None => QueueEntry::ExpiredInitiation,
+                })
             }
             HandshakeClass::Received => self.responses.pop_front().map(QueueEntry::Response),
             HandshakeClass::Connection => self.connections.pop_front().map(QueueEntry::Tunnel),
@@ -126,7 +130,7 @@ impl HandshakeQueue {
     /// Keeps an initiation until its key is known or it expires (R2). Returns whether that evicted
     /// an older one.
     pub fn hold_early(&mut self, answered: AnsweredInitiation, now: Instant) -> bool {
-        self.early.push_back((now + INITIATION_TIMEOUT, answered));
+        self.early.push_back((now + EARLY_TIMEOUT, answered));
         let is_full = self.early.len() > MAX_EARLY_COUNT;
         if let Some((_, evicted)) = self.early.pop_front_if(|_| is_full) {
             self.initiations.forget_digest(evicted.received.digest, now);

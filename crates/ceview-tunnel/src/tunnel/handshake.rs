@@ -27,6 +27,14 @@ impl Tunnel {
         self.find_initiated_index(keys, now).is_some()
     }
 
+    /// Returns whether an initiation, or the check of its response, waits for CPU time.
+    pub(super) fn has_pending_job(&self) -> bool {
+        self.sessions.iter().any(|session| {
+            matches!(&session.state, State::Initiated(attempt)
+                if attempt.initiator.is_none() || attempt.queued_response_count > 0)
+        })
+    }
+
     /// Sends an initiation on the paths of `scope`. A new one is sent when its job has been computed.
     ///
     /// A retransmission repeats the same bytes. It costs neither end a Diffie-Hellman operation,
@@ -77,6 +85,7 @@ impl Tunnel {
             (attempt.initiator, session.created_at) = (Some(initiator), context.node.now);
             let scope = attempt.scope;
             self.transmit_initiation(context, index, scope);
+            self.schedule.delay_retries(context.node.now + self.get_handshake_retry_interval(context));
         }
     }
 
@@ -121,10 +130,11 @@ impl Tunnel {
         }
     }
 
-    /// Returns the handshake that `response` answers if it is worth a job, whose result then has to
-    /// reach [`Self::accept_response`].
-    pub fn admit_response(&mut self, response: &Response) -> Option<Initiator> {
+    /// Returns the handshake that `response` answers, and its expiry, if it is worth a job. A result
+    /// before that expiry has to reach [`Self::accept_response`].
+    pub fn admit_response(&mut self, response: &Response) -> Option<(Initiator, Instant)> {
         let index = self.find_index(response.body.receiver_index)?;
+        let expiry = self.sessions[index].get_expiry();
         let attempt = self.sessions[index].get_attempt()?;
         let initiator = attempt.initiator.clone()?;
         // An initiation that was sent on several paths is answered on each of them.
@@ -134,7 +144,7 @@ impl Tunnel {
             return None;
         }
         attempt.queued_response_count += 1;
-        Some(initiator)
+        Some((initiator, expiry))
     }
 
     /// Takes the result of a `Job::AcceptResponse`.

@@ -95,16 +95,20 @@ impl Schedule {
         self.reconnects_until = None;
     }
 
+    /// Makes no scheduled retry due before `instant`.
+    pub fn delay_retries(&mut self, instant: Instant) {
+        for due_at in self.iter_retries().filter_map(|retries| retries.due_at.as_mut()) {
+            *due_at = instant.max(*due_at);
+        }
+    }
+
     pub fn end_idle_backoff(&mut self, now: Instant) {
         self.retries.end_long_delay(now, MAX_RETRY_INTERVAL);
     }
 
     /// Makes pending retries due now, because the reason for their failure may be gone.
     pub fn expedite_retries(&mut self) {
-        let upgrade_retries = self.upgrade.as_mut().map(|upgrade| &mut upgrade.retries);
-        for retries in upgrade_retries.into_iter().chain([&mut self.retries]) {
-            retries.due_at = None;
-        }
+        self.iter_retries().for_each(|retries| retries.due_at = None);
     }
 
     /// Waits again before the next request and the takeover, because the busier end is only slow.
@@ -119,6 +123,11 @@ impl Schedule {
         if let Some(upgrade) = self.upgrade.as_mut().filter(has_failed) {
             upgrade.retries = Backoff::default();
         }
+    }
+
+    fn iter_retries(&mut self) -> impl Iterator<Item = &mut Backoff> {
+        let upgrade_retries = self.upgrade.as_mut().map(|upgrade| &mut upgrade.retries);
+        upgrade_retries.into_iter().chain([&mut self.retries])
     }
 
     fn get_retries(&mut self, goal: Goal) -> &mut Backoff {
@@ -183,7 +192,9 @@ impl Tunnel {
             self.schedule.retries = Backoff::default();
         }
         let retries = *self.schedule.get_retries(goal);
-        if !retries.is_due(deadline) {
+        let is_background = goal.get_class() == HandshakeClass::Background;
+        // A retry would only lengthen this node's own queue. The job's result causes a poll.
+        if (is_background && self.has_pending_job()) || !retries.is_due(deadline) {
             return;
         }
         let key_pairs = self.list_key_pairs(context, goal, retries.round);
@@ -200,7 +211,6 @@ impl Tunnel {
             }
             return;
         }
-        let is_background = goal.get_class() == HandshakeClass::Background;
         let max_interval = if is_background { MAX_IDLE_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL };
         let first_interval = self.get_handshake_retry_interval(context);
         self.schedule.get_retries(goal).take_round(deadline, first_interval, max_interval);

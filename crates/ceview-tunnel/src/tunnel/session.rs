@@ -28,6 +28,9 @@ pub(super) const INITIATION_REUSE_TIME: Duration = Duration::from_secs(4);
 /// Leaves the last copy 4 s in the socket buffer and the queue of an overloaded responder.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// An initiation does not age before it is sent, so a slow node need not compute it again.
+const COMPUTATION_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Longer than the 10 s after which plain WireGuard answers a `Ping` with a keepalive.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -156,6 +159,9 @@ impl Session {
     pub fn get_expiry(&self) -> Instant {
         let rejected_at = self.created_at + REJECT_AFTER_TIME;
         match self.state {
+            State::Initiated(ref attempt) if attempt.initiator.is_none() => {
+                self.created_at + COMPUTATION_TIMEOUT
+            }
             State::Initiated(_) => self.created_at + RESPONSE_TIMEOUT,
             State::Responded { .. } | State::Keyed { .. } => self.created_at + CONFIRMATION_TIMEOUT,
             State::Confirmed { .. } => rejected_at,

@@ -1,12 +1,14 @@
 //! A node with more tunnels than one call visits, and with arithmetic that other threads do.
 
+use std::time::Duration;
+
 use ceview_model::NodeId;
 use ceview_tunnel::{
     Config, Context, DataPlane, DatagramBatch, DropReason, Entropy, HandshakeClass, Output,
 };
 
 use crate::support::packets::build_udp;
-use crate::support::{ECHO_PORT, Network, get_old_address, millis, seconds};
+use crate::support::{Datagram, ECHO_PORT, Network, get_old_address, millis, seconds};
 
 const LEAF_COUNT: usize = 300;
 
@@ -101,12 +103,51 @@ fn result_of_a_job_is_discarded_if_its_key_was_retired_meanwhile() {
         let mut batch = None;
         network.call(0, |plane, context| batch = Some(plane.take_handshakes(context, class, 8)));
         network.apply(0, vec![retire]);
-        let results = batch.unwrap().compute_results();
+        let results = batch.unwrap().compute_results(network.now);
         let sent = network.capture_datagrams(|network| {
             network.call(0, |plane, context| plane.finish_handshakes(context, results));
         });
         assert_eq!(sent, [], "retiring={retiring} class={class:?}");
     }
+}
+
+/// Takes a batch of `class` from node 0, and computes and finishes it after `delay`.
+fn delay_batch(network: &mut Network, class: HandshakeClass, delay: Duration) -> Vec<Datagram> {
+    let mut batch = None;
+    network.call(0, |plane, context| batch = Some(plane.take_handshakes(context, class, 8)));
+    network.run_for(delay);
+    let results = batch.unwrap().compute_results(network.now);
+    network.capture_datagrams(|network| {
+        network.call(0, |plane, context| plane.finish_handshakes(context, results));
+    })
+}
+
+#[test]
+fn job_computes_no_answer_that_would_arrive_after_the_timeout() {
+    for (delay, expected_count) in [(millis(2900), 1), (seconds(3), 0)] {
+        let mut network = Network::new_pair(1);
+        network[0].busy_until = network.now + seconds(60);
+        network.transfer(1, 0, &build_request(1, 0));
+        let responses = delay_batch(&mut network, HandshakeClass::Received, delay);
+        assert_eq!(responses.len(), expected_count, "delay={delay:?}");
+    }
+}
+
+#[test]
+fn slow_hub_neither_repeats_nor_probes_an_upgrade_that_waits_in_its_own_queue() {
+    let mut network = connect_star(1);
+    network[0].busy_until = network.now + seconds(60);
+    // The leaf must not take the upgrade over.
+    network[1].busy_until = network[0].busy_until;
+    network.switch_all_keys();
+    let initiations = delay_batch(&mut network, HandshakeClass::Background, seconds(9));
+    assert_eq!(initiations.len(), 1);
+    network[1].busy_until = network.now;
+    assert!(!network[0].data_plane.has_handshakes(HandshakeClass::Background));
+    let hub_address = network[0].socket_address;
+    let sent = network.capture_datagrams(|network| network.run_for(millis(100)));
+    assert!(sent.iter().all(|it| it.source != hub_address), "sent={sent:?}");
+    assert_eq!(network[0].data_plane.get_counters().initiation_count, 1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use ceview_tunnel::{Context, DataPlane, Output};
+use ceview_tunnel::{Backlog, Context, DataPlane, LoadShedder, Output};
 use rand::RngExt;
 
 use crate::support::packets::{build_echo_reply, build_udp};
@@ -13,6 +13,8 @@ use crate::support::{ECHO_PORT, Network, get_old_address, millis, seconds};
 /// only after several batches.
 const BATCH_LENGTH: usize = 16;
 const BATCHES_PER_STEP: usize = 16;
+/// Discarding this many datagrams takes as long as handling one.
+const DISCARDS_PER_DATAGRAM: u32 = 4;
 
 /// The hub's resources, relative to the number of leaves. Each leaf sends one echo a second.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +41,9 @@ struct Simulation {
     /// The earliest `WakeLeaf` of each node that is still scheduled.
     wakeups: Vec<Option<Instant>>,
     one_way_delays: Vec<Duration>,
-    socket_buffer: VecDeque<(usize, Vec<u8>)>,
+    /// With the sender and the time of arrival.
+    socket_buffer: VecDeque<(usize, Instant, Vec<u8>)>,
+    shedder: LoadShedder,
     buffer_capacity: usize,
     /// The cost of reading or sending one datagram, and of one handshake step.
     datagram_time: Duration,
@@ -61,6 +65,7 @@ impl Simulation {
             wakeups: vec![None; leaf_count + 1],
             one_way_delays,
             socket_buffer: VecDeque::new(),
+            shedder: LoadShedder::default(),
             buffer_capacity: (resources.buffer_ratio * leaf_count as f64) as usize,
             datagram_time: seconds(1).mul_f64(resources.echo_load / 2.0 / leaf_count as f64),
             step_time: resources.handshake_time / leaf_count as u32,
@@ -119,9 +124,16 @@ impl Simulation {
     /// Runs one turn of the hub, and returns how long it took.
     fn run_hub(&mut self) -> Duration {
         let batch_length = self.socket_buffer.len().min(BATCH_LENGTH);
-        let mut datagram_count = batch_length as u32;
-        for (sender, bytes) in self.socket_buffer.drain(..batch_length).collect::<Vec<_>>() {
-            datagram_count += self.deliver(sender, 0, &bytes);
+        let (mut datagram_count, mut discard_count, read_at) = (0, 0, self.network.now);
+        for (sender, arrived_at, bytes) in Vec::from_iter(self.socket_buffer.drain(..batch_length)) {
+            let backlog = Backlog { read_at, delay: read_at - arrived_at, is_congested: false };
+            match self.shedder.admit_datagram(self.network[sender].socket_address, &bytes, backlog) {
+                true => datagram_count += 1 + self.deliver(sender, 0, &bytes),
+                false => discard_count += 1,
+            }
+        }
+        if batch_length < BATCH_LENGTH {
+            self.shedder = LoadShedder::default();
         }
         datagram_count += self.call(0, DataPlane::handle_timeout);
         self.postponed_count += 1;
@@ -132,7 +144,7 @@ impl Simulation {
             datagram_count += self.call(0, DataPlane::step_handshake);
         }
         let busy_time =
-            self.datagram_time * datagram_count + self.step_time * u32::from(is_step_due);
+            self.datagram_time * datagram_count + self.datagram_time * discard_count / DISCARDS_PER_DATAGRAM + self.step_time * u32::from(is_step_due);
         if busy_time.is_zero() { millis(1) } else { busy_time }
     }
 
@@ -144,7 +156,7 @@ impl Simulation {
                 Action::Deliver { sender, receiver: 0, bytes } => {
                     self.arrival_count += 1;
                     if self.socket_buffer.len() < self.buffer_capacity {
-                        self.socket_buffer.push_back((sender, bytes));
+                        self.socket_buffer.push_back((sender, self.network.now, bytes));
                     }
                 }
                 Action::Deliver { sender, receiver, bytes } => {
@@ -256,4 +268,16 @@ fn hub_without_enough_cpu_for_its_traffic_keeps_its_goodput() {
     let measurement = simulation.measure(|_| true);
     println!("{resources:?}\n  {measurement:.2?}");
     assert!(measurement.goodput > 0.55 && measurement.arrivals_per_echo < 1.5, "{measurement:?}");
+}
+
+#[test]
+fn large_socket_buffer_does_not_stop_the_handshakes_of_a_slow_hub() {
+    let [small, large] = [0.1, 10.0].map(|buffer_ratio| {
+        let resources = Resources { echo_load: 1.5, handshake_time: seconds(35), buffer_ratio };
+        let mut simulation = Simulation::new(get_leaf_count(), resources);
+        simulation.run_for(seconds(90));
+        simulation.measure(|_| true).goodput
+    });
+    println!("goodput with a small buffer={small:.2}, with a large buffer={large:.2}");
+    assert!(small > 0.2 && large > 0.8 * small);
 }

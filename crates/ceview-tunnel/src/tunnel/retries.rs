@@ -1,0 +1,69 @@
+//! How often, and on how many paths, a tunnel repeats a ping or an initiation (R31).
+//!
+//! P3 needs a retry every second only where traffic waits for the peer. Every other retry backs off,
+//! and shares one budget with those of the node's other tunnels (`journal/retry-budget.md`).
+
+use std::time::{Duration, Instant};
+
+use super::reachability::PathScope;
+use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
+
+/// From this round on, silence is more than a lost datagram or a short backlog.
+pub(super) const PERSISTENT_FAILURE_ROUND: u32 = 3;
+
+/// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
+pub(super) const MAX_IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(120);
+
+/// The budget has one round for each interval, and saves unused ones for `BUDGET_BURST_TIME`.
+const BUDGET_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+const BUDGET_BURST_TIME: Duration = Duration::from_secs(2);
+
+/// A token bucket for the rounds from `PERSISTENT_FAILURE_ROUND` on, of all tunnels of a node.
+pub(crate) struct RetryBudget {
+    refilled_at: Instant,
+}
+
+impl RetryBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { refilled_at: now }
+    }
+
+    fn has_token(&self, now: Instant) -> bool {
+        self.refilled_at < now + BUDGET_BURST_TIME
+    }
+
+    fn take_token(&mut self, now: Instant) -> bool {
+        let has_token = self.has_token(now);
+        if has_token {
+            self.refilled_at = self.refilled_at.max(now) + BUDGET_ROUND_INTERVAL;
+        }
+        has_token
+    }
+}
+
+impl Tunnel {
+    /// Charges `round` to the budget, and returns the widest scope that it may use. The caller skips
+    /// a round that gets `None`, as if its datagrams were lost.
+    pub(super) fn admit_round(
+        &self,
+        context: &mut TunnelContext<'_, '_>,
+        round: u32,
+    ) -> Option<PathScope> {
+        let now = context.node.now;
+        if round < PERSISTENT_FAILURE_ROUND || context.shared.retry_budget.take_token(now) {
+            return Some(PathScope::AllRelays);
+        }
+        self.reachability.is_traffic_waiting(now).then_some(PathScope::Published)
+    }
+
+    /// Returns whether [`Self::admit_round`] would return a scope.
+    pub(super) fn can_admit_round(&self, context: &TunnelContext<'_, '_>, round: u32) -> bool {
+        round < PERSISTENT_FAILURE_ROUND
+            || context.shared.retry_budget.has_token(context.node.now)
+            || self.reachability.is_traffic_waiting(context.node.now)
+    }
+
+    pub(super) fn get_max_retry_interval(&self, now: Instant) -> Duration {
+        if self.is_active(now) { MAX_RETRY_INTERVAL } else { MAX_IDLE_RETRY_INTERVAL }
+    }
+}
