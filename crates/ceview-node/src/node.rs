@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{NodeId, NodeView, Prompt, UsageReport, ViewChange, WireguardKey};
+use ceview_model::{NodeId, NodeView, Prompt, ViewChange, WireguardKey};
 use ceview_tunnel::{
     ComputedHandshakes, Config, Context, DataPlane, DecryptedBatch, Entropy, Event, HandshakeBatch,
     HandshakeClass, Output, PrivateKey,
@@ -66,8 +66,6 @@ pub struct Node {
     saves_timestamp_at: Option<Instant>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
-    /// The answers to usage queries that are not sent yet.
-    usage_reports: Vec<UsageReport>,
 }
 
 impl Node {
@@ -94,7 +92,6 @@ impl Node {
             idle_timeout: None,
             controller_addresses: Vec::new(),
             second_address: None,
-            usage_reports: Vec::new(),
             saves_timestamp_at: None,
             peers_by_name: None,
         };

@@ -45,7 +45,7 @@ impl Node {
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> NodeMessage {
         self.link.open_connection(info, now.instant);
-        self.usage_reports.clear();
+        self.data_plane.iter_mut().for_each(DataPlane::cancel_usage_queries);
         let mut message = self.client.handle_connect(info.tls_key, prove);
         if let NodeMessage::Hello(hello) = &mut message {
             hello.held_chunks = self.link.transfer.restart();
@@ -105,8 +105,9 @@ impl Node {
                 self.link.handle_redirect(address.clone(), *is_optional, now.instant)
             }
             ControllerMessage::QueryUsage(query) => {
-                let report = self.data_plane.as_ref().map(|it| it.report_usage(query, now.instant));
-                self.usage_reports.extend(report)
+                if let Some(data_plane) = &mut self.data_plane {
+                    data_plane.start_usage_query(query.clone(), now.instant);
+                }
             }
             ControllerMessage::Ping => self.link.handle_ping(),
             ControllerMessage::Heartbeat if !self.link.is_awaiting_reply() => {
@@ -169,7 +170,7 @@ impl Node {
         let message =
             self.poll_address_report(now).or_else(|| self.client.poll_message(now.boot_ms, prove));
         let message =
-            message.or_else(|| Some(NodeMessage::Usage(self.usage_reports.pop()?.into())));
+            message.or_else(|| Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into())));
         message.inspect(|_| self.link.record_sent(now.instant))
     }
 

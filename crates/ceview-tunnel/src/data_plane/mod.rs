@@ -34,7 +34,7 @@ pub use decryption::{DatagramBatch, DecryptedBatch};
 use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;
-use usage::UsageArchive;
+use usage::{UsageArchive, UsageQueries};
 
 pub struct Config {
     pub entropy: Entropy,
@@ -74,6 +74,7 @@ pub struct DataPlane {
     peerings: PeeringRequests,
     suspensions: Suspensions,
     usage: UsageArchive,
+    usage_queries: Option<Box<UsageQueries>>,
     idle: IdleTracker,
     confirmations: ConfirmationBatch,
     /// The number of `peers` with `is_on_old_local_key`.
@@ -128,6 +129,7 @@ impl DataPlane {
             peerings: PeeringRequests::default(),
             suspensions: Suspensions::default(),
             usage: UsageArchive::new(now),
+            usage_queries: None,
             idle: IdleTracker::new(now),
             confirmations: ConfirmationBatch::default(),
             old_local_key_peer_count: 0,

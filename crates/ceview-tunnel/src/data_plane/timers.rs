@@ -56,6 +56,7 @@ impl DataPlane {
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
             self.refresh_sweep.due_at,
+            self.usage_queries.as_ref().and_then(|queries| queries.due_at),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -71,6 +72,7 @@ impl DataPlane {
         }
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
+        self.scan_usage(now);
         self.suspensions.reset_expired(context);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;

@@ -1,5 +1,7 @@
 //! Reports which services this node and its peers use (`journal/live-impact.md`).
 
+use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Instant;
 
 use ceview_model::{NodeId, ServiceUse, UsageQuery, UsageReport};
@@ -7,6 +9,9 @@ use ceview_model::{NodeId, ServiceUse, UsageQuery, UsageReport};
 use super::DataPlane;
 use crate::HashMap;
 use crate::filter::{Filter, ServiceHistory, ServiceKey};
+
+/// A call visits no further peer after this many flows, so a hub forwards packets in between.
+const MAX_ENTRIES_PER_CALL: usize = 4096;
 
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {
@@ -33,41 +38,130 @@ impl UsageArchive {
     }
 }
 
-impl DataPlane {
-    /// Answers `query`. Takes time in proportion to the number of all flows.
-    pub fn report_usage(&self, query: &UsageQuery, now: Instant) -> UsageReport {
-        let (mut uses, mut complete_from) = (Vec::new(), Some(self.usage.started_at));
-        let mut add_use = |peer,
-                           ServiceKey { is_inbound, protocol, port },
-                           used_at,
-                           is_open: bool| {
+/// The queries that are not answered yet. One pass over the peers, in several calls, serves all that
+/// were waiting when it began.
+#[derive(Default)]
+pub(super) struct UsageQueries {
+    waiting: Vec<Arc<UsageQuery>>,
+    pass: Option<UsagePass>,
+    reports: Vec<UsageReport>,
+    /// In the past while `waiting` or `pass` has a query.
+    pub due_at: Option<Instant>,
+}
+
+struct UsagePass {
+    remaining: Vec<NodeId>,
+    reports: Vec<(Arc<UsageQuery>, UsageReport)>,
+    complete_from: Instant,
+}
+
+impl UsagePass {
+    /// Adds one peer's uses to each report. Returns the number of entries that it visited.
+    fn record_peer(
+        &mut self,
+        peer: NodeId,
+        entries: impl Iterator<Item = (ServiceKey, Instant, bool)>,
+        open_counts: &mut HashMap<(bool, u8, u16, u32), u32>,
+        now: Instant,
+    ) -> usize {
+        let mut entry_count = 1;
+        for (ServiceKey { is_inbound, protocol, port }, used_at, is_open) in entries {
             let age_s = now.saturating_duration_since(used_at).as_secs() as u32;
-            let usage =
-                ServiceUse { peer, is_inbound, protocol, port, open_count: is_open.into(), age_s };
-            uses.extend(query.includes(&usage).then_some(usage));
+            *open_counts.entry((is_inbound, protocol, port, age_s)).or_default() +=
+                u32::from(is_open);
+            entry_count += 1;
+        }
+        let to_use = |((is_inbound, protocol, port, age_s), open_count)| {
+            ServiceUse { peer, is_inbound, protocol, port, open_count, age_s }
         };
-        let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter));
-        for (peer, filter) in active.chain(self.suspensions.iter_filters()) {
-            filter.iter_uses(now).for_each(|(key, at, is_open)| add_use(peer, key, at, is_open));
-            complete_from = complete_from.max(filter.get_forgotten_until());
-        }
-        for (&peer, history) in &self.usage.peers {
-            history.iter().for_each(|(key, used_at)| add_use(peer, key, used_at, false));
-            complete_from = complete_from.max(history.forgotten_until);
-        }
-        let get_key = |it: &ServiceUse| (it.peer, it.is_inbound, it.protocol, it.port);
+        let mut uses: Vec<_> = open_counts.drain().map(to_use).collect();
+        let get_key = |it: &ServiceUse| (it.is_inbound, it.protocol, it.port);
         uses.sort_unstable_by_key(|it| (get_key(it), it.age_s));
-        uses.dedup_by(|older, newest| {
-            let is_same = get_key(older) == get_key(newest);
-            newest.open_count += if is_same { older.open_count } else { 0 };
-            is_same
-        });
-        let is_truncated = uses.len() > UsageReport::MAX_USE_COUNT;
-        if is_truncated {
-            uses.select_nth_unstable_by_key(UsageReport::MAX_USE_COUNT, |it| it.age_s);
-            uses.truncate(UsageReport::MAX_USE_COUNT);
+        for (query, report) in &mut self.reports {
+            for service in uses.chunk_by(|first, second| get_key(first) == get_key(second)) {
+                let included = service.iter().copied().filter(|usage| query.includes(usage));
+                report.uses.extend(included.reduce(|newest, older| {
+                    ServiceUse { open_count: newest.open_count + older.open_count, ..newest }
+                }));
+            }
+            if report.uses.len() > 2 * UsageReport::MAX_USE_COUNT {
+                truncate_report(report);
+            }
         }
-        let coverage = now.saturating_duration_since(complete_from.unwrap_or(now));
-        UsageReport { query_id: query.id, coverage, is_truncated, uses }
+        entry_count + uses.len() * self.reports.len()
+    }
+}
+
+fn truncate_report(report: &mut UsageReport) {
+    if report.uses.len() > UsageReport::MAX_USE_COUNT {
+        report.uses.select_nth_unstable_by_key(UsageReport::MAX_USE_COUNT, |it| it.age_s);
+        report.uses.truncate(UsageReport::MAX_USE_COUNT);
+        report.is_truncated = true;
+    }
+}
+
+impl DataPlane {
+    /// Starts the answer to `query`. A node with few flows has it at once, and a hub after some
+    /// calls of [`Self::handle_timeout`].
+    pub fn start_usage_query(&mut self, query: Arc<UsageQuery>, now: Instant) {
+        let queries = self.usage_queries.get_or_insert_default();
+        queries.waiting.push(query);
+        if queries.due_at.replace(now).is_none() {
+            self.scan_usage(now);
+        }
+    }
+
+    pub fn poll_usage_report(&mut self) -> Option<UsageReport> {
+        let report = self.usage_queries.as_mut()?.reports.pop();
+        self.usage_queries.take_if(|it| it.reports.is_empty() && it.due_at.is_none());
+        report
+    }
+
+    pub fn cancel_usage_queries(&mut self) {
+        self.usage_queries = None;
+    }
+
+    /// Visits the next peers of the current pass, or of a new one.
+    pub(super) fn scan_usage(&mut self, now: Instant) {
+        let Self { usage_queries: Some(queries), peers, suspensions, usage: archive, .. } = self
+        else {
+            return;
+        };
+        if queries.due_at.is_none() {
+            return;
+        }
+        let pass = queries.pass.get_or_insert_with(|| {
+            // A peer's filter can move between the three tables during the pass.
+            let suspended = suspensions.iter_peer_ids();
+            let mut remaining: Vec<_> =
+                peers.keys().chain(suspended).chain(archive.peers.keys()).copied().collect();
+            remaining.sort_unstable_by_key(|&peer_id| Reverse(peer_id));
+            remaining.dedup();
+            let reports = queries.waiting.drain(..).map(|query| {
+                let report = UsageReport { query_id: query.id, ..UsageReport::default() };
+                (query, report)
+            });
+            UsagePass { remaining, reports: reports.collect(), complete_from: archive.started_at }
+        });
+        let (mut entry_count, mut open_counts) = (0, HashMap::with_hasher(self.shared.hasher.clone()));
+        while let Some(peer_id) = pass.remaining.pop_if(|_| entry_count < MAX_ENTRIES_PER_CALL) {
+            let filters = [peers.get(&peer_id).map(|it| &it.filter), suspensions.get_filter(peer_id)];
+            let (filters, history) = (filters.into_iter().flatten(), archive.peers.get(&peer_id));
+            let forgotten_until = (filters.clone().filter_map(Filter::get_forgotten_until))
+                .chain(history.and_then(|it| it.forgotten_until));
+            pass.complete_from = forgotten_until.fold(pass.complete_from, Instant::max);
+            let archived = history.into_iter().flat_map(ServiceHistory::iter);
+            let entries = (filters.flat_map(|filter| filter.iter_uses(now)))
+                .chain(archived.map(|(key, used_at)| (key, used_at, false)));
+            entry_count += pass.record_peer(peer_id, entries, &mut open_counts, now);
+        }
+        if let Some(pass) = queries.pass.take_if(|pass| pass.remaining.is_empty()) {
+            for (_, mut report) in pass.reports {
+                truncate_report(&mut report);
+                report.coverage = now.saturating_duration_since(pass.complete_from);
+                queries.reports.push(report);
+            }
+            queries.due_at.take_if(|_| queries.waiting.is_empty());
+        }
     }
 }

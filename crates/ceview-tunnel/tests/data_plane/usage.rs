@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use ceview_model::{NodeId, Operation, Service, ServiceUse, TCP, UDP, UsageQuery, UsageReport};
+use ceview_tunnel::DataPlane;
 
 use crate::filter::{assert_passes, create_network, get_client, get_server, open_connection};
 use crate::support::packets::{build_tcp, build_udp};
-use crate::support::{Network, build_rule, seconds};
+use crate::support::{Network, build_rule, get_old_address, millis, seconds};
 
 /// Asks about the TCP and UDP ports up to 1,000, except the echo port.
-fn query_usage(network: &mut Network, index: usize, max_age: Duration) -> UsageReport {
+fn start_query(network: &mut Network, index: usize, id: u32, max_age: Duration) {
     let services = [TCP, UDP].map(|protocol| Service { protocol, first_port: 20, last_port: 1000 });
     let query =
-        UsageQuery { id: 1, max_age, services: services.into(), excluded_peers: Vec::new() };
-    let mut report = UsageReport::default();
-    network.call(index, |plane, context| report = plane.report_usage(&query, context.now));
-    report
+        UsageQuery { id, max_age, services: services.into(), excluded_peers: Vec::new() };
+    network.call(index, |plane, context| plane.start_usage_query(query.into(), context.now));
+}
+
+fn query_usage(network: &mut Network, index: usize, max_age: Duration) -> UsageReport {
+    start_query(network, index, 1, max_age);
+    network[index].data_plane.poll_usage_report().expect("a small node answers at once")
 }
 
 #[test]
@@ -59,4 +63,36 @@ fn port_scan_leaves_a_bounded_record_with_a_shorter_coverage() {
     assert_eq!(report.uses.len(), 256);
     let oldest_age_s = report.uses.iter().map(|usage| u64::from(usage.age_s)).max().unwrap();
     assert!(report.coverage.as_secs().abs_diff(oldest_age_s) <= 1, "{:?}", report.coverage);
+}
+
+#[test]
+fn hub_answers_concurrent_queries_in_two_passes_of_bounded_calls() {
+    const LEAF_COUNT: usize = 8;
+    const FLOW_COUNT: u16 = 5000;
+    let mut network = Network::new_star(1, LEAF_COUNT + 1);
+    let rules: Vec<_> = (1..=LEAF_COUNT).map(|leaf| build_rule(leaf, 0, UDP, None)).collect();
+    network.set_rules(&Vec::from_iter(0..=LEAF_COUNT), &rules);
+    for leaf in 1..=LEAF_COUNT {
+        for port in 1..=FLOW_COUNT {
+            let request = build_udp((get_old_address(leaf), port), (get_old_address(0), 53), b"");
+            network.send(leaf, &request);
+            network.run_for(millis(if port == 1 { 100 } else { 0 }));
+        }
+    }
+    network.run_for(millis(100));
+
+    (0..32).for_each(|id| start_query(&mut network, 0, id, seconds(60)));
+    let (mut reports, mut call_count) = (Vec::new(), 1);
+    while reports.len() < 32 {
+        assert!(network[0].data_plane.poll_timeout().is_some_and(|at| at <= network.now));
+        network.call(0, DataPlane::handle_timeout);
+        reports.extend(std::iter::from_fn(|| network[0].data_plane.poll_usage_report()));
+        call_count += 1;
+    }
+    assert_eq!(call_count, 2 * LEAF_COUNT);
+    reports.sort_by_key(|report| report.query_id);
+    for (id, report) in (0..).zip(reports) {
+        let open_counts: Vec<_> = report.uses.iter().map(|usage| usage.open_count).collect();
+        assert_eq!((report.query_id, open_counts), (id, vec![FLOW_COUNT.into(); LEAF_COUNT]));
+    }
 }
