@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_stack::TcpStream;
 use common::{Conditions, Network, get_seed_count};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -92,5 +94,76 @@ async fn acknowledgement_after_an_outage_does_not_delay_the_next_retransmission(
         let read = async { while server.read_u8().await.unwrap() == 0 {} };
         assert!(timeout(MAX_GAP, read).await.is_ok(), "outage={outage:?}");
         sleep(4 * delay).await;
+    }
+}
+
+/// Echoes one request a second, and records when each reply arrived.
+async fn run_session(
+    mut client: TcpStream,
+    mut server: TcpStream,
+    replied_at: Arc<Mutex<Instant>>,
+) {
+    let (mut reader, mut writer) = tokio::io::split(&mut client);
+    let send_requests = async {
+        let mut ticks = interval(Duration::from_secs(1));
+        while writer.write_all(&[0; 32]).await.is_ok() {
+            ticks.tick().await;
+        }
+    };
+    let read_replies = async {
+        while reader.read_exact(&mut [0; 32]).await.is_ok() {
+            *replied_at.lock() = Instant::now();
+        }
+    };
+    let (mut reader, mut writer) = tokio::io::split(&mut server);
+    let _ = tokio::join!(send_requests, read_replies, tokio::io::copy(&mut reader, &mut writer));
+}
+
+/// Returns the packets a second before an outage and 10 s after it, and the longest time without a
+/// reply at the end. The sessions use `1 / capacity_ratio` of the link.
+async fn measure_shared_link(
+    capacity_ratio: f64,
+    max_queue_delay: Duration,
+) -> (usize, usize, Duration) {
+    const SESSION_COUNT: u32 = 100;
+    const PERIOD: Duration = Duration::from_secs(5);
+    let delay = Duration::from_millis(5);
+    let network = Network::start(Conditions { delay, ..Conditions::default() }, 0);
+    let mut reply_times = Vec::new();
+    for _ in 0..SESSION_COUNT {
+        let (client, server) = network.connect().await;
+        let replied_at = reply_times.push_mut(Arc::new(Mutex::new(Instant::now())));
+        tokio::spawn(run_session(client, server, replied_at.clone()));
+    }
+    let measure_rates = async || {
+        let read_counts = || {
+            let link = network.link.lock();
+            [link.packet_count, link.byte_count]
+        };
+        let initial = read_counts();
+        sleep(PERIOD).await;
+        [0, 1].map(|index| (read_counts()[index] - initial[index]) / PERIOD.as_secs() as usize)
+    };
+    let [initial_rate, byte_rate] = measure_rates().await;
+    let bits_per_second = capacity_ratio * (8 * byte_rate / 2) as f64;
+    network.link.lock().conditions.bottleneck = Some((bits_per_second, max_queue_delay));
+    network.link.lock().start_outage();
+    sleep(Duration::from_secs(3)).await;
+    network.link.lock().end_outage(Duration::ZERO);
+    sleep(2 * PERIOD).await;
+    let [final_rate, _] = measure_rates().await;
+    (initial_rate, final_rate, reply_times.iter().map(|at| at.lock().elapsed()).max().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn sessions_that_share_a_link_return_to_their_packet_rate_after_an_outage() {
+    for (capacity_ratio, queue_ms) in [(1.5, 100), (2.0, 400), (3.0, 1000), (3.0, 2000)] {
+        let (initial_rate, final_rate, gap) =
+            measure_shared_link(capacity_ratio, Duration::from_millis(queue_ms)).await;
+        let case = format!(
+            "capacity_ratio={capacity_ratio} queue_ms={queue_ms} initial_rate={initial_rate} \
+             final_rate={final_rate} gap={gap:?}"
+        );
+        assert!(final_rate < initial_rate * 11 / 10 && gap < MAX_GAP, "{case}");
     }
 }
