@@ -74,8 +74,10 @@ impl Reception {
         self.has_backlog = buffer.is_full();
         self.shedder =
             (is_congested || self.has_backlog).then(|| self.shedder.take().unwrap_or_default());
-        let backlog = self.shedder.is_some().then(|| {
-            Backlog { read_at: Instant::now(), delay: buffer.measure_delay(), is_congested }
+        let backlog = self.shedder.is_some().then(|| Backlog {
+            read_at: Instant::now(),
+            delay: buffer.measure_delay(),
+            is_congested,
         });
         buffer.iter_datagrams().filter(move |&(source, bytes)| {
             let is_shed = (self.shedder.as_mut().zip(backlog))

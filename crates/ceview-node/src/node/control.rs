@@ -169,8 +169,9 @@ impl Node {
         self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
         let message =
             self.poll_address_report(now).or_else(|| self.client.poll_message(now.boot_ms, prove));
-        let message =
-            message.or_else(|| Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into())));
+        let message = message.or_else(|| {
+            Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into()))
+        });
         message.inspect(|_| self.link.record_sent(now.instant))
     }
 

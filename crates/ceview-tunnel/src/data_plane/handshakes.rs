@@ -131,7 +131,8 @@ impl DataPlane {
         if let Some(state) = self.peers.get_mut(&peer_id)
             && let Some((initiator, deadline)) = state.tunnel.admit_response(message)
         {
-            let received = ReceivedResponse { peer_id, path, initiator, message: *message, deadline };
+            let received =
+                ReceivedResponse { peer_id, path, initiator, message: *message, deadline };
             self.shared.handshakes.responses.push_back(Box::new(received));
         }
         Ok(())

@@ -40,8 +40,8 @@ impl Suspensions {
         self.deadlines.front().map(|&(deadline, _)| deadline)
     }
 
-    pub fn iter_peer_ids(&self) -> impl Iterator<Item = &NodeId> {
-        self.peers.keys()
+    pub fn iter_filters(&self) -> impl Iterator<Item = (NodeId, &Filter)> {
+        self.peers.iter().map(|(&peer_id, peer)| (peer_id, &peer.filter))
     }
 
     pub fn get_filter(&self, peer_id: NodeId) -> Option<&Filter> {

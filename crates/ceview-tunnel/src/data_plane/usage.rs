@@ -71,8 +71,13 @@ impl UsagePass {
                 u32::from(is_open);
             entry_count += 1;
         }
-        let to_use = |((is_inbound, protocol, port, age_s), open_count)| {
-            ServiceUse { peer, is_inbound, protocol, port, open_count, age_s }
+        let to_use = |((is_inbound, protocol, port, age_s), open_count)| ServiceUse {
+            peer,
+            is_inbound,
+            protocol,
+            port,
+            open_count,
+            age_s,
         };
         let mut uses: Vec<_> = open_counts.drain().map(to_use).collect();
         let get_key = |it: &ServiceUse| (it.is_inbound, it.protocol, it.port);
@@ -80,8 +85,9 @@ impl UsagePass {
         for (query, report) in &mut self.reports {
             for service in uses.chunk_by(|first, second| get_key(first) == get_key(second)) {
                 let included = service.iter().copied().filter(|usage| query.includes(usage));
-                report.uses.extend(included.reduce(|newest, older| {
-                    ServiceUse { open_count: newest.open_count + older.open_count, ..newest }
+                report.uses.extend(included.reduce(|newest, older| ServiceUse {
+                    open_count: newest.open_count + older.open_count,
+                    ..newest
                 }));
             }
             if report.uses.len() > 2 * UsageReport::MAX_USE_COUNT {
@@ -132,9 +138,9 @@ impl DataPlane {
         }
         let pass = queries.pass.get_or_insert_with(|| {
             // A peer's filter can move between the three tables during the pass.
-            let suspended = suspensions.iter_peer_ids();
+            let suspended = suspensions.iter_filters().map(|(peer_id, _)| peer_id);
             let mut remaining: Vec<_> =
-                peers.keys().chain(suspended).chain(archive.peers.keys()).copied().collect();
+                peers.keys().chain(archive.peers.keys()).copied().chain(suspended).collect();
             remaining.sort_unstable_by_key(|&peer_id| Reverse(peer_id));
             remaining.dedup();
             let reports = queries.waiting.drain(..).map(|query| {
@@ -143,9 +149,11 @@ impl DataPlane {
             });
             UsagePass { remaining, reports: reports.collect(), complete_from: archive.started_at }
         });
-        let (mut entry_count, mut open_counts) = (0, HashMap::with_hasher(self.shared.hasher.clone()));
+        let (mut entry_count, mut open_counts) =
+            (0, HashMap::with_hasher(self.shared.hasher.clone()));
         while let Some(peer_id) = pass.remaining.pop_if(|_| entry_count < MAX_ENTRIES_PER_CALL) {
-            let filters = [peers.get(&peer_id).map(|it| &it.filter), suspensions.get_filter(peer_id)];
+            let filters =
+                [peers.get(&peer_id).map(|it| &it.filter), suspensions.get_filter(peer_id)];
             let (filters, history) = (filters.into_iter().flatten(), archive.peers.get(&peer_id));
             let forgotten_until = (filters.clone().filter_map(Filter::get_forgotten_until))
                 .chain(history.and_then(|it| it.forgotten_until));

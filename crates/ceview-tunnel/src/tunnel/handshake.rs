@@ -85,7 +85,8 @@ impl Tunnel {
             (attempt.initiator, session.created_at) = (Some(initiator), context.node.now);
             let scope = attempt.scope;
             self.transmit_initiation(context, index, scope);
-            self.schedule.delay_retries(context.node.now + self.get_handshake_retry_interval(context));
+            self.schedule
+                .delay_retries(context.node.now + self.get_handshake_retry_interval(context));
         }
     }
 

@@ -189,8 +189,7 @@ fn system_entropy_repeats_no_ephemeral_key() {
             plane.set_private_keys(context, &keys);
             plane.set_forwarding(context, true);
         });
-        let sent =
-            network.capture_datagrams(|it| drop(it.transfer(0, 1, &build_request(0, 1))));
+        let sent = network.capture_datagrams(|it| drop(it.transfer(0, 1, &build_request(0, 1))));
         sent[0].bytes[8..40].to_vec()
     };
     assert_ne!(capture_ephemeral_key(), capture_ephemeral_key());

@@ -125,9 +125,11 @@ impl Simulation {
     fn run_hub(&mut self) -> Duration {
         let batch_length = self.socket_buffer.len().min(BATCH_LENGTH);
         let (mut datagram_count, mut discard_count, read_at) = (0, 0, self.network.now);
-        for (sender, arrived_at, bytes) in Vec::from_iter(self.socket_buffer.drain(..batch_length)) {
+        for (sender, arrived_at, bytes) in Vec::from_iter(self.socket_buffer.drain(..batch_length))
+        {
             let backlog = Backlog { read_at, delay: read_at - arrived_at, is_congested: false };
-            match self.shedder.admit_datagram(self.network[sender].socket_address, &bytes, backlog) {
+            match self.shedder.admit_datagram(self.network[sender].socket_address, &bytes, backlog)
+            {
                 true => datagram_count += 1 + self.deliver(sender, 0, &bytes),
                 false => discard_count += 1,
             }
@@ -143,8 +145,9 @@ impl Simulation {
             self.postponed_count = 0;
             datagram_count += self.call(0, DataPlane::step_handshake);
         }
-        let busy_time =
-            self.datagram_time * datagram_count + self.datagram_time * discard_count / DISCARDS_PER_DATAGRAM + self.step_time * u32::from(is_step_due);
+        let busy_time = self.datagram_time * datagram_count
+            + self.datagram_time * discard_count / DISCARDS_PER_DATAGRAM
+            + self.step_time * u32::from(is_step_due);
         if busy_time.is_zero() { millis(1) } else { busy_time }
     }
 
@@ -272,12 +275,12 @@ fn hub_without_enough_cpu_for_its_traffic_keeps_its_goodput() {
 
 #[test]
 fn large_socket_buffer_does_not_stop_the_handshakes_of_a_slow_hub() {
+    // The hub has too little CPU for the initiations alone, so its socket always has a backlog.
     let [small, large] = [0.1, 10.0].map(|buffer_ratio| {
         let resources = Resources { echo_load: 1.5, handshake_time: seconds(35), buffer_ratio };
         let mut simulation = Simulation::new(get_leaf_count(), resources);
         simulation.run_for(seconds(90));
-        simulation.measure(|_| true).goodput
+        simulation.network[0].data_plane.count_tunnels()
     });
-    println!("goodput with a small buffer={small:.2}, with a large buffer={large:.2}");
-    assert!(small > 0.2 && large > 0.8 * small);
+    assert!(small > get_leaf_count() / 4 && large > small * 4 / 5, "small={small} large={large}");
 }

@@ -79,13 +79,13 @@ fn returning_peers_are_reached_within_two_seconds_whichever_end_sends() {
             network.nodes.iter_mut().for_each(|node| node.inbox.clear());
             for _ in 0..4 {
                 for &(client, server) in &pairs {
-network.send(client, &build_request(client, server));
-}
+                    network.send(client, &build_request(client, server));
+                }
                 network.run_for(millis(500));
             }
             for (client, server) in pairs {
                 let reply = build_echo_reply(&build_request(client, server)).unwrap();
-let has_reply = network[client].inbox.iter().any(|(_, packet)| *packet == reply);
+                let has_reply = network[client].inbox.iter().any(|(_, packet)| *packet == reply);
                 assert!(has_reply, "outage_s={outage_s} client={client} server={server}");
             }
         }

@@ -12,8 +12,7 @@ use crate::support::{Network, build_rule, get_old_address, millis, seconds};
 /// Asks about the TCP and UDP ports up to 1,000, except the echo port.
 fn start_query(network: &mut Network, index: usize, id: u32, max_age: Duration) {
     let services = [TCP, UDP].map(|protocol| Service { protocol, first_port: 20, last_port: 1000 });
-    let query =
-        UsageQuery { id, max_age, services: services.into(), excluded_peers: Vec::new() };
+    let query = UsageQuery { id, max_age, services: services.into(), excluded_peers: Vec::new() };
     network.call(index, |plane, context| plane.start_usage_query(query.into(), context.now));
 }
 
