@@ -157,7 +157,7 @@ async fn measure_shared_link(
 
 #[tokio::test(start_paused = true)]
 async fn sessions_that_share_a_link_return_to_their_packet_rate_after_an_outage() {
-    for (capacity_ratio, queue_ms) in [(1.5, 100), (2.0, 400), (3.0, 1000), (3.0, 2000)] {
+    for (capacity_ratio, queue_ms) in [(1.5, 400), (2.0, 1000), (3.0, 1000), (3.0, 2000)] {
         let (initial_rate, final_rate, gap) =
             measure_shared_link(capacity_ratio, Duration::from_millis(queue_ms)).await;
         let case = format!(

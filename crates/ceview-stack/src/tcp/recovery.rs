@@ -20,8 +20,10 @@ const INITIAL_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_TRUSTED_SAMPLE: Duration = Duration::from_millis(700);
 /// Added to twice the round-trip time. It exceeds smoltcp's 10 ms delay of acknowledgements.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
-/// The interval between probes doubles up to this, which bounds how long a connection stays silent
-/// once its link is back.
+/// The interval between probes doubles. For a short segment, which cannot have filled a queue, it
+/// grows only to this fraction of the time without progress.
+const SHORT_BACKOFF_DIVISOR: u32 = 4;
+/// Bounds how long a connection stays silent once its link is back.
 const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(1);
 /// A longer segment is not repeated on a timeout alone, because it may only be waiting in a queue.
 const MAX_SHORT_SEGMENT_LENGTH: usize = 128;
@@ -61,9 +63,9 @@ struct Deliveries {
     pending_sample: Option<Duration>,
     /// A sample was taken since the last tail loss probe (RFC 8985, section 7.3).
     has_new_sample: bool,
-    /// The interval that probes have reached since the last sample. It outlasts an acknowledgement
-    /// of a retransmission, or a longer round trip would never be measured (Karn's algorithm).
-    backoff: Duration,
+    /// Twice the longest wait that a probe has interrupted, until samples show a shorter round trip.
+    /// Retransmitted segments give no sample, so probes wait this long (as in Karn's algorithm).
+    min_probe_timeout: Duration,
 }
 
 impl Deliveries {
@@ -83,7 +85,8 @@ impl Deliveries {
     /// measures the outage and not the path, so a long sample counts for one probe timeout at most.
     fn update_smoothed_rtt(&mut self) {
         let Some(sample) = self.pending_sample.take() else { return };
-        (self.has_new_sample, self.backoff) = (true, Duration::ZERO);
+        self.has_new_sample = true;
+        self.min_probe_timeout = (2 * sample).min(self.min_probe_timeout);
         self.smoothed_rtt = Some(match self.smoothed_rtt {
             Some(old) => {
                 (old * 7 + sample.min(self.get_probe_timeout().max(MAX_TRUSTED_SAMPLE))) / 8
@@ -94,10 +97,6 @@ impl Deliveries {
 
     fn get_probe_timeout(&self) -> Duration {
         self.smoothed_rtt.map_or(INITIAL_PROBE_TIMEOUT, |rtt| 2 * rtt + PROBE_MARGIN)
-    }
-
-    fn get_probe_interval(&self) -> Duration {
-        self.get_probe_timeout().max(self.backoff)
     }
 }
 
@@ -246,6 +245,10 @@ impl Recovery {
     }
 
     fn record_progress(&mut self, now: Instant) {
+        if self.probed_at.is_some() {
+            let timeout = &mut self.deliveries.min_probe_timeout;
+            *timeout = (2 * (now - self.progress_at)).clamp(*timeout, MAX_PROBE_BACKOFF);
+        }
         (self.progress_at, self.probed_at, self.byte_probe) = (now, None, None);
     }
 
@@ -312,7 +315,6 @@ impl Recovery {
     /// P3 needs a probe every second, where RFC 6298 would double the interval without that limit.
     /// Those probes are short, so that they cannot fill a slow link.
     fn build_probe(&mut self, now: Instant) -> Vec<u8> {
-        self.deliveries.backoff = (2 * self.deliveries.get_probe_interval()).min(MAX_PROBE_BACKOFF);
         if self.probed_at.replace(now).is_none()
             && let Some(last) = self.segments.iter().rposition(|it| it.status != Status::Sacked)
             && (self.segments[last].is_short()
@@ -339,8 +341,11 @@ impl Recovery {
     }
 
     fn get_probe_deadline(&self) -> Option<Instant> {
+        let timeout = self.deliveries.get_probe_timeout().max(self.deliveries.min_probe_timeout);
         let start = self.probed_at.unwrap_or(self.progress_at);
-        (!self.segments.is_empty()).then(|| start + self.deliveries.get_probe_interval())
+        let divisor = if self.segments.front()?.is_short() { SHORT_BACKOFF_DIVISOR } else { 1 };
+        let backoff = ((start - self.progress_at) / divisor).min(MAX_PROBE_BACKOFF);
+        Some(start + timeout.max(backoff))
     }
 
     pub fn release_memory(&mut self) {
