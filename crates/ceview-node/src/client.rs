@@ -103,6 +103,7 @@ pub struct ControlClient {
     /// Why the last update or snapshot was refused, until one is applied.
     apply_error: Option<SmolStr>,
     network_fault: Option<NetworkFault>,
+    pub(crate) address_collision: Option<SmolStr>,
     listen_port: u16,
     has_listeners: bool,
     is_shutting_down: bool,
@@ -140,6 +141,7 @@ impl ControlClient {
             last_edit: Generation(0),
             apply_error: None,
             network_fault: None,
+            address_collision: None,
             listen_port: stored.header.listen_port,
             has_listeners: true,
             is_shutting_down: false,
@@ -182,9 +184,10 @@ impl ControlClient {
         self.network_fault = fault;
     }
 
-    /// Returns why the node cannot reach its peers (R29).
+    /// Returns why the node cannot reach its peers (R27, R29).
     pub fn get_network_error(&self) -> Option<SmolStr> {
-        crate::underlay::describe_fault(self.network_fault?, self.view()?)
+        let describe_fault = || crate::underlay::describe_fault(self.network_fault?, self.view()?);
+        self.address_collision.clone().or_else(describe_fault)
     }
 
     /// Returns what the node publishes for its socket.

@@ -33,7 +33,7 @@ impl NodeTask {
                 if change.previous_records.values().all(Option::is_some) {
                     return;
                 }
-                interface.update_routes(&self.node)
+                interface.update_routes(&mut self.node)
             }
             _ => interface.update_all(&mut self.node, now.instant),
         };

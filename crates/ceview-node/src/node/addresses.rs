@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use ceview_model::{FlowSummary, InterfaceReport};
+use smol_str::SmolStr;
 
 use super::Node;
 
@@ -11,6 +12,11 @@ impl Node {
     /// it polls for messages.
     pub fn set_interface_report(&mut self, interface: InterfaceReport, now: Instant) {
         self.address_reporter.set_interface(interface, now);
+    }
+
+    /// Makes the node report that it is failing, until `error` is `None` (R27).
+    pub fn set_address_collision(&mut self, error: Option<SmolStr>) {
+        self.client.address_collision = error;
     }
 
     /// Returns the flows that hold a replaced address, and those that it has just ended because

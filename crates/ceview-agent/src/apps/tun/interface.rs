@@ -12,42 +12,59 @@ use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
 use ceview_node::Node;
 use resolv_conf::ScopedIp;
 
+use super::collisions::Collisions;
 use super::firewall::Firewall;
+use super::ingress::IngressFilter;
+use super::links::{LinkRoles, list_links};
+use super::nftables::Table;
 use super::plan::Configuration;
-use super::routing::Routing;
+use super::routing::{Routing, RoutingState, get_table};
+use super::rules::set_rules;
 use super::sockets::{abort_connections, list_listeners};
+use crate::log_limit::log_limited;
 
-/// systemd-resolved lists its upstream servers in the second file.
-const RESOLVER_PATHS: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
+/// systemd-resolved and NetworkManager list their upstream servers in files of their own.
+const RESOLVER_PATHS: [&str; 3] = [
+    "/etc/resolv.conf",
+    "/run/systemd/resolve/resolv.conf",
+    "/run/NetworkManager/no-stub-resolv.conf",
+];
 
 pub struct Interface {
+    name: String,
+    index: u32,
     routing: Routing,
-    firewall: Firewall,
+    table: Table,
+    ingress_filter: IngressFilter,
     wireguard_port: u16,
     controllers: BTreeSet<Ipv4Addr>,
     /// What the kernel has, or `None` if that has to be read again.
     installed: Option<Configuration>,
     dependencies: BTreeSet<Dependency>,
-    /// The addresses in the firewall's rules, or `None` if the rules have to be installed.
-    protected_addresses: Option<BTreeSet<Ipv4Addr>>,
+    links: LinkRoles,
+    /// The addresses in the ingress filters, or `None` if those have to be read again.
+    filtered_addresses: Option<BTreeSet<Ipv4Addr>>,
     old_flows: Vec<FlowSummary>,
 }
 
 impl Interface {
     pub(super) fn new(name: &str, index: u32, wireguard_port: u16) -> anyhow::Result<Self> {
         let mut interface = Self {
+            name: name.into(),
+            index,
             routing: Routing::new(name, index),
-            firewall: Firewall::new(name),
+            table: Table::new(name),
+            ingress_filter: IngressFilter::new(name),
             wireguard_port,
             controllers: BTreeSet::new(),
             installed: None,
             dependencies: BTreeSet::new(),
-            protected_addresses: None,
+            links: LinkRoles::default(),
+            filtered_addresses: None,
             old_flows: Vec::new(),
         };
         // An agent on a kernel without policy routing or nftables fails here, and not later.
-        let installed = interface.read_kernel_state()?;
-        interface.protect_addresses(installed.addresses)?;
+        interface.read_kernel_state()?;
         Ok(interface)
     }
 
@@ -75,8 +92,9 @@ impl Interface {
             let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
             abort_or_warn(|local, remote| pairs.contains(&(local, remote)));
         }
+        let addresses = view.local.addresses;
         self.update_routes(node)?;
-        let listeners = list_listeners(view.local.addresses).inspect_err(|_| self.installed = None);
+        let listeners = list_listeners(addresses).inspect_err(|_| self.installed = None);
         let report = InterfaceReport {
             listeners: Vec::from_iter(listeners.context("cannot list sockets with sock_diag")?),
             dependencies: self.dependencies.iter().copied().collect(),
@@ -86,7 +104,7 @@ impl Interface {
     }
 
     /// Follows the view of `node`, in which only peerings have changed since the last update.
-    pub fn update_routes(&mut self, node: &Node) -> anyhow::Result<()> {
+    pub fn update_routes(&mut self, node: &mut Node) -> anyhow::Result<()> {
         let Some(view) = node.client().view() else { return Ok(()) };
         let installed = match self.installed.take() {
             Some(installed) => installed,
@@ -99,10 +117,18 @@ impl Interface {
             &self.old_flows,
             &self.dependencies,
         );
-        self.protect_addresses(&installed.addresses | &expected.addresses)?;
+        let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
+        let collisions =
+            Collisions::find_all(&view.local, &expected.addresses, &self.dependencies, find_peer);
+        self.protect_addresses(
+            &(&installed.addresses | &expected.addresses),
+            &expected,
+            &collisions,
+        )?;
         let result = self.routing.apply_difference(&installed, &expected);
         result.context("cannot edit addresses and routes")?;
-        self.protect_addresses(expected.addresses.clone())?;
+        self.protect_addresses(&expected.addresses, &expected, &collisions)?;
+        node.set_address_collision(collisions.error);
         if !installed.addresses.is_subset(&expected.addresses)
             || !installed.fallbacks.is_subset(&expected.fallbacks)
         {
@@ -119,14 +145,19 @@ impl Interface {
         Ok(())
     }
 
-    /// Also restores the routing rule, and notices a missing firewall.
+    /// Also restores the routing rules, and notices a change of the firewall.
     fn read_kernel_state(&mut self) -> anyhow::Result<Configuration> {
-        self.routing.set_rule(Some(self.wireguard_port)).context("cannot add a routing rule")?;
-        if !self.firewall.has_rules().context("cannot read the nftables rules")? {
-            self.protected_addresses = None;
-        }
-        let (installed, mut dependencies) =
+        set_rules(get_table(&self.name), Some(self.wireguard_port))
+            .context("cannot add a routing rule")?;
+        self.table.verify_table().context("cannot read the nftables rules")?;
+        let RoutingState { installed, mut dependencies, link_uses } =
             self.routing.read_state().context("cannot read routes")?;
+        let links = list_links().context("cannot list the interfaces")?;
+        self.links = LinkRoles::classify_links(&links, &link_uses, self.index);
+        for link in links.iter().filter(|link| !self.links.external_indexes.contains(&link.index)) {
+            self.set_ingress_filter(link.index, &BTreeSet::new());
+        }
+        self.filtered_addresses = None;
         let controllers = self.controllers.iter().map(|&it| (DependencyKind::Controller, it));
         let hosts = controllers.chain(list_resolvers().map(|it| (DependencyKind::Resolver, it)));
         dependencies.extend(hosts.map(|(kind, it)| Dependency { kind, network: it.into() }));
@@ -135,13 +166,37 @@ impl Interface {
         Ok(installed)
     }
 
-    fn protect_addresses(&mut self, addresses: BTreeSet<Ipv4Addr>) -> anyhow::Result<()> {
-        if self.protected_addresses.as_ref() != Some(&addresses) {
-            let result = self.firewall.install_table(&addresses, self.wireguard_port);
-            result.context("cannot install the nftables rules")?;
-            self.protected_addresses = Some(addresses);
+    /// Keeps `addresses`, and whatever `plan` routes, off the external interfaces.
+    fn protect_addresses(
+        &mut self,
+        addresses: &BTreeSet<Ipv4Addr>,
+        plan: &Configuration,
+        collisions: &Collisions,
+    ) -> anyhow::Result<()> {
+        let firewall = Firewall {
+            interface_name: &self.name,
+            wireguard_port: self.wireguard_port,
+            container_names: &self.links.container_names,
+            addresses,
+            collisions,
+        };
+        let ruleset = firewall.build_ruleset(plan.list_boundaries());
+        self.table.install_ruleset(ruleset).context("cannot install the nftables rules")?;
+        let addresses = addresses - &collisions.shared_addresses;
+        if self.filtered_addresses.as_ref() != Some(&addresses) {
+            for &index in &self.links.external_indexes {
+                self.set_ingress_filter(index, &addresses);
+            }
+            self.filtered_addresses = Some(addresses);
         }
         Ok(())
+    }
+
+    /// On a kernel without `CONFIG_NET_CLS_BPF`, nftables alone drops these packets.
+    fn set_ingress_filter(&self, link_index: u32, addresses: &BTreeSet<Ipv4Addr>) {
+        if let Err(error) = self.ingress_filter.set_filter(link_index, addresses) {
+            log_limited!(warn, link_index, %error, "cannot set the tc ingress filter");
+        }
     }
 }
 

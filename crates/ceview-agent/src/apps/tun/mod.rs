@@ -3,12 +3,17 @@
 //! The interface outlives the agent, with its addresses, routes and firewall rules. Services can
 //! therefore bind its address at any time, and overlay packets never take another route (R27).
 
+mod collisions;
 mod firewall;
+mod ingress;
 mod interface;
+mod links;
 mod netlink;
+mod nftables;
 mod packets;
 mod plan;
 mod routing;
+mod rules;
 mod sockets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,8 +42,11 @@ const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const NOTIFICATION_DELAY: Duration = Duration::from_millis(50);
 const CONTROLLER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-const ROUTE_GROUPS: libc::c_int =
-    libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV4_RULE;
+const ROUTE_GROUPS: libc::c_int = libc::RTMGRP_LINK
+    | libc::RTMGRP_IPV4_IFADDR
+    | libc::RTMGRP_IPV4_ROUTE
+    | libc::RTMGRP_IPV4_RULE
+    | libc::RTMGRP_TC;
 const FIREWALL_GROUPS: libc::c_int = 1 << (libc::NFNLGRP_NFTABLES - 1);
 
 /// Creates the interface `name`, or takes over that of an earlier run. The returned future serves
@@ -53,6 +61,8 @@ pub(super) async fn start_interface(
     })?;
     let interface = Interface::new(name, device.if_index()?, node.listen_address().port())
         .context("--tun needs Linux 4.17 or later, with policy routing and nftables")?;
+    // Any user can attach to a persistent interface that has no owner.
+    device.user(rustix::process::geteuid().as_raw().cast_signed())?;
     device.persist()?;
     let PacketPort { sender, receiver } = node.open_packet_port().await;
     node.attach_interface(interface).await;
@@ -71,7 +81,9 @@ pub(super) async fn start_interface(
 /// Deletes what an agent with `--tun name` has left in the kernel.
 pub fn remove_interface(name: &str) -> anyhow::Result<()> {
     routing::delete_interface(name)
-        .and_then(|()| firewall::Firewall::new(name).delete_table())
+        .and_then(|()| rules::set_rules(routing::get_table(name), None))
+        .and_then(|()| nftables::Table::new(name).delete_table())
+        .and_then(|()| ingress::IngressFilter::new(name).delete_filters())
         .with_context(|| format!("cannot remove interface {name:?}, which needs CAP_NET_ADMIN"))
 }
 

@@ -1,15 +1,44 @@
 //! Netlink requests. The kernel handles each inside the `send` call, so none waits for an answer.
 
+use std::convert::Infallible;
 use std::io;
 
 use netlink_packet_core::{
     NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NLMSG_ALIGNTO, NetlinkBuffer, NetlinkDeserializable,
-    NetlinkHeader, NetlinkMessage, NetlinkPayload, NetlinkSerializable,
+    NetlinkHeader, NetlinkMessage, NetlinkPayload, NetlinkSerializable, NlasIterator,
 };
 use netlink_sys::Socket;
+use nix::sys::socket::{setsockopt, sockopt};
 
 /// The kernel fills at most this many bytes for one read.
 const RECEIVE_BUFFER_BYTES: usize = 32 << 10;
+
+/// A request of this size fits the default send buffer.
+const SMALL_REQUEST_BYTES: usize = 64 << 10;
+
+/// An unparsed response, for a dump from which no object may be missing.
+#[derive(Debug, PartialEq, Eq)]
+pub struct RawMessage(pub Vec<u8>);
+
+impl NetlinkDeserializable for RawMessage {
+    type Error = Infallible;
+
+    fn deserialize(_: &NetlinkHeader, payload: &[u8]) -> Result<Self, Infallible> {
+        Ok(Self(payload.into()))
+    }
+}
+
+/// Returns the value of the first of `attributes` that has `kind`.
+pub fn find_attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
+    let attribute = NlasIterator::new(attributes).flatten().find(|it| it.kind() == kind)?;
+    let length = usize::from(attribute.length());
+    attribute.into_inner().get(libc::NLA_ALIGNTO as usize..length)
+}
+
+/// Returns the value of a string attribute, without its terminator.
+pub fn find_string(attributes: &[u8], kind: u16) -> Option<&[u8]> {
+    find_attribute(attributes, kind)?.strip_suffix(&[0])
+}
 
 /// Appends `message` with its netlink header to `bytes`.
 pub fn encode_request<M: NetlinkSerializable>(bytes: &mut Vec<u8>, message: M, flags: u16) {
@@ -33,10 +62,10 @@ where
 }
 
 /// Returns the objects that `message` selects.
-pub fn dump_objects<M>(protocol: isize, message: M) -> io::Result<Vec<M>>
-where
-    M: NetlinkSerializable + NetlinkDeserializable,
-{
+pub fn dump_objects<M: NetlinkDeserializable>(
+    protocol: isize,
+    message: impl NetlinkSerializable,
+) -> io::Result<Vec<M>> {
     let mut bytes = Vec::new();
     encode_request(&mut bytes, message, NLM_F_DUMP);
     exchange_messages(protocol, &bytes)
@@ -49,6 +78,9 @@ pub fn exchange_messages<M: NetlinkDeserializable>(
     requests: &[u8],
 ) -> io::Result<Vec<M>> {
     let socket = Socket::new(protocol)?;
+    if requests.len() > SMALL_REQUEST_BYTES {
+        setsockopt(&socket, sockopt::SndBufForce, &requests.len())?;
+    }
     socket.send(requests, 0)?;
     let (mut responses, mut buffer) = (Vec::new(), Vec::with_capacity(RECEIVE_BUFFER_BYTES));
     loop {
@@ -75,10 +107,12 @@ pub fn exchange_messages<M: NetlinkDeserializable>(
     }
 }
 
-/// Treats the deletion of an object that does not exist as a success.
-pub fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+/// Treats a request about an object that does not exist as a success.
+pub fn ignore_absence<T: Default>(result: io::Result<T>) -> io::Result<T> {
     match result.as_ref().map_err(io::Error::raw_os_error) {
-        Err(Some(libc::ENOENT | libc::ESRCH | libc::ENODEV | libc::EADDRNOTAVAIL)) => Ok(()),
+        Err(Some(libc::ENOENT | libc::ESRCH | libc::ENODEV | libc::EADDRNOTAVAIL)) => {
+            Ok(T::default())
+        }
         _ => result,
     }
 }

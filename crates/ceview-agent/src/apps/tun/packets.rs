@@ -17,7 +17,8 @@ use crate::{PacketBatch, PacketSender, PortEvent};
 
 /// Holds one offloaded super-packet.
 const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
-const IPV4_SOURCE_OFFSET: usize = 12;
+pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
+pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 /// The reader stops adding to a batch at this many packets, so a large batch never has to grow.
 const MAX_READ_BATCH_LENGTH: usize = 32;
 const WRITER_COUNT: usize = 16;
@@ -41,7 +42,8 @@ pub(super) async fn read_packets(device: Arc<AsyncDevice>, sender: PacketSender)
                 Some(Err(error)) => return Err(error),
             };
             batch.reserve(lengths.len(), lengths.iter().sum());
-            packets.iter().zip(lengths).for_each(|(packet, &length)| batch.push(&packet[..length]));
+            let packets = packets.iter().zip(lengths).map(|(packet, &length)| &packet[..length]);
+            packets.filter(|packet| !is_link_traffic(packet)).for_each(|packet| batch.push(packet));
         }
         if sender.send(batch).await.is_err() {
             return Ok(());
@@ -91,12 +93,21 @@ impl PacketWriters {
     }
 }
 
-fn read_source(packet: &[u8]) -> Option<Ipv4Addr> {
-    packet.get(IPV4_SOURCE_OFFSET..)?.first_chunk().copied().map(Ipv4Addr::from_octets)
+fn read_address(packet: &[u8], offset: usize) -> Option<Ipv4Addr> {
+    packet.get(offset..)?.first_chunk().copied().map(Ipv4Addr::from_octets)
+}
+
+/// Returns true for IPv6, multicast and broadcast, which the kernel and discovery daemons send on
+/// every interface. They are not for the mesh, so they do not count as drops.
+fn is_link_traffic(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|byte| byte >> 4 == 6)
+        || read_address(packet, IPV4_DESTINATION_OFFSET)
+            .is_some_and(|address| address.is_multicast() || address.is_broadcast())
 }
 
 fn select_writer(packet: &[u8]) -> usize {
-    read_source(packet).map_or(0, |source| source.to_bits() as usize % WRITER_COUNT)
+    read_address(packet, IPV4_SOURCE_OFFSET)
+        .map_or(0, |source| source.to_bits() as usize % WRITER_COUNT)
 }
 
 async fn run_writer(

@@ -23,7 +23,8 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// `flows` keep their addresses, and `dependencies` stay outside the tunnel.
+    /// `flows` keep their addresses, and `dependencies` stay outside the tunnel. `ranges` include the
+    /// retired ones, whose packets the node refuses.
     pub fn plan(
         own: Addresses,
         ranges: &[Ipv4Net],
@@ -32,7 +33,7 @@ impl Configuration {
         dependencies: &BTreeSet<Dependency>,
     ) -> Self {
         let mut plan = Self { addresses: own.iter().collect(), ..Self::default() };
-        for &range in ranges.iter().filter(|range| own.iter().any(|it| range.contains(&it))) {
+        for &range in ranges {
             // The old range is reached from the old address, also after the switch.
             let is_old_range = range.contains(&own.original()) && !range.contains(&own.active());
             let source = if is_old_range { own.original() } else { own.active() };
@@ -48,14 +49,20 @@ impl Configuration {
         plan.routes.extend(exceptions.iter().map(|it| (it.network, Target::Underlay)));
         if !exceptions.is_empty() {
             for address in peer_addresses {
-                if let Some(Target::Tunnel { source }) = range_routes.find_target(address) {
+                if let Some(Target::Tunnel { source }) = range_routes.find_target(address)
+                    && !plan.is_routed(address)
+                {
                     plan.route_host(address, source, dependencies);
                 }
             }
         }
         for flow in flows {
             plan.addresses.insert(flow.local);
-            plan.route_host(flow.remote, flow.local, dependencies);
+            let is_current = |range: &Ipv4Net| own.iter().any(|it| range.contains(&it));
+            let is_retired = !ranges.iter().any(|it| it.contains(&flow.remote) && is_current(it));
+            if is_retired || !plan.is_routed(flow.remote) {
+                plan.route_host(flow.remote, flow.local, dependencies);
+            }
         }
         let tunnel_routes = plan.routes.iter().filter(|&(_, &target)| target != Target::Underlay);
         plan.fallbacks = tunnel_routes.map(|(&network, _)| network).collect();
@@ -67,6 +74,18 @@ impl Configuration {
         matches!(self.find_target(address), Some(Target::Tunnel { .. }))
     }
 
+    /// Returns, in ascending order, each address at which [`Self::is_routed`] changes its result.
+    pub fn list_boundaries(&self) -> Vec<Ipv4Addr> {
+        let get_next = |network: &Ipv4Net| network.broadcast().to_bits().checked_add(1);
+        let ends = self.routes.keys().filter_map(get_next).map(Ipv4Addr::from_bits);
+        let candidates = BTreeSet::from_iter(self.routes.keys().map(Ipv4Net::network).chain(ends));
+        let mut is_inside = false;
+        let is_boundary = |&address: &Ipv4Addr| {
+            std::mem::replace(&mut is_inside, self.is_routed(address)) != is_inside
+        };
+        candidates.into_iter().filter(is_boundary).collect()
+    }
+
     /// Only a controller takes precedence over a peer, because the node cannot recover without one.
     fn route_host(
         &mut self,
@@ -75,7 +94,7 @@ impl Configuration {
         dependencies: &BTreeSet<Dependency>,
     ) {
         let controller = Dependency { kind: DependencyKind::Controller, network: address.into() };
-        if !self.is_routed(address) && !dependencies.contains(&controller) {
+        if !dependencies.contains(&controller) {
             self.routes.insert(address.into(), Target::Tunnel { source });
         }
     }
@@ -120,11 +139,11 @@ mod tests {
     fn each_step_selects_its_source_for_each_range() {
         let (old, new) = (OLD, NEW);
         for (own, to_old, to_new) in [
-            (Addresses::Single(old), FROM_OLD, None),
+            (Addresses::Single(old), FROM_OLD, FROM_OLD),
             (Addresses::Accepting { old, new }, FROM_OLD, FROM_OLD),
             (Addresses::Switched { old, new }, FROM_OLD, FROM_NEW),
             (Addresses::Reverting { old, new }, FROM_OLD, FROM_OLD),
-            (Addresses::Single(new), None, FROM_NEW),
+            (Addresses::Single(new), FROM_NEW, FROM_NEW),
         ] {
             let plan = build_plan(own, &[], &[]);
             assert_targets(&plan, &[("10.10.9.9", to_old), ("100.64.9.9", to_new)]);
@@ -144,7 +163,7 @@ mod tests {
         };
         let plan = build_plan(Addresses::Single(NEW), &[flow], &[]);
         assert_eq!(plan.addresses, [OLD, NEW].into());
-        assert_targets(&plan, &[("10.10.5.2", FROM_OLD), ("10.10.5.3", None)]);
+        assert_targets(&plan, &[("10.10.5.2", FROM_OLD), ("10.10.5.3", FROM_NEW)]);
         assert!(plan.fallbacks.contains(&remote.into()));
     }
 
@@ -165,5 +184,14 @@ mod tests {
             ("100.64.6.1", FROM_NEW),
         ];
         assert_targets(&build_plan(Addresses::Single(NEW), &[], &dependencies), &test_cases);
+    }
+
+    #[test]
+    fn boundaries_enclose_exactly_the_routed_addresses() {
+        let plan =
+            build_plan(Addresses::Single(NEW), &[], &[(DependencyKind::Subnet, "100.64.5.0/24")]);
+        let expected = "10.10.0.0 10.11.0.0 100.64.0.0 100.64.5.0 100.64.5.2 100.64.5.4 100.64.6.0 100.128.0.0";
+        let boundaries = plan.list_boundaries().into_iter().map(|address| address.to_string());
+        assert_eq!(Vec::from_iter(boundaries).join(" "), expected);
     }
 }

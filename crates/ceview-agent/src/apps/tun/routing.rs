@@ -1,31 +1,25 @@
-//! Reads and edits the kernel's addresses, routes and routing rules.
-//!
-//! The interface has a routing table of its own, which one rule puts before the main table for
-//! every packet except those from the WireGuard port.
+//! Reads and edits the kernel's addresses and routes. The interface has a routing table of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 
 use ceview_model::{Dependency, DependencyKind};
 use ipnet::Ipv4Net;
 use netlink_packet_core::{NLM_F_CREATE, NLM_F_REPLACE};
-use netlink_packet_route::address::{AddressAttribute, AddressMessage};
+use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
-    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope, RouteType,
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteProtocol, RouteScope,
+    RouteType,
 };
-use netlink_packet_route::rule::{
-    RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange,
-};
-use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use netlink_sys::protocols::NETLINK_ROUTE;
 
+use super::links::LinkUse;
 use super::netlink::{dump_objects, ignore_absence, send_request};
 use super::plan::{Configuration, Target};
 
-/// Before the main table, and after the rules that `ip rule add` gives small numbers.
-const RULE_PRIORITY: u32 = 5100;
 /// The metric of a route that applies when the kernel has deleted the one into the interface.
 const FALLBACK_METRIC: u32 = 1;
 
@@ -34,8 +28,24 @@ pub struct Routing {
     table: u32,
 }
 
+#[derive(Default)]
+pub struct RoutingState {
+    pub installed: Configuration,
+    /// What the machine has configured outside the interface.
+    pub dependencies: BTreeSet<Dependency>,
+    /// By interface index.
+    pub link_uses: BTreeMap<u32, LinkUse>,
+}
+
+/// Returns a reserved address (240.0.0.0/4) that is both the peer of `address` on the interface and
+/// the gateway of each route with that source. Masquerading ignores a route's source: it takes the
+/// address whose peer is the route's gateway, and otherwise the oldest, which may be retired.
+fn get_gateway(address: Ipv4Addr) -> Ipv4Addr {
+    address | Ipv4Addr::new(240, 0, 0, 0)
+}
+
 /// Derives the table's number from the interface's name, so that a later run finds it again.
-fn get_table(interface_name: &str) -> u32 {
+pub fn get_table(interface_name: &str) -> u32 {
     let [first, second, ..] = *blake3::hash(interface_name.as_bytes()).as_bytes();
     100_000 + u32::from(u16::from_be_bytes([first, second]))
 }
@@ -45,9 +55,8 @@ impl Routing {
         Self { interface_index, table: get_table(interface_name) }
     }
 
-    /// Returns what the interface has, and what the machine has configured outside it.
-    pub fn read_state(&self) -> io::Result<(Configuration, BTreeSet<Dependency>)> {
-        let (mut installed, mut dependencies) = (Configuration::default(), BTreeSet::new());
+    pub fn read_state(&self) -> io::Result<RoutingState> {
+        let mut state = RoutingState::default();
         let mut request = AddressMessage::default();
         request.header.family = AddressFamily::Inet;
         for message in dump_objects(NETLINK_ROUTE, Message::GetAddress(request))? {
@@ -55,10 +64,11 @@ impl Routing {
             for attribute in &message.attributes {
                 let &AddressAttribute::Local(IpAddr::V4(address)) = attribute else { continue };
                 if message.header.index == self.interface_index {
-                    installed.addresses.insert(address);
+                    state.installed.addresses.insert(address);
                 } else {
                     let (kind, network) = (DependencyKind::Endpoint, address.into());
-                    dependencies.insert(Dependency { kind, network });
+                    state.dependencies.insert(Dependency { kind, network });
+                    state.link_uses.entry(message.header.index).or_default().has_address = true;
                 }
             }
         }
@@ -66,18 +76,15 @@ impl Routing {
         request.header.address_family = AddressFamily::Inet;
         for message in dump_objects(NETLINK_ROUTE, Message::GetRoute(request))? {
             if let Message::NewRoute(route) = message {
-                self.classify_route(&route, &mut installed, &mut dependencies);
+                self.classify_route(&route, &mut state);
             }
         }
-        Ok((installed, dependencies))
+        Ok(state)
     }
 
-    fn classify_route(
-        &self,
-        route: &RouteMessage,
-        installed: &mut Configuration,
-        dependencies: &mut BTreeSet<Dependency>,
-    ) {
+    fn classify_route(&self, route: &RouteMessage, state: &mut RoutingState) {
+        let RoutingState { installed, dependencies, link_uses } = state;
+        let (mut link_indexes, mut has_other_gateway) = (Vec::new(), false);
         let (mut table, mut gateways) = (route.header.table.into(), Vec::new());
         let (mut destination, mut source) = (Ipv4Addr::UNSPECIFIED, Ipv4Addr::UNSPECIFIED);
         let mut attributes = Vec::from_iter(&route.attributes);
@@ -87,14 +94,27 @@ impl Routing {
                 RouteAttribute::Destination(RouteAddress::Inet(address)) => destination = address,
                 RouteAttribute::PrefSource(RouteAddress::Inet(address)) => source = address,
                 RouteAttribute::Gateway(RouteAddress::Inet(address)) => gateways.push(address),
+                RouteAttribute::Via(_) => has_other_gateway = true,
+                RouteAttribute::Oif(index) => link_indexes.push(index),
                 RouteAttribute::MultiPath(ref hops) => {
+                    link_indexes.extend(hops.iter().map(|hop| hop.interface_index));
                     attributes.extend(hops.iter().flat_map(|hop| &hop.attributes))
                 }
                 _ => {}
             }
         }
         let network = Ipv4Net::new_assert(destination, route.header.destination_prefix_length);
+        for index in link_indexes {
+            let link_use = link_uses.entry(index).or_default();
+            link_use.has_route = true;
+            link_use.is_uplink |=
+                has_other_gateway || !gateways.is_empty() || network.prefix_len() == 0;
+        }
         if table == self.table {
+            // A route without its gateway differs from every plan, and so is replaced.
+            if gateways != [get_gateway(source)] {
+                source = Ipv4Addr::UNSPECIFIED;
+            }
             match route.header.kind {
                 RouteType::Unreachable => drop(installed.fallbacks.insert(network)),
                 RouteType::Throw => drop(installed.routes.insert(network, Target::Underlay)),
@@ -122,11 +142,9 @@ impl Routing {
         missing_routes.retain(|&(network, target)| installed.routes.get(network) != Some(target));
         // An exception has to exist before the route that it is an exception to.
         missing_routes.sort_by_key(|(network, _)| std::cmp::Reverse(network.prefix_len()));
-        if !missing_routes.is_empty() {
+        if !missing_routes.is_empty() || !expected.addresses.is_subset(&installed.addresses) {
             self.set_link_up()?;
-        }
-        for &address in expected.addresses.difference(&installed.addresses) {
-            create_object(Message::NewAddress(self.build_address(address)))?;
+            expected.addresses.iter().try_for_each(|&address| self.add_address(address))?;
         }
         for (&network, &target) in missing_routes {
             create_object(Message::NewRoute(self.build_route(network, Some(target))))?;
@@ -135,42 +153,17 @@ impl Routing {
             create_object(Message::NewRoute(self.build_route(network, None)))?;
         }
         for &network in installed.fallbacks.difference(&expected.fallbacks) {
-            delete_object(Message::DelRoute(self.build_route(network, None)))?;
+            self.delete_route(network, None)?;
         }
         for (&network, &target) in &installed.routes {
             if !expected.routes.contains_key(&network) {
-                delete_object(Message::DelRoute(self.build_route(network, Some(target))))?;
+                self.delete_route(network, Some(target))?;
             }
         }
         for &address in installed.addresses.difference(&expected.addresses) {
-            delete_object(Message::DelAddress(self.build_address(address)))?;
+            ignore_absence(self.delete_address(address))?;
         }
         Ok(())
-    }
-
-    /// Leaves the table with one rule that exempts `wireguard_port`, or with none.
-    pub fn set_rule(&self, wireguard_port: Option<u16>) -> io::Result<()> {
-        let mut rule = RuleMessage::default();
-        rule.header.family = AddressFamily::Inet;
-        let table = RuleAttribute::Table(self.table);
-        let mut own_rules = Vec::new();
-        for message in dump_objects(NETLINK_ROUTE, Message::GetRule(rule.clone()))? {
-            match message {
-                Message::NewRule(rule) if rule.attributes.contains(&table) => own_rules.push(rule),
-                _ => {}
-            }
-        }
-        if let Some(port) = wireguard_port {
-            let ports = RuleAttribute::SourcePortRange(RulePortRange { start: port, end: port });
-            if own_rules.extract_if(.., |rule| rule.attributes.contains(&ports)).count() == 0 {
-                (rule.header.action, rule.header.flags) = (RuleAction::ToTable, RuleFlags::Invert);
-                let protocol = RuleAttribute::IpProtocol(IpProtocol::Udp);
-                rule.attributes =
-                    vec![RuleAttribute::Priority(RULE_PRIORITY), table, protocol, ports];
-                create_object(Message::NewRule(rule))?;
-            }
-        }
-        own_rules.into_iter().try_for_each(|rule| delete_object(Message::DelRule(rule)))
     }
 
     fn set_link_up(&self) -> io::Result<()> {
@@ -178,6 +171,30 @@ impl Routing {
         link.header.index = self.interface_index;
         (link.header.flags, link.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
         send_request(NETLINK_ROUTE, Message::SetLink(link), 0)
+    }
+
+    fn add_address(&self, address: Ipv4Addr) -> io::Result<()> {
+        let mut message = self.build_address(address);
+        message.attributes.push(AddressAttribute::Address(get_gateway(address).into()));
+        message.attributes.push(AddressAttribute::Flags(AddressFlags::Noprefixroute));
+        create_object(Message::NewAddress(message))
+    }
+
+    /// Repeats until the kernel reports an error, because `address` can exist with several peers.
+    fn delete_address(&self, address: Ipv4Addr) -> io::Result<()> {
+        loop {
+            send_request(NETLINK_ROUTE, Message::DelAddress(self.build_address(address)), 0)?;
+        }
+    }
+
+    /// Selects the route by its network and its type alone.
+    fn delete_route(&self, network: Ipv4Net, target: Option<Target>) -> io::Result<()> {
+        let mut route = self.build_route(network, target);
+        (route.header.protocol, route.header.scope) = (RouteProtocol::Unspec, RouteScope::NoWhere);
+        route.attributes.retain(|attribute| {
+            matches!(attribute, RouteAttribute::Table(_) | RouteAttribute::Destination(_))
+        });
+        delete_object(Message::DelRoute(route))
     }
 
     fn build_address(&self, address: Ipv4Addr) -> AddressMessage {
@@ -192,13 +209,17 @@ impl Routing {
     fn build_route(&self, network: Ipv4Net, target: Option<Target>) -> RouteMessage {
         let mut route = RouteMessage::default();
         let RouteMessage { header, attributes, .. } = &mut route;
-        (header.address_family, header.protocol) = (AddressFamily::Inet, RouteProtocol::Static);
+        // systemd-networkd deletes the routes of every other protocol.
+        (header.address_family, header.protocol) = (AddressFamily::Inet, RouteProtocol::Kernel);
         header.destination_prefix_length = network.prefix_len();
         attributes.push(RouteAttribute::Table(self.table));
         attributes.push(RouteAttribute::Destination(RouteAddress::Inet(network.addr())));
         match target {
             Some(Target::Tunnel { source }) => {
-                (header.kind, header.scope) = (RouteType::Unicast, RouteScope::Link);
+                // The scope stays global. With link scope, the kernel would resolve the gateway of
+                // another program's new route through this one.
+                (header.kind, header.flags) = (RouteType::Unicast, RouteFlags::Onlink);
+                attributes.push(RouteAttribute::Gateway(RouteAddress::Inet(get_gateway(source))));
                 attributes.push(RouteAttribute::Oif(self.interface_index));
                 attributes.push(RouteAttribute::PrefSource(RouteAddress::Inet(source)));
             }
@@ -212,23 +233,22 @@ impl Routing {
     }
 }
 
-/// Deletes the interface `name` with its routes and its rule.
+/// Deletes the interface `name` with its routes.
 pub fn delete_interface(name: &str) -> io::Result<()> {
     let routing = Routing::new(name, 0);
     // Only an interface that an agent has configured has routes in this table.
-    if !routing.read_state()?.0.fallbacks.is_empty() {
+    if !routing.read_state()?.installed.fallbacks.is_empty() {
         let mut link = LinkMessage::default();
         link.attributes.push(LinkAttribute::IfName(name.into()));
         delete_object(Message::DelLink(link))?;
     }
-    routing.apply_difference(&routing.read_state()?.0, &Configuration::default())?;
-    routing.set_rule(None)
+    routing.apply_difference(&routing.read_state()?.installed, &Configuration::default())
 }
 
-fn create_object(message: Message) -> io::Result<()> {
+pub fn create_object(message: Message) -> io::Result<()> {
     send_request(NETLINK_ROUTE, message, NLM_F_CREATE | NLM_F_REPLACE)
 }
 
-fn delete_object(message: Message) -> io::Result<()> {
+pub fn delete_object(message: Message) -> io::Result<()> {
     ignore_absence(send_request(NETLINK_ROUTE, message, 0))
 }

@@ -1,0 +1,128 @@
+//! Tells the interfaces that lead to the machine's containers from those that lead off the machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::link::{LinkFlags, LinkHeader, LinkMessage};
+use netlink_sys::protocols::NETLINK_ROUTE;
+
+use super::netlink::{RawMessage, dump_objects, find_attribute, find_string};
+
+/// The size of `struct ifinfomsg`.
+const LINK_HEADER_BYTES: usize = 16;
+
+/// How the machine's IPv4 configuration uses an interface.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkUse {
+    pub has_address: bool,
+    pub has_route: bool,
+    /// A default route, or one with a gateway, uses it.
+    pub is_uplink: bool,
+}
+
+#[derive(Debug)]
+pub struct Link {
+    pub index: u32,
+    name: Vec<u8>,
+    kind: Vec<u8>,
+    master_index: Option<u32>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct LinkRoles {
+    /// The interfaces behind which are only containers.
+    pub container_names: BTreeSet<Vec<u8>>,
+    /// The interfaces that need an ingress filter.
+    pub external_indexes: BTreeSet<u32>,
+}
+
+/// Lists every interface except loopback.
+pub fn list_links() -> io::Result<Vec<Link>> {
+    let messages = dump_objects(NETLINK_ROUTE, Message::GetLink(LinkMessage::default()))?;
+    Ok(messages.iter().filter_map(parse_link).collect())
+}
+
+fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
+    let (header, attributes) = bytes.split_at_checked(LINK_HEADER_BYTES)?;
+    let header = LinkHeader::parse(header).ok()?;
+    let info = find_attribute(attributes, libc::IFLA_LINKINFO).unwrap_or_default();
+    let master = find_attribute(attributes, libc::IFLA_MASTER).unwrap_or_default();
+    (!header.flags.contains(LinkFlags::Loopback)).then_some(Link {
+        index: header.index,
+        name: find_string(attributes, libc::IFLA_IFNAME)?.into(),
+        kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
+        master_index: master.try_into().ok().map(u32::from_ne_bytes),
+    })
+}
+
+impl LinkRoles {
+    /// Containers are behind a bridge whose ports are all veths, or behind a veth that has routes and
+    /// no address. An uplink can be either, so no interface with a gateway counts.
+    pub fn classify_links(links: &[Link], uses: &BTreeMap<u32, LinkUse>, own_index: u32) -> Self {
+        let bridges = links.iter().filter(|link| link.kind == b"bridge");
+        let mut ports_by_bridge = BTreeMap::from_iter(bridges.map(|it| (it.index, Vec::new())));
+        let mut routed_links = Vec::new();
+        for link in links.iter().filter(|link| link.index != own_index) {
+            match link.master_index.and_then(|index| ports_by_bridge.get_mut(&index)) {
+                Some(ports) => ports.push(link),
+                None => routed_links.push(link),
+            }
+        }
+        let (mut roles, is_veth) = (Self::default(), |link: &Link| link.kind == b"veth");
+        for link in routed_links {
+            let link_use = uses.get(&link.index).copied().unwrap_or_default();
+            let has_only_containers = match ports_by_bridge.get(&link.index) {
+                Some(ports) => !ports.is_empty() && ports.iter().copied().all(is_veth),
+                None => is_veth(link) && link_use.has_route && !link_use.has_address,
+            };
+            // Its creator is still setting it up, perhaps with a qdisc of its own.
+            let is_new = (is_veth(link) || link.kind == b"tun") && !uses.contains_key(&link.index);
+            if has_only_containers && !link_use.is_uplink {
+                roles.container_names.insert(link.name.clone());
+            } else if !is_new {
+                roles.external_indexes.insert(link.index);
+            }
+        }
+        roles
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_interfaces_that_end_on_the_machine_lead_to_containers() {
+        let subnet = LinkUse { has_address: true, has_route: true, is_uplink: false };
+        let uplink = LinkUse { is_uplink: true, ..subnet };
+        let (host_route, unused) = (LinkUse { has_route: true, ..<_>::default() }, <_>::default());
+        let rows = [
+            (1, "ceview0", "tun", None, uplink),
+            (2, "docker0", "bridge", None, subnet),
+            (3, "docker-port", "veth", Some(2), unused),
+            (4, "lan", "bridge", None, subnet),
+            (5, "lan-guest", "veth", Some(4), unused),
+            (6, "lan-cable", "", Some(4), unused),
+            (7, "wan", "bridge", None, uplink),
+            (8, "wan-port", "veth", Some(7), unused),
+            (9, "empty", "bridge", None, subnet),
+            (10, "pod", "veth", None, host_route),
+            (11, "eth1", "veth", None, subnet),
+            (12, "eth2", "", None, unused),
+            (13, "new", "veth", None, unused),
+        ];
+        let links = rows.map(|(index, name, kind, master_index, _)| Link {
+            index,
+            name: name.into(),
+            kind: kind.into(),
+            master_index,
+        });
+        let uses = rows.iter().filter(|row| row.4.has_route).map(|row| (row.0, row.4)).collect();
+        let expected = LinkRoles {
+            container_names: ["docker0".into(), "pod".into()].into(),
+            external_indexes: [4, 7, 9, 11, 12].into(),
+        };
+        assert_eq!(LinkRoles::classify_links(&links, &uses, 1), expected);
+    }
+}
