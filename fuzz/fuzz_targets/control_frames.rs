@@ -4,7 +4,6 @@
 use std::fmt::Debug;
 
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::encoding::Encoding;
 use ceview_proto::{EnrollmentToken, Frame, MessageStream};
 use futures::FutureExt;
 use serde::Serialize;
@@ -13,14 +12,14 @@ use serde::de::DeserializeOwned;
 const MAX_FRAME_BYTES: usize = 1 << 16;
 
 fn decode_messages<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
-    let mut stream = MessageStream::<_, T, ()>::new(bytes, Encoding::V2, MAX_FRAME_BYTES);
+    let mut stream = MessageStream::<_, T, ()>::new(bytes, MAX_FRAME_BYTES);
     std::iter::from_fn(|| stream.receive().now_or_never()?.ok()?).collect()
 }
 
 /// Whatever decodes must survive a round trip.
 fn check_messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) {
     for message in decode_messages::<T>(bytes) {
-        assert_eq!(decode_messages::<T>(Frame::encode(&message, Encoding::V2).unwrap().as_bytes()), [message]);
+        assert_eq!(decode_messages::<T>(Frame::encode(&message).as_bytes()), [message]);
     }
 }
 

@@ -18,8 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::api_certificate::{ApiCertificates, CertificateFiles};
 
 /// Carries the messages between controllers.
-pub const PEER_PROTOCOL: tls::Protocol =
-    tls::Protocol { name: "ceview-peer/2", previous_name: "ceview-peer/1" };
+pub const PEER_PROTOCOL: &str = "ceview-peer/2";
 
 pub struct Credentials {
     /// Presented to nodes and peers.
@@ -110,11 +109,11 @@ fn build_peer_tls(
     let roots = tls::build_root_store(&anchors)?.into();
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots, tls::get_crypto_provider()).build()?;
-    let mut server = tls::build_server_config(certificate.clone(), verifier, PEER_PROTOCOL.name);
-    server.alpn_protocols = PEER_PROTOCOL.list_names();
+    let mut server = tls::build_server_config(certificate.clone(), verifier, PEER_PROTOCOL);
+
     server.time_provider = Arc::new(FixedTime);
-    let mut client = tls::build_client_config(&anchors, PEER_PROTOCOL.name)?;
-    client.alpn_protocols = PEER_PROTOCOL.list_names();
+    let mut client = tls::build_client_config(&anchors, PEER_PROTOCOL)?;
+
     client.client_auth_cert_resolver = certificate.clone();
     client.time_provider = Arc::new(FixedTime);
     Ok(PeerTls {

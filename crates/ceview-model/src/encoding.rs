@@ -52,7 +52,7 @@ impl serde::de::Error for Error {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Encoding {
-    /// Plain postcard, which release 0.1.0 reads and writes. Added fields are omitted.
+    /// Plain postcard, without added fields: the input of history hashes, and what 0.1.0 stored.
     V1,
     #[default]
     V2,
@@ -72,16 +72,6 @@ impl Encoding {
     pub fn encode_into(self, value: &impl Serialize, sink: &mut impl Extend<u8>) {
         let mut encoder = encoder::Encoder::new(self, sink, false);
         value.serialize(&mut encoder).expect("message types serialize infallibly");
-    }
-
-    /// Like [`Self::encode_into`], but fails if `value` has a variant that is newer than this
-    /// encoding. `sink` then holds a part of `value`.
-    pub fn try_encode_into(
-        self,
-        value: &impl Serialize,
-        sink: &mut impl Extend<u8>,
-    ) -> Result<(), Error> {
-        value.serialize(&mut encoder::Encoder::new(self, sink, self == Self::V1))
     }
 
     /// Decodes a value that fills `bytes`.

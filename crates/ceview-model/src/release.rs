@@ -24,13 +24,15 @@ pub struct Capabilities(u64);
 
 impl Capabilities {
     pub const NONE: Self = Self(0);
-    /// The capabilities of this program.
-    pub const SUPPORTED: Self = Self::NONE
+    /// What an agent needs of a controller. It refuses one that lacks any of these.
+    pub const REQUIRED: Self = Self::NONE
         .with(Capability::ExtensibleMessages)
         .with(Capability::FlowAddresses)
         .with(Capability::Chunks)
         .with(Capability::Prompts)
         .with(Capability::Pings);
+    /// The capabilities of this program.
+    pub const SUPPORTED: Self = Self::REQUIRED;
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)
@@ -39,10 +41,14 @@ impl Capabilities {
     pub fn contains(self, capability: Capability) -> bool {
         self == self.with(capability)
     }
+
+    pub fn contains_all(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
 }
 
-/// The program at one end of a control connection. The default describes release 0.1.0, which
-/// reports nothing.
+/// The program at one end of a control connection. The default is that of a node that last
+/// connected with release 0.1.0, which reported nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Release {
     /// The package version, for display. Behavior depends only on `capabilities`.

@@ -93,7 +93,7 @@ fn new_variant_is_reported_to_the_reader_and_to_a_version_1_writer() {
     assert_eq!(nested, Err(Error::UnknownVariant { name, index }));
     let whole = Encoding::V2.decode::<control::PeerTarget>(&bytes[1..]);
     assert_eq!(whole, Err(Error::UnknownMessage { name, index }));
-    let written = Encoding::V1.try_encode_into(&PeerTarget::Added, &mut Vec::new());
+    let written = ceview_model::encoding::encode_for_previous_release(&PeerTarget::Added);
     assert_eq!(written, Err(Error::UnknownVariant { name, index }));
 }
 

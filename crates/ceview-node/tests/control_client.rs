@@ -263,6 +263,22 @@ fn log_stays_bounded_and_restores_the_same_view() {
 }
 
 #[test]
+fn controller_without_a_required_capability_gets_no_session() {
+    let mut harness = Harness::start(false);
+    harness.restart();
+    harness.connect();
+    let error = harness.client.handle_message(ControllerMessage::Welcome {
+        node_id: LOCAL,
+        incarnation: 1,
+        peering_idle_timeout: Duration::MAX,
+        release: Release::default(),
+        lease_terms: None,
+    });
+    assert!(error.unwrap_err().to_string().contains("upgrade the controllers"));
+    assert!(harness.check_forwarding().is_err());
+}
+
+#[test]
 fn different_history_and_stale_snapshot_leave_the_view_unchanged() {
     let mut harness = Harness::start(false);
     let view = harness.client.view().cloned();

@@ -11,6 +11,7 @@ use smol_str::SmolStr;
 
 use crate::address::{Literal, is_address_like, is_ipv6, parse_networks};
 use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::limits::MAX_SELECTOR_COUNT;
 use crate::names::{normalize_name, validate_name, validate_tag, validate_user};
 use crate::syntax::{read_list, read_map, read_string};
 
@@ -42,16 +43,14 @@ pub struct Resolver {
     references: References,
     /// The selectors produced so far, which bounds the work for entries that yield no rule.
     selector_count: usize,
-    max_selector_count: usize,
 }
 
 impl Resolver {
     pub fn new(
         [groups, hosts, ip_sets, tag_owners]: [Option<&Value<'_>>; 4],
-        max_selector_count: usize,
         diagnostics: Diagnostics,
     ) -> Self {
-        let mut resolver = Self { diagnostics, max_selector_count, ..Self::default() };
+        let mut resolver = Self { diagnostics, ..Self::default() };
         resolver.groups = resolver.read_definitions(groups, Self::read_group);
         resolver.hosts = resolver.read_definitions(hosts, Self::read_host);
         resolver.read_ip_sets(ip_sets);
@@ -139,10 +138,10 @@ impl Resolver {
 
     fn count_selectors(&mut self, added_count: usize, offset: usize) -> Result<()> {
         self.selector_count += added_count;
-        if self.selector_count <= self.max_selector_count {
+        if self.selector_count <= MAX_SELECTOR_COUNT {
             return Ok(());
         }
-        let message = format!("the policy expands to over {} selectors", self.max_selector_count);
+        let message = format!("the policy expands to over {MAX_SELECTOR_COUNT} selectors");
         Err(Diagnostic::new(offset, message)
             .with_help("each user of a group and each CIDR block of a range counts; use tags")
             .into_fatal())

@@ -6,7 +6,7 @@ use jsonc_parser::common::Ranged;
 
 use crate::alias::{References, Resolver, Selectors};
 use crate::error::{Diagnostic, Diagnostics, Result, quote};
-use crate::limits::{Limits, MAX_ASSERTION_COUNT};
+use crate::limits::{MAX_ASSERTION_COUNT, MAX_RULE_COUNT};
 use crate::service::{self, Services};
 use crate::statement::Statement;
 use crate::syntax::{Schema, parse_hujson, read_list, read_string};
@@ -73,12 +73,12 @@ pub struct Document {
 
 impl Document {
     /// Reads as much of `text` as is valid, and returns the errors in the rest.
-    pub fn parse(text: &str, limits: Limits) -> (Self, Diagnostics) {
-        let result = parse_hujson(text, limits).and_then(|root| Self::read(&root, limits));
+    pub fn parse(text: &str) -> (Self, Diagnostics) {
+        let result = parse_hujson(text).and_then(|root| Self::read(&root));
         result.unwrap_or_else(|error| (Self::default(), error.into()))
     }
 
-    fn read(root: &Value<'_>, limits: Limits) -> Result<(Self, Diagnostics)> {
+    fn read(root: &Value<'_>) -> Result<(Self, Diagnostics)> {
         let mut diagnostics = Diagnostics::default();
         let sections = POLICY.read(root, &mut diagnostics)?;
         let unused = POLICY.keys.iter().zip(sections).skip(FIRST_UNUSED_SECTION);
@@ -89,8 +89,8 @@ impl Document {
         }
         let [grants, acls, groups, hosts, ip_sets, tag_owners, tests, ..] = sections;
         let definitions = [groups, hosts, ip_sets, tag_owners];
-        let mut resolver = Resolver::new(definitions, limits.selector_count, diagnostics);
-        let mut reader = Reader { document: Self::default(), max_rule_count: limits.rule_count };
+        let mut resolver = Resolver::new(definitions, diagnostics);
+        let mut reader = Reader { document: Self::default() };
         resolver.read_each(grants, |resolver, grant| reader.read_grant(resolver, grant));
         resolver.read_each(acls, |resolver, acl| reader.read_acl(resolver, acl));
         resolver.read_each(tests, |resolver, test| reader.read_test(resolver, test));
@@ -108,7 +108,6 @@ impl Document {
 
 struct Reader {
     document: Document,
-    max_rule_count: usize,
 }
 
 impl Reader {
@@ -223,8 +222,8 @@ impl Reader {
         let pair_count = sources.len() * destinations.len();
         let rule_count = pair_count.saturating_mul(services.len());
         self.document.rule_count = self.document.rule_count.saturating_add(rule_count);
-        if self.document.rule_count > self.max_rule_count {
-            let message = format!("the policy expands to over {} rules", self.max_rule_count);
+        if self.document.rule_count > MAX_RULE_COUNT {
+            let message = format!("the policy expands to over {MAX_RULE_COUNT} rules");
             return Err(Diagnostic::new(*offset, message)
                 .with_help(
                     "each source, destination and port is one rule; use tags and port ranges",

@@ -23,7 +23,6 @@ mod test_runner;
 mod text_patch;
 mod token_diff;
 mod unified_diff;
-mod upgrade;
 
 pub use address::may_have_literals;
 pub use diff::{FlowChange, FlowDiff, diff_flows};
@@ -40,4 +39,3 @@ pub use service::parse_probe;
 pub use table::{CsvError, write_table};
 pub use text_patch::{Splice, TextPatch};
 pub use unified_diff::diff_texts;
-pub use upgrade::translate_as_previous_release;

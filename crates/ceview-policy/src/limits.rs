@@ -10,22 +10,5 @@ pub const MAX_RULE_COUNT: usize = 250_000;
 pub const MAX_ASSERTION_COUNT: usize = 100_000;
 /// The largest inventory or address map.
 pub const MAX_CSV_BYTES: usize = 64 << 20;
-
-/// What the parser accepts.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Limits {
-    pub byte_count: usize,
-    pub value_count: usize,
-    pub rule_count: usize,
-    /// Counts each user and CIDR block where it is defined and wherever it is used.
-    pub selector_count: usize,
-}
-
-impl Limits {
-    pub const DEFAULT: Self = Self {
-        byte_count: MAX_POLICY_BYTES,
-        value_count: MAX_VALUE_COUNT,
-        rule_count: MAX_RULE_COUNT,
-        selector_count: 1_000_000,
-    };
-}
+/// The most selectors in a policy. A user or CIDR block counts where it is defined and at each use.
+pub(crate) const MAX_SELECTOR_COUNT: usize = 1_000_000;

@@ -8,7 +8,6 @@ use smol_str::SmolStr;
 
 use crate::document::Document;
 use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors, quote};
-use crate::limits::Limits;
 use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
 use crate::test_runner::run_assertions;
@@ -55,7 +54,7 @@ pub enum Explanation {
 
 impl Policy {
     pub fn parse(text: &str) -> Result<Self, PolicyErrors> {
-        let (document, mut diagnostics) = Document::parse(text, Limits::DEFAULT);
+        let (document, mut diagnostics) = Document::parse(text);
         diagnostics.refuse_widenings();
         diagnostics.into_result(text)?;
         Ok(Self::from_document(text, document))
@@ -64,7 +63,10 @@ impl Policy {
     /// Parses a text from the replicated state. It keeps the rules with which it was saved, even if
     /// [`Self::parse`] refuses one of its constructs by now.
     pub fn parse_saved(text: &str) -> Result<Self, PolicyErrors> {
-        Self::parse_within(text, Limits::DEFAULT)
+        let (mut document, mut diagnostics) = Document::parse(text);
+        document.warnings.append(&mut diagnostics.widenings);
+        diagnostics.into_result(text)?;
+        Ok(Self::from_document(text, document))
     }
 
     /// Parses and checks `text`, and reports unknown node names together with the other errors.
@@ -73,7 +75,7 @@ impl Policy {
         text: &str,
         list_subjects: impl FnOnce() -> Vec<Subject<'a>>,
     ) -> Result<Self, PolicyErrors> {
-        let (document, mut diagnostics) = Document::parse(text, Limits::DEFAULT);
+        let (document, mut diagnostics) = Document::parse(text);
         diagnostics.refuse_widenings();
         if diagnostics.get_error_count() > 0 {
             validate_node_names(&document, &list_subjects(), &mut diagnostics);
@@ -84,13 +86,6 @@ impl Policy {
             policy.check(&list_subjects())?;
         }
         Ok(policy)
-    }
-
-    pub(crate) fn parse_within(text: &str, limits: Limits) -> Result<Self, PolicyErrors> {
-        let (mut document, mut diagnostics) = Document::parse(text, limits);
-        document.warnings.append(&mut diagnostics.widenings);
-        diagnostics.into_result(text)?;
-        Ok(Self::from_document(text, document))
     }
 
     fn from_document(text: &str, document: Document) -> Self {

@@ -6,7 +6,7 @@ use jsonc_parser::tokens::Token;
 use jsonc_parser::{CollectOptions, ParseOptions, Scanner, ScannerOptions};
 
 use crate::error::{Diagnostic, Diagnostics, Result, quote};
-use crate::limits::Limits;
+use crate::limits::{MAX_POLICY_BYTES, MAX_VALUE_COUNT};
 
 /// HuJSON adds only comments and trailing commas to JSON.
 const HUJSON: ParseOptions = ParseOptions {
@@ -22,18 +22,17 @@ const HUJSON: ParseOptions = ParseOptions {
     allow_extended_string_escapes: false,
 };
 
-pub fn parse_hujson(text: &str, limits: Limits) -> Result<Value<'_>> {
-    let Limits { byte_count, value_count, .. } = limits;
+pub fn parse_hujson(text: &str) -> Result<Value<'_>> {
     let refuse =
         |message| Err(Diagnostic::new(0, message).with_help("select nodes by tag, not by name"));
-    if text.len() > byte_count {
+    if text.len() > MAX_POLICY_BYTES {
         return refuse(format!(
-            "the policy has {} bytes, over the limit of {byte_count}",
+            "the policy has {} bytes, over the limit of {MAX_POLICY_BYTES}",
             text.len()
         ));
     }
-    if text.len() > value_count && count_values(text) > value_count {
-        return refuse(format!("the policy has over {value_count} JSON keys and values"));
+    if text.len() > MAX_VALUE_COUNT && count_values(text) > MAX_VALUE_COUNT {
+        return refuse(format!("the policy has over {MAX_VALUE_COUNT} JSON keys and values"));
     }
     let result = jsonc_parser::parse_to_ast(text, &CollectOptions::default(), &HUJSON);
     let parsed = result.map_err(|error| {

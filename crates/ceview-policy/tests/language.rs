@@ -3,7 +3,6 @@
 use ceview_model::{TCP, UDP};
 use ceview_policy::{
     Explanation, MAX_POLICY_BYTES, Policy, PolicyErrors, parse_probe, read_inventory,
-    translate_as_previous_release,
 };
 use ipnet::Ipv4Net;
 
@@ -145,10 +144,8 @@ fn constructs_without_a_counterpart_allow_nothing_and_are_reported() {
         let policy = Policy::parse(&text).unwrap();
         assert_eq!(policy.rules().as_slice(), [], "text={text}");
         assert!(policy.warnings()[0].message.contains(expected), "text={text}");
-        assert!(translate_as_previous_release(&text, Ok).is_err(), "text={text}");
     }
     assert_eq!(list_rules(&format_fields(r#""ip": ["tcp:1"], "app": {}"#)), ["* * tcp:1"]);
-    assert_eq!(translate_as_previous_release(POLICY, Ok), Ok(None));
 }
 
 const IP_SETS: &str = r#"{

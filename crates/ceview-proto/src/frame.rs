@@ -1,7 +1,6 @@
 //! Messages on a byte stream: a 32-bit big-endian length, then an encoded message.
 //!
-//! A message that the receiver's release does not have is dropped: by the sender on a stream with
-//! [`Encoding::V1`], and otherwise by the receiver.
+//! The receiver drops a message that its release does not have.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -34,22 +33,20 @@ pub enum FrameError {
     Truncated,
 }
 
-/// An encoded `T`. Clones share the bytes, so one frame serves all connections with its encoding.
+/// An encoded `T`. Clones share the bytes, so one frame serves all connections.
 #[derive(Debug)]
 pub struct Frame<T>(Bytes, PhantomData<fn(T)>);
 
 impl<T: Serialize> Frame<T> {
-    /// Fails if `message` has a variant that is newer than `encoding`.
-    ///
     /// # Panics
     /// If `message` needs 4 GiB or more.
-    pub fn encode(message: &T, encoding: Encoding) -> Result<Self, encoding::Error> {
+    pub fn encode(message: &T) -> Self {
         let mut bytes = Vec::with_capacity(64);
         bytes.extend([0; HEADER_BYTES]);
-        encoding.try_encode_into(message, &mut bytes)?;
+        Encoding::V2.encode_into(message, &mut bytes);
         let size = u32::try_from(bytes.len() - HEADER_BYTES).expect("messages are under 4 GiB");
         bytes[..HEADER_BYTES].copy_from_slice(&size.to_be_bytes());
-        Ok(Self(bytes.into(), PhantomData))
+        Self(bytes.into(), PhantomData)
     }
 }
 
@@ -83,7 +80,6 @@ pub enum StreamEvent<In> {
 /// write queue with [`Self::get_queued_bytes`].
 pub struct MessageStream<S, In, Out> {
     io: S,
-    encoding: Encoding,
     max_frame_bytes: usize,
     read_buffer: Vec<u8>,
     /// The start of the first undecoded frame in `read_buffer`.
@@ -96,10 +92,9 @@ pub struct MessageStream<S, In, Out> {
 
 impl<S, In, Out> MessageStream<S, In, Out> {
     /// Wraps `io`. An incoming frame larger than `max_frame_bytes` is an error.
-    pub fn new(io: S, encoding: Encoding, max_frame_bytes: usize) -> Self {
+    pub fn new(io: S, max_frame_bytes: usize) -> Self {
         Self {
             io,
-            encoding,
             max_frame_bytes,
             read_buffer: Vec::new(),
             read_offset: 0,
@@ -112,10 +107,6 @@ impl<S, In, Out> MessageStream<S, In, Out> {
 
     pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
         self.max_frame_bytes = max_frame_bytes;
-    }
-
-    pub fn get_encoding(&self) -> Encoding {
-        self.encoding
     }
 
     pub fn get_ref(&self) -> &S {
@@ -139,16 +130,12 @@ impl<S, In, Out> MessageStream<S, In, Out> {
         self.needs_flush = true;
     }
 
-    /// Queues `message` without writing it, unless the stream's encoding cannot carry it.
+    /// Queues `message` without writing it.
     pub fn queue(&mut self, message: &Out)
     where
         Out: Serialize,
     {
-        match Frame::encode(message, self.encoding) {
-            Ok(frame) => self.queue_frame(frame),
-            Err(encoding::Error::UnknownVariant { .. }) => {}
-            Err(error) => panic!("message types serialize infallibly: {error}"),
-        }
+        self.queue_frame(Frame::encode(message));
     }
 }
 
@@ -187,7 +174,7 @@ impl<S: AsyncRead + Unpin, In: DeserializeOwned, Out> MessageStream<S, In, Out> 
                 return Err(FrameError::TooLarge { size, max_size: self.max_frame_bytes });
             }
             let Some(body) = rest.get(..size) else { break };
-            let message = match self.encoding.decode(body) {
+            let message = match Encoding::V2.decode(body) {
                 Ok(message) => Some(message),
                 Err(encoding::Error::UnknownMessage { .. }) => None,
                 Err(cause) => return Err(FrameError::Malformed { size, cause }),
@@ -290,7 +277,7 @@ mod tests {
     #[tokio::test]
     async fn large_messages_cross_in_both_directions_and_buffers_shrink() {
         async fn exchange(io: tokio::io::DuplexStream) {
-            let mut stream = MessageStream::<_, Vec<u8>, Vec<u8>>::new(io, Encoding::V2, 1 << 20);
+            let mut stream = MessageStream::<_, Vec<u8>, Vec<u8>>::new(io, 1 << 20);
             let expected: Vec<_> = (0..40).map(|index| vec![index as u8; index * 3001]).collect();
             expected.iter().for_each(|message| stream.queue(message));
             let mut received = Vec::new();
@@ -316,7 +303,7 @@ mod tests {
             (&[0, 15, 0, 0, 1], "the connection closed in the middle of a frame"),
         ];
         for (bytes, expected_error) in test_cases {
-            let mut reader = Reader::<NodeMessage>::new(bytes, Encoding::V2, 1_000_000);
+            let mut reader = Reader::<NodeMessage>::new(bytes, 1_000_000);
             let error = reader.receive().await.unwrap_err().to_string();
             assert!(error.starts_with(expected_error), "bytes={bytes:?} error={error}");
             assert!(reader.read_buffer.capacity() <= IDLE_BUFFER_BYTES);
@@ -326,7 +313,7 @@ mod tests {
     #[tokio::test]
     async fn message_of_a_later_release_is_skipped() {
         let bytes = [0, 0, 0, 3, 99, 5, 5, 0, 0, 0, 1, 1, 0, 0, 0, 1, 98];
-        let mut reader = Reader::new(&bytes, Encoding::V2, 1000);
+        let mut reader = Reader::new(&bytes, 1000);
         assert_eq!(reader.receive().await.unwrap(), Some(NodeMessage::Heartbeat));
         assert_eq!(reader.receive().await.unwrap(), None);
     }
@@ -343,10 +330,10 @@ mod tests {
             fn check<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(bytes: &[u8]) {
                 let decode = |bytes: &[u8]| {
                     let mut context = Context::from_waker(std::task::Waker::noop());
-                    Reader::<T>::new(bytes, Encoding::V2, 1000).poll_receive(&mut context).map(Result::ok)
+                    Reader::<T>::new(bytes, 1000).poll_receive(&mut context).map(Result::ok)
                 };
                 if let Poll::Ready(Some(Some(message))) = decode(bytes) {
-                    let frame = Frame::encode(&message, Encoding::V2).unwrap();
+                    let frame = Frame::encode(&message);
                     assert_eq!(decode(frame.as_bytes()), Poll::Ready(Some(Some(message))));
                 }
             }

@@ -60,7 +60,7 @@ impl IdentityKeyPair {
     }
 
     /// Returns the key as a TLS raw public key credential (RFC 7250).
-    pub(crate) fn to_certified_key(&self) -> CertifiedKey {
+    pub fn to_certified_key(&self) -> CertifiedKey {
         let spki = [&SPKI_PREFIX[..], &self.get_public_key().0].concat();
         CertifiedKey::new(vec![CertificateDer::from(spki)], Arc::new(self.clone()))
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use ceview_model::IdentityKey;
-use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::control::{ControllerMessage, NodeMessage, Rejection};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::HandshakeSignatureValid;
 use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer, UnixTime};
@@ -18,12 +18,13 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::identity::parse_spki;
-use crate::tls::{self, Protocol, ReplaceableCertificate};
+use crate::tls::{self, ReplaceableCertificate};
 use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
 
 /// Carries the messages in [`ceview_model::control`].
-pub const NODE_PROTOCOL: Protocol =
-    Protocol { name: "ceview-node/2", previous_name: "ceview-node/1" };
+pub const NODE_PROTOCOL: &str = "ceview-node/2";
+/// Accepted only to tell an agent of release 0.1.0 to upgrade.
+const OBSOLETE_NODE_PROTOCOL: &str = "ceview-node/1";
 /// The limit on a frame from a node that is not yet authorized.
 pub const MAX_HELLO_FRAME_BYTES: usize = 12 << 10;
 /// The limit on a frame from an authorized node.
@@ -58,8 +59,8 @@ pub struct NodeAcceptor(TlsAcceptor);
 impl NodeAcceptor {
     pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
         let mut config =
-            tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL.name);
-        config.alpn_protocols = NODE_PROTOCOL.list_names();
+            tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
+        config.alpn_protocols.push(OBSOLETE_NODE_PROTOCOL.into());
         Self(Arc::new(config).into())
     }
 
@@ -71,12 +72,15 @@ impl NodeAcceptor {
         // Boxed, so that the handshake's state is not a permanent part of the connection's task.
         let tls_stream = Box::pin(self.0.accept(io)).await.map_err(classify_error)?;
         let connection = tls_stream.get_ref().1;
-        let encoding = NODE_PROTOCOL.get_encoding(connection)?;
+        if tls::check_protocol(connection, OBSOLETE_NODE_PROTOCOL).is_ok() {
+            return Err(Box::pin(reject_obsolete_agent(tls_stream)).await);
+        }
+        tls::check_protocol(connection, NODE_PROTOCOL)?;
         let identity_key = (connection.peer_certificates())
             .and_then(|certificates| parse_spki(certificates.first()?))
-            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL.name))?;
+            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL))?;
         let binding = export_binding(connection)?;
-        let stream = MessageStream::new(tls_stream, encoding, MAX_HELLO_FRAME_BYTES);
+        let stream = MessageStream::new(tls_stream, MAX_HELLO_FRAME_BYTES);
         Ok(AcceptedNode { stream, identity_key, binding })
     }
 }
@@ -88,9 +92,7 @@ pub struct NodeConnector(Arc<rustls::ClientConfig>);
 impl NodeConnector {
     /// `trust_anchors` are DER certificates, from the enrollment token or a `ClusterInfo`.
     pub fn new(trust_anchors: &[Vec<u8>]) -> Result<Self, HandshakeError> {
-        let mut config = tls::build_client_config(trust_anchors, NODE_PROTOCOL.name)?;
-        config.alpn_protocols = NODE_PROTOCOL.list_names();
-        Ok(Self(Arc::new(config)))
+        Ok(Self(Arc::new(tls::build_client_config(trust_anchors, NODE_PROTOCOL)?)))
     }
 
     /// The caller sets `TCP_NODELAY` on `io`, and applies a timeout.
@@ -109,15 +111,25 @@ impl NodeConnector {
             Box::pin(TlsConnector::from(config).connect(tls::get_controller_name(), io))
                 .await
                 .map_err(classify_error)?;
-        let encoding = NODE_PROTOCOL.get_encoding(tls_stream.get_ref().1)?;
+        tls::check_protocol(tls_stream.get_ref().1, NODE_PROTOCOL)?;
         let binding = export_binding(tls_stream.get_ref().1)?;
-        let stream = MessageStream::new(tls_stream, encoding, MAX_CONTROLLER_FRAME_BYTES);
+        let stream = MessageStream::new(tls_stream, MAX_CONTROLLER_FRAME_BYTES);
         Ok(ConnectedController { stream, binding })
     }
 }
 
+/// A rejection contains no struct, so it has the same bytes in the encoding of release 0.1.0.
+async fn reject_obsolete_agent(io: impl AsyncRead + AsyncWrite + Unpin) -> HandshakeError {
+    let mut stream = MessageStream::<_, NodeMessage, _>::new(io, MAX_HELLO_FRAME_BYTES);
+    let error = HandshakeError::ObsoleteAgent;
+    // Closing with an unread `Hello` would reset the connection before the agent has the answer.
+    stream.receive().await.ok();
+    stream.queue(&ControllerMessage::Reject(Rejection::Protocol(error.to_string())));
+    stream.close().await.map_or_else(HandshakeError::Io, |()| error)
+}
+
 fn classify_error(error: std::io::Error) -> HandshakeError {
-    HandshakeError::from_io(error, NODE_PROTOCOL.name)
+    HandshakeError::from_io(error, NODE_PROTOCOL)
 }
 
 fn export_binding<Side>(

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::{Arc, LazyLock};
 
-use ceview_model::encoding::Encoding;
 use parking_lot::RwLock;
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -23,6 +22,8 @@ pub enum HandshakeError {
         "the other end does not speak protocol={0}: check the port, and that both ends run compatible versions"
     )]
     WrongProtocol(&'static str),
+    #[error("this agent runs release 0.1.0, which the controllers no longer serve; upgrade it")]
+    ObsoleteAgent,
     #[error("the certificate was not issued by this cluster's authority, or has expired: {0}")]
     UntrustedCertificate(rustls::Error),
     #[error("invalid trust anchors: {0}")]
@@ -58,31 +59,13 @@ impl HandshakeError {
     }
 }
 
-/// The ALPN names of a protocol. A connection uses the newest one that both ends have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Protocol {
-    pub name: &'static str,
-    /// The name that release 0.1.0 uses, with [`Encoding::V1`].
-    pub previous_name: &'static str,
-}
-
-impl Protocol {
-    /// Lists the names, the preferred one first.
-    pub fn list_names(self) -> Vec<Vec<u8>> {
-        vec![self.name.into(), self.previous_name.into()]
-    }
-
-    /// Fails unless `connection` negotiated this protocol. TLS itself accepts an end that names none.
-    pub fn get_encoding(
-        self,
-        connection: &rustls::CommonState,
-    ) -> Result<Encoding, HandshakeError> {
-        match connection.alpn_protocol() {
-            Some(name) if name == self.name.as_bytes() => Ok(Encoding::V2),
-            Some(name) if name == self.previous_name.as_bytes() => Ok(Encoding::V1),
-            _ => Err(HandshakeError::WrongProtocol(self.name)),
-        }
-    }
+/// Fails unless `connection` negotiated `protocol`. TLS itself accepts an end that names none.
+pub fn check_protocol(
+    connection: &rustls::CommonState,
+    protocol: &'static str,
+) -> Result<(), HandshakeError> {
+    let is_expected = connection.alpn_protocol() == Some(protocol.as_bytes());
+    is_expected.then_some(()).ok_or(HandshakeError::WrongProtocol(protocol))
 }
 
 pub fn get_controller_name() -> ServerName<'static> {

@@ -1,10 +1,12 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use ceview_model::control::NodeMessage;
+use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::encoding::Encoding;
 use ceview_proto::tls::{self, ReplaceableCertificate};
 use ceview_proto::*;
-use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
+use rustls::client::AlwaysResolvesClientRawPublicKeys;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -86,11 +88,33 @@ async fn another_protocol_version_and_garbage_are_refused() {
     let (client_io, server_io) = duplex(1 << 16);
     let connect = connector.connect(tls::get_controller_name(), client_io);
     let (_, server) = tokio::join!(connect, acceptor.accept(server_io));
-    assert!(
-        matches!(server, Err(HandshakeError::WrongProtocol(name)) if name == NODE_PROTOCOL.name)
-    );
+    assert!(matches!(server, Err(HandshakeError::WrongProtocol(name)) if name == NODE_PROTOCOL));
 
     let (mut client_io, server_io) = duplex(1 << 16);
     client_io.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert!(matches!(acceptor.accept(server_io).await, Err(HandshakeError::Io(_))));
+}
+
+#[tokio::test]
+async fn an_agent_of_release_0_1_0_is_told_to_upgrade() {
+    let (authority, identity) = (generate_authority(), IdentityKeyPair::generate());
+    let mut config =
+        tls::build_client_config(&authority.get_trust_anchors(), "ceview-node/1").unwrap();
+    config.client_auth_cert_resolver =
+        Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.to_certified_key().into()));
+    let (client_io, server_io) = duplex(1 << 16);
+    let read_answer = async {
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        let mut stream = connector.connect(tls::get_controller_name(), client_io).await.unwrap();
+        stream.write_all(&[0, 0, 0, 2, 0, 0]).await.unwrap();
+        let mut answer = Vec::new();
+        stream.read_to_end(&mut answer).await.map(|_| answer).unwrap()
+    };
+    let acceptor = build_acceptor(&authority);
+    let (answer, server) = tokio::join!(read_answer, acceptor.accept(server_io));
+    assert!(matches!(server, Err(HandshakeError::ObsoleteAgent)));
+    let Ok(ControllerMessage::Reject(rejection)) = Encoding::V1.decode(&answer[4..]) else {
+        panic!("answer={answer:?}")
+    };
+    assert!(rejection.to_string().contains("upgrade it"), "{rejection}");
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use ceview_model::control::{
     ANSWER_TIMEOUT, ChunkId, ControllerMessage, IdentityProof, NodeMessage,
 };
-use ceview_model::{Capabilities, Capability, Head, NodeId};
+use ceview_model::{Head, NodeId};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
 
 use crate::pings::Pings;
@@ -50,7 +50,7 @@ pub struct ReplicaStatus {
 #[derive(Default)]
 pub(crate) struct NodeOptions {
     pub heartbeat_timeout: Duration,
-    pub capabilities: Capabilities,
+
     pub held_chunks: Vec<ChunkId>,
 }
 
@@ -164,10 +164,7 @@ impl Connection {
         if is_heartbeat && replica.health == Health::Stalled {
             return Err(CloseReason::Stalled);
         }
-        if is_heartbeat
-            && replica.is_detached
-            && self.options.capabilities.contains(Capability::Prompts)
-        {
+        if is_heartbeat && replica.is_detached {
             self.output.messages.push(ControllerMessage::Detached);
         } else {
             self.session.handle_message(message, replica.head, &mut self.output)?;
@@ -228,13 +225,12 @@ impl Connection {
     }
 
     pub fn poll_message(&mut self, store: &ChunkStore) -> Option<ControllerMessage> {
-        let can_split = self.options.capabilities.contains(Capability::Chunks);
         for message in self.output.messages.drain(..) {
             let is_view =
                 matches!(message, ControllerMessage::Update(_) | ControllerMessage::Snapshot(_));
             let held =
                 if is_view { std::mem::take(&mut self.options.held_chunks) } else { Vec::new() };
-            match can_split.then(|| store.split_message(&message, &held)).flatten() {
+            match store.split_message(&message, &held) {
                 Some(chunks) => self.unsent.extend(chunks),
                 None => self.unsent.push_back(message),
             }
@@ -256,10 +252,8 @@ impl Connection {
     }
 
     fn send_ping(&mut self, now: Instant) {
-        if self.options.capabilities.contains(Capability::Pings) {
-            self.pings.record_ping(now);
-            self.output.messages.push(ControllerMessage::Ping);
-        }
+        self.pings.record_ping(now);
+        self.output.messages.push(ControllerMessage::Ping);
     }
 
     pub fn close(self, now: Instant) -> OfflineTimer {

@@ -59,7 +59,7 @@ impl Negotiation {
         Ok(Self {
             options: NodeOptions {
                 heartbeat_timeout: hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT),
-                capabilities: hello.release.capabilities,
+
                 held_chunks: std::mem::take(&mut hello.held_chunks),
             },
             request: AdmissionRequest::new(*hello, tls_key),

@@ -114,11 +114,8 @@ fn an_offline_node_warns_four_times_in_an_hour() -> Result<()> {
 
 #[test]
 fn a_slow_transfer_keeps_its_connection() -> Result<()> {
-    for (encoding, is_metered) in
-        [(Encoding::V1, false), (Encoding::V2, false), (Encoding::V2, true)]
-    {
-        let mut simulation =
-            start_mesh(1, |it| (it.encoding, it.is_metered) = (encoding, is_metered))?;
+    for is_metered in [false, true] {
+        let mut simulation = start_mesh(1, |it| it.is_metered = is_metered)?;
         simulation.machines[0].attachment.downlink_bytes_per_second = Some(2000);
         let dial_count = simulation.machines[0].dial_count;
         create_backlog(&mut simulation, 70_000)?;

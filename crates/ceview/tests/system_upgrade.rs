@@ -18,6 +18,7 @@ use support::{
 };
 
 const CURRENT_RELEASE: &str = env!("CARGO_BIN_EXE_ceview");
+const PREVIOUS_VERSION: &str = "0.2.0";
 const NAMES: [&str; 3] = ["dock", "gateway", "scanner"];
 const MISSING_HISTORY_STATUS: i32 = 3;
 
@@ -159,7 +160,7 @@ impl Deployment {
     }
 
     fn is_state_upgraded(&self) -> bool {
-        self.run_previous("audit").contains("upgrade the mesh state to version 3")
+        self.run_previous("audit").contains("upgrade the mesh state to version 4")
     }
 
     fn wait_for_agent_versions(&self, expected: [&str; 3]) {
@@ -212,9 +213,6 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
             "controller backup backup",
         ];
         lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
-        let staged = deployment.cluster.run_command(&["renumber", "10.99.0.0/16", "--staged"]);
-        assert!(!staged.status.success());
-        assert!(!deployment.run_previous("change list").contains("10.99.0.0"));
 
         // The previous release reads what this one has stored so far.
         let stages =
@@ -226,7 +224,7 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
         wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
         deployment.run_all_changes(&previous_release, 5);
     });
-    let mut versions = ["0.1.0"; 3];
+    let mut versions = [PREVIOUS_VERSION; 3];
     for index in 0..3 {
         deployment.wait_for_agent_versions(versions);
         deployment.agents[index].restart(CURRENT_RELEASE);
@@ -273,7 +271,7 @@ fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
     deployment.agents[2].restart(&previous_release);
     wait_until(|| count_open_changes(&deployment.cluster), |&count| count == 0);
     let current_version = env!("CARGO_PKG_VERSION");
-    deployment.wait_for_agent_versions([current_version, current_version, "0.1.0"]);
+    deployment.wait_for_agent_versions([current_version, current_version, PREVIOUS_VERSION]);
     deployment.run_all_changes(CURRENT_RELEASE, 3);
     deployment.assert_no_node_resynced();
 }
@@ -288,7 +286,11 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
     deployment.run_current("controller status --wait");
     wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
     deployment.agents[1].restart(CURRENT_RELEASE);
-    deployment.wait_for_agent_versions(["0.1.0", env!("CARGO_PKG_VERSION"), "0.1.0"]);
+    deployment.wait_for_agent_versions([
+        PREVIOUS_VERSION,
+        env!("CARGO_PKG_VERSION"),
+        PREVIOUS_VERSION,
+    ]);
     assert_streams_survive(&deployment.open_streams().each_ref(), || {
         for (names, ending, state) in
             [(&NAMES[1..], "abort", "aborted"), (&NAMES, "approve-retire", "complete")]
@@ -299,8 +301,6 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
                 deployment.run_current(&format!("change advance {id} --node {name}"));
                 streams.extend(deployment.open_streams());
             }
-            let uses = deployment.run_current(&format!("change old-addresses {id} --json"));
-            assert_eq!(uses.matches("too old to report").count(), 2, "{uses}");
             assert_streams_survive(&Vec::from_iter(&streams), || {
                 deployment.run_current(&format!(
                     "change {ending} {id} --wait {state} --wait-timeout 40s"

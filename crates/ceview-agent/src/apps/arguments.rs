@@ -36,7 +36,7 @@ pub struct AppArgs {
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = super::DEFAULT_INTERFACE_NAME)]
     #[arg(conflicts_with_all = ["socks5", "http_proxy", "expose", "forward"])]
     pub(crate) tun: Option<String>,
-    /// Ignored. Release 0.1.0 required it.
+    /// Ignored. Units from before release 0.2.0 have it.
     #[arg(long = "tun-route", hide = true, requires = "tun")]
     tun_routes: Vec<Ipv4Net>,
 }

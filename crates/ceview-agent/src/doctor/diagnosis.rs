@@ -130,7 +130,7 @@ fn check_mtu(measurements: &Measurements) -> Outcome {
     }
 }
 
-/// A controller of release 0.1.0 refuses the relay's protocol, which shows that it is reachable.
+/// A server that refuses the relay's protocol is reachable too.
 fn is_reachable(path: &Path) -> bool {
     matches!(path.tls, Ok(_) | Err(DialError::Handshake(HandshakeError::WrongProtocol(_))))
 }

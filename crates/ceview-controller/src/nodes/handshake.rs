@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use anyhow::Context;
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::encoding::Encoding;
 use ceview_proto::{AcceptedNode, MAX_NODE_FRAME_BYTES};
 use ceview_session::{Negotiation, NegotiationStep};
 use tokio::net::TcpStream;
@@ -80,12 +79,10 @@ async fn run_negotiation(
                 return Err(rejection.into());
             }
             NegotiationStep::Accept(connection) => {
-                if node.stream.get_encoding() != Encoding::V1 {
-                    mailbox.set_usage_support(match connection.is_metered() {
-                        true => UsageSupport::Metered,
-                        false => UsageSupport::Unmetered,
-                    });
-                }
+                mailbox.set_usage_support(match connection.is_metered() {
+                    true => UsageSupport::Metered,
+                    false => UsageSupport::Unmetered,
+                });
                 node.stream.set_max_frame_bytes(MAX_NODE_FRAME_BYTES);
                 return Ok(ConnectionTask::new(node, *connection, mailbox));
             }

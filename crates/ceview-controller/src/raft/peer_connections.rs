@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ceview_model::encoding::Encoding;
 use ceview_proto::{HandshakeError, MessageStream, tls};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -31,19 +30,18 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 pub type Connection<In, Out> = MessageStream<TlsStream<TcpStream>, In, Out>;
 type CallConnection = Connection<Response, Request>;
 
-/// An authenticated connection, with the encoding that it negotiated.
+/// An authenticated connection.
 pub struct PeerIo {
     pub stream: TlsStream<TcpStream>,
-    pub encoding: Encoding,
 }
 
 impl PeerIo {
     fn new(stream: TlsStream<TcpStream>) -> Result<Self, HandshakeError> {
-        Ok(Self { encoding: PEER_PROTOCOL.get_encoding(stream.get_ref().1)?, stream })
+        tls::check_protocol(stream.get_ref().1, PEER_PROTOCOL).map(|()| Self { stream })
     }
 
     pub fn into_connection<In, Out>(self) -> Connection<In, Out> {
-        MessageStream::new(self.stream, self.encoding, MAX_FRAME_BYTES)
+        MessageStream::new(self.stream, MAX_FRAME_BYTES)
     }
 }
 
@@ -227,7 +225,7 @@ impl PeerConnections {
             target,
             purpose,
         };
-        let mut stream = MessageStream::new(&mut io.stream, io.encoding, MAX_GREETING_BYTES);
+        let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
         stream.send(&greeting).await?;
         receive::<_, Result<(), String>, _>(&mut stream).await?.map_err(anyhow::Error::msg)?;
         Ok(io)
@@ -247,7 +245,7 @@ impl PeerConnections {
     pub async fn accept(&self, socket: TcpStream) -> Result<(Greeting, PeerIo)> {
         let accept = self.credentials.get_peer_acceptor().accept(configure_socket(socket)?);
         let mut io = PeerIo::new(accept.await.map_err(classify_handshake_error)?.into())?;
-        let mut stream = MessageStream::new(&mut io.stream, io.encoding, MAX_GREETING_BYTES);
+        let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
         let greeting: Greeting = receive(&mut stream).await?;
         let result = self.check_greeting(&greeting);
         stream.send(&result.as_ref().map_err(ToString::to_string)).await?;
@@ -280,7 +278,7 @@ fn is_open(connection: &mut CallConnection) -> bool {
 }
 
 fn classify_handshake_error(error: std::io::Error) -> HandshakeError {
-    HandshakeError::from_io(error, PEER_PROTOCOL.name)
+    HandshakeError::from_io(error, PEER_PROTOCOL)
 }
 
 fn configure_socket(socket: TcpStream) -> std::io::Result<TcpStream> {

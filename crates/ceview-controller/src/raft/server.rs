@@ -84,14 +84,14 @@ async fn serve_connection(
 async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
     let raft = wait_for_participation(replica).await?;
     let (reader, writer) = tokio::io::split(io.stream);
-    let reader = MessageStream::<_, _, ()>::new(reader, io.encoding, MAX_FRAME_BYTES);
+    let reader = MessageStream::<_, _, ()>::new(reader, MAX_FRAME_BYTES);
     let requests =
         futures::stream::unfold((reader, replica.log.clone()), async |(mut reader, log)| {
             let request = reader.receive().await.ok()??;
             // Entries that cannot be written would accumulate in memory.
             log.get_disk_error().is_none().then_some((request, (reader, log)))
         });
-    let mut writer = MessageStream::<_, (), _>::new(writer, io.encoding, 0);
+    let mut writer = MessageStream::<_, (), _>::new(writer, 0);
     let mut responses = std::pin::pin!(raft.stream_append(requests));
     while let Some(response) = responses.next().await {
         writer.send(&AppendResponse::from(response?)).await?;

@@ -33,11 +33,7 @@ impl<W: Extend<u8>> Encoder<'_, W> {
     }
 
     fn write_variant(&mut self, name: &'static str, index: u32) -> Result<&mut Self, Error> {
-        let has_variant = match self.encoding {
-            Encoding::V1 => previous_release::has_version_1_variant,
-            Encoding::V2 => previous_release::has_variant,
-        };
-        if self.is_for_previous_release && !has_variant(name, index) {
+        if self.is_for_previous_release && !previous_release::has_variant(name, index) {
             return Err(Error::UnknownVariant { name, index });
         }
         self.write_primitive(index).map(|()| self)
@@ -222,7 +218,7 @@ macro_rules! implement_structs {
             where
                 T: Serialize + ?Sized,
             {
-                if self.encoder.is_for_previous_release && self.encoder.encoding == Encoding::V2 {
+                if self.encoder.is_for_previous_release {
                     self.encoder.omits_added_field =
                         !previous_release::has_added_field(self.name, field);
                 }

@@ -42,29 +42,3 @@ pub fn has_added_field(name: &str, field: &str) -> bool {
             | ("Tokens", "imported")
     )
 }
-
-/// Returns whether release 0.1.0 decodes variant `index` of the enum `name`.
-#[inline]
-pub fn has_version_1_variant(name: &str, index: u32) -> bool {
-    let variant_count = match name {
-        "Action" => 20,
-        "Addresses" => 4,
-        "Command" => 4,
-        "ControllerMessage" => 12,
-        "Keys" => 3,
-        "NodeMessage" => 13,
-        "NodeSelection" => 3,
-        "Operation" => 8,
-        "PeerTarget" => 2,
-        "PeeringRefusal" => 2,
-        "RefusalKind" => 3,
-        "Rejection" => 6,
-        "Reply" => 3,
-        "Report" => 13,
-        "ResyncReason" => 3,
-        "Selector" => 8,
-        "TokenScope" => 3,
-        _ => return true,
-    };
-    index < variant_count
-}

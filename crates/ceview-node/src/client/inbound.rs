@@ -6,9 +6,11 @@ use std::time::Duration;
 use ceview_model::control::{
     ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
 };
-use ceview_model::{Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange};
+use ceview_model::{
+    Capabilities, Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange,
+};
 use ipnet::Ipv4Net;
-use smol_str::ToSmolStr;
+use smol_str::{SmolStr, ToSmolStr};
 
 use super::{ControlClient, Phase, Sent};
 use crate::key_ring::KeyRequest;
@@ -45,6 +47,11 @@ pub enum ClientError {
     UnexpectedMessage,
     #[error("the controller sent chunks that are not a valid message")]
     InvalidChunks,
+    #[error(
+        "the controller runs release {0:?}, which lacks a capability that this agent needs; upgrade \
+         the controllers first"
+    )]
+    ObsoleteController(SmolStr),
 }
 
 impl ControlClient {
@@ -86,6 +93,9 @@ impl ControlClient {
                     lease_terms,
                 },
             ) => {
+                if !release.capabilities.contains_all(Capabilities::REQUIRED) {
+                    return Err(ClientError::ObsoleteController(release.version));
+                }
                 self.validate_node_id(node_id)?;
                 self.phase = Phase::AwaitingView;
                 self.controller_release = release;

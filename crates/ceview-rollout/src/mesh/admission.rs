@@ -1,7 +1,7 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Head, IdentityKey, InstanceId, NodeId, Release};
+use ceview_model::{Head, IdentityKey, NodeId, Release};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Resync, Session, SessionOutput,
@@ -79,8 +79,7 @@ impl AdmissionRequest {
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
             (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
-            // Release 0.1.0 has no `NewInstance`, and discards its lease for this reason too.
-            _ if !is_current && instance == InstanceId::UNKNOWN => (ResyncReason::OldDisk, None),
+
             _ if !is_current => (ResyncReason::NewInstance, None),
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),

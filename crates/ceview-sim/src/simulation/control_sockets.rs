@@ -112,7 +112,7 @@ impl ControlSockets {
                     round_trip_time: Duration::from_millis(dial.round_trip_ms),
                     min_round_trip_time,
                 };
-                let stream = Stream::open(machine.encoding);
+                let stream = Stream::open();
                 let hello = node.handle_connect(info, machine.get_now(), create_proof);
                 stream.borrow_mut().to_controller.send_message(environment, &hello);
                 replica.accept_stream(machine, dial.tls_key, stream.clone(), now_ms);

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
-use ceview_model::encoding::Encoding;
 use ceview_model::{Generation, Head, InstanceId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
@@ -47,8 +46,6 @@ pub struct Machine {
     pub is_hostile: bool,
     /// Takes effect when the process starts.
     pub is_metered: bool,
-    /// The newest encoding of the agent's release.
-    pub encoding: Encoding,
     pub attachment: Attachment,
     pub dial_count: u64,
     pub warning_count: u64,
@@ -91,7 +88,6 @@ impl Machine {
             disk_full_until_ms: 0,
             is_hostile: false,
             is_metered: false,
-            encoding: Encoding::default(),
             attachment: Attachment::default(),
             dial_count: 0,
             warning_count: 0,

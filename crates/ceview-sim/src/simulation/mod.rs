@@ -22,7 +22,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::ChangeId;
-use ceview_model::encoding::Encoding;
 use ceview_rollout::{Action, Change, ChangeKind, Mesh, Node, NodeState, Reply, Settings};
 use rand::SeedableRng;
 
@@ -344,8 +343,7 @@ impl Simulation {
     fn has_recovered(&self, slot: Slot) -> bool {
         let machine = &self.machines[slot];
         // A restored controller can lack the key or the endpoint that a prompt needs.
-        let can_miss_prompts = machine.encoding == Encoding::V1
-            || self.mesh().head().epoch > 0
+        let can_miss_prompts = self.mesh().head().epoch > 0
             || machine.get_tunnel_fault_end_ms().saturating_add(METERED_DETECTION_MS)
                 > self.now_ms().saturating_sub(RECOVERY_TIMEOUT_MS);
         let detection_ms =

@@ -15,7 +15,6 @@ use super::network::Environment;
 
 /// One direction of a connection: ordered and lossless, but it can be slow or stall.
 pub(super) struct Pipe<Message> {
-    encoding: Encoding,
     /// The frames in transit, each with its earliest arrival. `None` closes the connection.
     in_transit: VecDeque<(u64, Option<Vec<u8>>)>,
     /// The bytes of the first frame in transit that have arrived.
@@ -27,9 +26,8 @@ pub(super) struct Pipe<Message> {
 }
 
 impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
-    fn new(encoding: Encoding) -> Self {
+    fn new() -> Self {
         Self {
-            encoding,
             in_transit: VecDeque::new(),
             partial_byte_count: 0,
             arrived: VecDeque::new(),
@@ -39,12 +37,9 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
         }
     }
 
-    /// Drops a message that the receiver's release does not have.
     pub fn send_message(&mut self, environment: &mut Environment, message: &Message) {
-        let mut frame = Vec::new();
-        if self.encoding.try_encode_into(message, &mut frame).is_ok() {
-            self.in_transit.push_back((environment.draw_due_time(), Some(frame)));
-        }
+        self.in_transit
+            .push_back((environment.draw_due_time(), Some(Encoding::V2.encode(message))));
     }
 
     pub fn close(&mut self, environment: &mut Environment) {
@@ -71,7 +66,7 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
     /// Returns `Some(None)` at the end of the stream.
     pub fn receive_message(&mut self) -> Result<Option<Option<Message>>> {
         let Some(frame) = self.arrived.pop_front() else { return Ok(None) };
-        Ok(Some(frame.map(|frame| self.encoding.decode(&frame)).transpose()?))
+        Ok(Some(frame.map(|frame| Encoding::V2.decode(&frame)).transpose()?))
     }
 
     pub fn has_frames_in_transit(&self) -> bool {
@@ -93,8 +88,8 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn open(encoding: Encoding) -> SharedStream {
-        Rc::new(Self { to_controller: Pipe::new(encoding), to_node: Pipe::new(encoding) }.into())
+    pub fn open() -> SharedStream {
+        Rc::new(Self { to_controller: Pipe::new(), to_node: Pipe::new() }.into())
     }
 
     /// Loses everything in transit, and tells both ends.

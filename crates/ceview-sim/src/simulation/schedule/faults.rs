@@ -1,7 +1,6 @@
 //! Draws and injects faults.
 
 use anyhow::Result;
-use ceview_model::encoding::Encoding;
 
 use super::{MAX_FAULT_MS, Schedule};
 use crate::Slot;
@@ -78,8 +77,6 @@ impl Schedule {
             format!("fault kind={kind:?} slot={slot} other={other} duration_ms={duration_ms}")
         });
         let until_ms = simulation.now_ms() + duration_ms;
-        // Release 0.1.0 cannot tell a clone from its original.
-        let has_instances = simulation.machines[slot].encoding != Encoding::V1;
         let machine = &mut simulation.machines[slot];
         let extend = |end_ms: &mut u64| *end_ms = until_ms.max(*end_ms);
         match kind {
@@ -111,9 +108,7 @@ impl Schedule {
                 simulation.machines[slot].disk = self.backups[slot].clone();
                 self.may_lack_keys[slot] = true;
             }
-            Kind::Clone | Kind::CloneUnreachable
-                if has_instances && machine.disk.checkpoint.is_some() =>
-            {
+            Kind::Clone | Kind::CloneUnreachable if machine.disk.checkpoint.is_some() => {
                 if kind == Kind::CloneUnreachable {
                     machine.block_control(until_ms.max(machine.get_control_fault_end_ms()));
                 }

@@ -9,14 +9,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ceview_model::KeyChain;
 use ceview_model::control::Rejection;
-use ceview_model::encoding::Encoding;
 use ceview_node::StoredNode;
 use ceview_rollout::{ChangeKind, ChangeState, Settings};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::network::Environment;
 use super::{AddressFamily, Flow, Machine, Simulation};
 use crate::oracle::is_member;
 use crate::policy::{TAG_COUNT, format_tag};
@@ -114,13 +112,9 @@ impl Schedule {
         environment.datagram_loss_rate = [0.0, 0.0, 0.01][environment.draw_index(3)];
         simulation.cluster.duplicate_rate = [0.0, 0.02, 0.2][environment.draw_index(3)];
         let family = [AddressFamily::Ipv4, AddressFamily::Ipv6][environment.draw_index(2)];
-        let [metered_rate, nat_rate, slow_link_rate, old_release_rate] =
-            [(); 4].map(|()| [0.0, 0.0, 0.5][environment.draw_index(3)]);
-        let draw_encoding = |environment: &mut Environment| {
-            if environment.sample_bool(old_release_rate) { Encoding::V1 } else { Encoding::V2 }
-        };
+        let [metered_rate, nat_rate, slow_link_rate] =
+            [(); 3].map(|()| [0.0, 0.0, 0.5][environment.draw_index(3)]);
         for machine in &mut simulation.machines {
-            machine.encoding = draw_encoding(environment);
             machine.is_metered = environment.sample_bool(metered_rate);
             let attachment = &mut machine.attachment;
             attachment.family = family;
@@ -182,9 +176,7 @@ impl Schedule {
         let may_exceed_chain = rotations.count() >= KeyChain::MAX_LENGTH;
         for (machine, may_lack_keys) in self.simulation.machines.iter().zip(&mut self.may_lack_keys)
         {
-            // Release 0.1.0 has no key chain.
-            *may_lack_keys |=
-                machine.is_locked_out() || machine.encoding == Encoding::V1 || may_exceed_chain;
+            *may_lack_keys |= machine.is_locked_out() || may_exceed_chain;
         }
         self.simulation.restore_backup(backup)
     }
