@@ -1,0 +1,95 @@
+//! The frames of an uplink: a type byte, a 32-bit stream ID and a 16-bit value, in network order.
+
+use std::time::Duration;
+
+use bytes::BufMut;
+
+use crate::ProtocolError;
+
+pub(crate) const HEADER_BYTES: usize = 7;
+/// The unit in which a `Credit` frame counts.
+pub(crate) const CREDIT_UNIT_BYTES: usize = 1 << 10;
+
+pub(crate) type StreamId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Frame<'a> {
+    /// Only a proxy opens streams.
+    Open(StreamId),
+    /// The value is the length of the bytes that follow.
+    Data(StreamId, &'a [u8]),
+    /// The receiver may send this many more units on the stream.
+    Credit(StreamId, u16),
+    /// Ends both directions.
+    Close(StreamId),
+    /// The value is the time until the next ping, in milliseconds.
+    Ping { interval: Duration },
+    /// The value is 1 if the controller has a leader and can write its log.
+    Pong { is_serving: bool },
+}
+
+impl<'a> Frame<'a> {
+    pub fn encode(self, output: &mut impl BufMut) {
+        let (frame_type, stream_id, value) = match self {
+            Self::Open(id) => (0, id, 0),
+            Self::Data(id, bytes) => (1, id, u16::try_from(bytes.len()).expect("a frame is short")),
+            Self::Credit(id, unit_count) => (2, id, unit_count),
+            Self::Close(id) => (3, id, 0),
+            Self::Ping { interval } => (4, 0, interval.as_millis().try_into().unwrap_or(u16::MAX)),
+            Self::Pong { is_serving } => (5, 0, is_serving.into()),
+        };
+        output.put_u8(frame_type);
+        output.put_u32(stream_id);
+        output.put_u16(value);
+        if let Self::Data(_, bytes) = self {
+            output.put_slice(bytes);
+        }
+    }
+
+    /// Returns the first frame of `bytes` and the remainder, or `None` if the frame is incomplete.
+    pub fn decode(bytes: &'a [u8]) -> Result<Option<(Self, &'a [u8])>, ProtocolError> {
+        let Some((&[frame_type, id @ .., high, low], rest)) =
+            bytes.split_first_chunk::<HEADER_BYTES>()
+        else {
+            return Ok(None);
+        };
+        let (id, value) = (StreamId::from_be_bytes(id), u16::from_be_bytes([high, low]));
+        let frame = match frame_type {
+            0 => Self::Open(id),
+            1 => {
+                let parts = rest.split_at_checked(value.into());
+                return Ok(parts.map(|(bytes, rest)| (Self::Data(id, bytes), rest)));
+            }
+            2 => Self::Credit(id, value),
+            3 => Self::Close(id),
+            4 => Self::Ping { interval: Duration::from_millis(value.into()) },
+            5 => Self::Pong { is_serving: value == 1 },
+            _ => return Err(ProtocolError::UnknownFrame { frame_type }),
+        };
+        Ok(Some((frame, rest)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_keep_the_bytes_of_version_1() {
+        let test_cases: [(Frame, &[u8]); 6] = [
+            (Frame::Open(0x0102_0304), &[0, 1, 2, 3, 4, 0, 0]),
+            (Frame::Data(9, b"ab"), &[1, 0, 0, 0, 9, 0, 2, b'a', b'b']),
+            (Frame::Credit(9, 258), &[2, 0, 0, 0, 9, 1, 2]),
+            (Frame::Close(9), &[3, 0, 0, 0, 9, 0, 0]),
+            (Frame::Ping { interval: Duration::from_millis(150) }, &[4, 0, 0, 0, 0, 0, 150]),
+            (Frame::Pong { is_serving: true }, &[5, 0, 0, 0, 0, 0, 1]),
+        ];
+        for (frame, expected_bytes) in test_cases {
+            let mut bytes = Vec::new();
+            frame.encode(&mut bytes);
+            assert_eq!(bytes, expected_bytes, "frame={frame:?}");
+            assert_eq!(Frame::decode(&bytes), Ok(Some((frame, &[][..]))));
+            assert_eq!(Frame::decode(&bytes[..bytes.len() - 1]), Ok(None));
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides which of a proxy's uplinks carries its sessions, and when to ping each.
+//!
+//! A controller is abandoned only for one that answers meanwhile. A stall of the proxy or of its
+//! own link therefore moves no session (R31).
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::RemoteStatus;
+
+const PING_INTERVAL: Duration = Duration::from_millis(150);
+/// The interval on a standby uplink, and on every uplink of a metered proxy.
+const SLOW_PING_INTERVAL: Duration = Duration::from_secs(5);
+/// A ping that is unanswered for this long, plus a round trip, starts pings on the standby uplinks.
+const SUSPICION_DELAY: Duration = Duration::from_millis(100);
+/// How long a suspected controller has to recover, plus a round trip, once another has answered.
+const FAILOVER_DELAY: Duration = Duration::from_millis(150);
+/// An uplink is closed after a ping has been unanswered for this long.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first choice waits this long for the uplinks that are dialed at the same time.
+const SELECTION_DELAY: Duration = Duration::from_millis(60);
+/// A controller that connects this much later than the choice has returned from a failure. After
+/// the same time again it gets back the sessions of the proxies that prefer it.
+const RETURN_DELAY: Duration = Duration::from_secs(10);
+/// A smaller difference between two round trips does not decide.
+const MIN_GAIN: Duration = Duration::from_millis(12);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MonitorAction<Id> {
+    Ping {
+        id: Id,
+        interval: Duration,
+    },
+    /// The caller drops the uplink with its sessions, and dials that controller again.
+    Close(Id),
+}
+
+struct UplinkState {
+    rank: u64,
+    round_trip_time: Duration,
+    connected_at: Instant,
+    pinged_at: Option<Instant>,
+    /// When the oldest ping was sent after which nothing has arrived.
+    unanswered_since: Option<Instant>,
+    remote: RemoteStatus,
+}
+
+struct Selection<Id> {
+    id: Id,
+    selected_at: Instant,
+    /// Since when the controller has been silent, or without a leader.
+    suspected_at: Option<Instant>,
+    /// Since when another controller has been known to do better.
+    outperformed_at: Option<Instant>,
+}
+
+/// The caller passes each uplink's status to [`Self::update_status`], and then calls
+/// [`Self::poll_actions`], every [`Self::INTERVAL`].
+pub struct UplinkMonitor<Id> {
+    uplinks: BTreeMap<Id, UplinkState>,
+    selection: Option<Selection<Id>>,
+    is_metered: bool,
+}
+
+impl<Id: Copy + Ord> UplinkMonitor<Id> {
+    pub const INTERVAL: Duration = Duration::from_millis(25);
+
+    pub fn new(is_metered: bool) -> Self {
+        Self { uplinks: BTreeMap::new(), selection: None, is_metered }
+    }
+
+    /// Returns the uplink for new sessions.
+    pub fn get_active_id(&self) -> Option<Id> {
+        self.selection.as_ref().map(|selection| selection.id)
+    }
+
+    /// Among equally near controllers the lowest `rank` is preferred, so random ranks share the load.
+    pub fn add_uplink(&mut self, id: Id, rank: u64, round_trip_time: Duration, now: Instant) {
+        let remote = RemoteStatus { heard_at: now, is_serving: true, ping_interval: None };
+        let (pinged_at, unanswered_since) = (None, None);
+        let uplink = UplinkState {
+            rank,
+            round_trip_time,
+            connected_at: now,
+            pinged_at,
+            unanswered_since,
+            remote,
+        };
+        self.uplinks.insert(id, uplink);
+    }
+
+    pub fn remove_uplink(&mut self, id: Id) {
+        self.uplinks.remove(&id);
+        self.selection.take_if(|selection| selection.id == id);
+    }
+
+    pub fn update_status(&mut self, id: Id, remote: RemoteStatus) {
+        if let Some(uplink) = self.uplinks.get_mut(&id) {
+            uplink.remote = remote;
+            uplink.unanswered_since.take_if(|sent_at| remote.heard_at > *sent_at);
+        }
+    }
+
+    pub fn poll_actions(&mut self, now: Instant) -> Vec<MonitorAction<Id>> {
+        let is_expired =
+            |it: &UplinkState| it.unanswered_since.is_some_and(|at| now >= at + PING_TIMEOUT);
+        let expired = self.uplinks.iter().filter(|(_, it)| is_expired(it)).map(|(&id, _)| id);
+        let mut closed_ids = Vec::from_iter(expired);
+        closed_ids.iter().for_each(|&id| self.remove_uplink(id));
+        if let Some(id) = self.find_replacement(now) {
+            let selection =
+                Selection { id, selected_at: now, suspected_at: None, outperformed_at: None };
+            if let Some(previous) = self.selection.replace(selection) {
+                self.uplinks.remove(&previous.id);
+                closed_ids.push(previous.id);
+            }
+        }
+        let mut actions = Vec::from_iter(closed_ids.into_iter().map(MonitorAction::Close));
+        let is_suspecting = self.selection.as_ref().is_some_and(|it| it.suspected_at.is_some());
+        let active_id = self.get_active_id();
+        for (&id, uplink) in &mut self.uplinks {
+            let is_watched = Some(id) == active_id && !self.is_metered;
+            let interval = if is_watched { PING_INTERVAL } else { SLOW_PING_INTERVAL };
+            let is_urgent = is_suspecting && uplink.unanswered_since.is_none() && !self.is_metered;
+            let delay = if is_urgent { PING_INTERVAL } else { interval };
+            let is_first_check =
+                self.selection.as_ref().and_then(|it| it.suspected_at) == Some(now);
+            if is_first_check || uplink.pinged_at.is_none_or(|time| now >= time + delay) {
+                uplink.pinged_at = Some(now);
+                uplink.unanswered_since.get_or_insert(now);
+                actions.push(MonitorAction::Ping { id, interval });
+            }
+        }
+        actions
+    }
+
+    /// Returns the uplink that becomes the active one now.
+    fn find_replacement(&mut self, now: Instant) -> Option<Id> {
+        let Some(selection) = &mut self.selection else {
+            let first_connected_at = self.uplinks.values().map(|it| it.connected_at).min()?;
+            let preferred_id = find_preferred(&self.uplinks, |_, it| it.remote.is_serving)
+                .or_else(|| find_preferred(&self.uplinks, |_, _| true));
+            return preferred_id.filter(|_| now >= first_connected_at + SELECTION_DELAY);
+        };
+        let active = &self.uplinks[&selection.id];
+        let timeout = SUSPICION_DELAY + active.round_trip_time;
+        let is_silent = active.unanswered_since.is_some_and(|time| now >= time + timeout);
+        if !is_silent && active.remote.is_serving {
+            (selection.suspected_at, selection.outperformed_at) = (None, None);
+            let preferred_id = find_preferred(&self.uplinks, |_, it| it.remote.is_serving)?;
+            let preferred = &self.uplinks[&preferred_id];
+            let has_returned = preferred.connected_at >= selection.selected_at + RETURN_DELAY
+                && now >= preferred.connected_at + RETURN_DELAY;
+            return (has_returned && preferred.unanswered_since.is_none()).then_some(preferred_id);
+        }
+        let suspected_at = *selection.suspected_at.get_or_insert(now);
+        let has_answered =
+            |id, it: &UplinkState| id != selection.id && it.remote.heard_at > suspected_at;
+        // Sessions leave a silent leader during the election, in which no controller is serving.
+        let better_id =
+            find_preferred(&self.uplinks, |id, it| has_answered(id, it) && it.remote.is_serving)
+                .or_else(|| find_preferred(&self.uplinks, has_answered).filter(|_| is_silent));
+        selection.outperformed_at = better_id.map(|_| selection.outperformed_at.unwrap_or(now));
+        // A controller shows that it is serving again only in its next pong.
+        let delay = FAILOVER_DELAY + if is_silent { Duration::ZERO } else { PING_INTERVAL };
+        better_id.filter(|_| {
+            selection
+                .outperformed_at
+                .is_some_and(|time| now >= time + delay + active.round_trip_time)
+        })
+    }
+}
+
+/// Returns the lowest rank among the nearest uplinks that satisfy `predicate`.
+fn find_preferred<Id: Copy>(
+    uplinks: &BTreeMap<Id, UplinkState>,
+    predicate: impl Fn(Id, &UplinkState) -> bool,
+) -> Option<Id> {
+    let candidates = || uplinks.iter().filter(|&(&id, uplink)| predicate(id, uplink));
+    let shortest = candidates().map(|(_, uplink)| uplink.round_trip_time).min()?;
+    let limit = shortest + MIN_GAIN.max(shortest / 4);
+    let nearest = candidates().filter(|(_, uplink)| uplink.round_trip_time <= limit);
+    nearest.min_by_key(|(_, uplink)| uplink.rank).map(|(&id, _)| id)
+}
