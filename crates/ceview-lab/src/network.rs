@@ -1,11 +1,12 @@
 //! The underlay address of every controller and node of a run.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{MAX_CONTROLLER_COUNT, Placement};
+use crate::plan::{MAX_CONTROLLER_COUNT, NodeLocations, Placement, Plan};
 
 /// With up to 5,000 nodes on an address, every port stays below 16384.
 pub const DEFAULT_BASE_PORT: u16 = 11_000;
@@ -22,6 +23,8 @@ pub struct Network {
     /// One for each machine. A single machine has the first address of a loopback /24.
     pub machine_addresses: Vec<Ipv4Addr>,
     pub base_port: u16,
+    /// Unused on a single machine.
+    node_locations: Arc<NodeLocations>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,14 +38,23 @@ pub struct ControllerAddresses {
 }
 
 impl Network {
+    pub fn new(plan: &Plan, machine_addresses: Vec<Ipv4Addr>, base_port: u16) -> Self {
+        let node_locations = plan.fleet.locations.clone();
+        Self { placement: plan.placement, machine_addresses, base_port, node_locations }
+    }
+
     /// Picks an unused loopback /24, so that parallel labs can all use the same ports. The
     /// listener reserves it until the controllers' own sockets do.
     pub fn reserve_loopback(controller_count: usize) -> Result<(Self, TcpListener)> {
         let try_subnet = || {
             let first = Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), 0);
             let placement = Placement { machine_count: 1, controller_count };
-            let network =
-                Self { placement, machine_addresses: vec![first], base_port: DEFAULT_BASE_PORT };
+            let network = Self {
+                placement,
+                machine_addresses: vec![first],
+                base_port: DEFAULT_BASE_PORT,
+                node_locations: Arc::default(),
+            };
             let reservation = TcpListener::bind((first, DEFAULT_BASE_PORT - 1))?;
             for controller in 0..controller_count {
                 TcpListener::bind(network.get_controller_addresses(controller).api)?;
@@ -74,12 +86,15 @@ impl Network {
     }
 
     pub fn get_node_address(&self, node: u32) -> SocketAddr {
-        let (machine, mut index) = self.placement.locate_node(node);
-        let address = self
-            .get_address(machine, 1 + MAX_CONTROLLER_COUNT + index / NODES_PER_LOOPBACK_ADDRESS);
-        if self.placement.machine_count == 1 {
-            index %= NODES_PER_LOOPBACK_ADDRESS;
-        }
+        let (address, index) = if self.placement.machine_count == 1 {
+            let block = node as usize / NODES_PER_LOOPBACK_ADDRESS;
+            let address = self.get_address(0, 1 + MAX_CONTROLLER_COUNT + block);
+            (address, node as usize % NODES_PER_LOOPBACK_ADDRESS)
+        } else {
+            let machine = self.node_locations.get_machine(node);
+            let nodes = self.node_locations.get_nodes(machine);
+            (self.machine_addresses[machine], nodes.partition_point(|&other| other < node))
+        };
         self.add_port(address, NODE_PORT_OFFSET + index)
     }
 
@@ -97,7 +112,7 @@ impl Network {
             return u32::try_from(block * NODES_PER_LOOPBACK_ADDRESS + index).ok();
         }
         let machine = self.machine_addresses.iter().position(|other| other == address.ip())?;
-        self.placement.find_node(machine, index)
+        self.node_locations.get_nodes(machine).get(index).copied()
     }
 
     fn get_address(&self, machine: usize, loopback_offset: usize) -> Ipv4Addr {
@@ -119,4 +134,25 @@ pub fn configure_lab_link(stream: &tokio::net::TcpStream) -> std::io::Result<()>
         socket2::TcpKeepalive::new().with_time(interval).with_interval(interval).with_retries(30);
     socket2::SockRef::from(stream).set_tcp_keepalive(&keepalive)?;
     stream.set_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PlanOptions, Scenario};
+
+    #[test]
+    fn address_leads_back_to_its_node() {
+        let text = "sites.count = 7
+            groups = [{ name = 'a', count = 9 }, { name = 'b', count = 6000, per_site = true }]";
+        for machine_count in [1, 3, 9] {
+            let options = PlanOptions { machine_count, ..PlanOptions::default() };
+            let plan = Plan::expand(Scenario::parse(text).unwrap(), options).unwrap();
+            let addresses = (0..machine_count as u8).map(|index| Ipv4Addr::new(127, 0, index, 0));
+            let network = Network::new(&plan, addresses.collect(), DEFAULT_BASE_PORT);
+            for node in 0..6009 {
+                assert_eq!(network.find_node(network.get_node_address(node)), Some(node));
+            }
+        }
+    }
 }

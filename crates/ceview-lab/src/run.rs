@@ -125,11 +125,7 @@ async fn coordinate(
     let local_machine = machine.clone();
     tokio::spawn(async move { local_machine.serve(far_end).await });
     let machines = Machines::connect(&plan, near_end, listener, options.print_progress).await?;
-    let network = Network {
-        placement: plan.placement,
-        machine_addresses: machines.list_addresses(),
-        base_port,
-    };
+    let network = Network::new(&plan, machines.list_addresses(), base_port);
     let recording =
         Coordinator::record_run(plan, options.clone(), machine_options, machines, network).await?;
     machine.shut_down().await;

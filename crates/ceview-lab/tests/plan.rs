@@ -94,12 +94,27 @@ fn demo_expands_to_the_exact_node_count() {
 
 #[test]
 fn machines_get_separate_roles_when_there_are_enough() {
-    let placement =
-        expand_file("demo.toml", PlanOptions { machine_count: 7, ..scale_by(1.0) }).placement;
+    let Plan { placement, fleet, .. } =
+        expand_file("demo.toml", PlanOptions { machine_count: 7, ..scale_by(1.0) });
     assert_eq!([0, 1, 2].map(|controller| placement.locate_controller(controller)), [1, 2, 3]);
-    let locations = BTreeSet::from_iter((0..200).map(|node| placement.locate_node(node)));
-    assert_eq!(locations.len(), 200);
-    assert_eq!(BTreeSet::from_iter(locations.iter().map(|location| location.0)), [4, 5, 6].into());
+    let machines = BTreeSet::from_iter((0..200).map(|node| fleet.locations.get_machine(node)));
+    assert_eq!(machines, [4, 5, 6].into());
+}
+
+#[test]
+fn machines_get_equal_shares_with_whole_sites_and_spread_hubs() {
+    let fleet =
+        expand_file("freight.toml", PlanOptions { machine_count: 56, ..scale_by(1.0) }).fleet;
+    let mut previous_site = 0;
+    for machine in 6..56 {
+        let nodes = fleet.locations.get_nodes(machine);
+        assert_eq!(nodes.len(), 800);
+        assert_eq!(nodes.iter().filter(|&&node| node < 200).count(), 4, "expected 4 central nodes");
+        let sites = BTreeSet::from_iter(nodes.iter().filter_map(|&node| fleet.get_node(node).site));
+        assert!((previous_site..=previous_site + 1).contains(sites.first().unwrap()));
+        previous_site = *sites.last().unwrap();
+    }
+    assert_eq!(previous_site, 199);
 }
 
 #[test]

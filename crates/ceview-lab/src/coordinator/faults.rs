@@ -184,7 +184,7 @@ impl Coordinator {
     async fn call_fault_machines(&self, fault: usize, request: &MachineRequest) -> Result<()> {
         let nodes = self.plan.select_fault_nodes(fault)?.into_iter();
         let machines =
-            BTreeSet::from_iter(nodes.map(|node| self.plan.placement.locate_node(node).0));
+            BTreeSet::from_iter(nodes.map(|node| self.plan.fleet.locations.get_machine(node)));
         self.machines
             .call_each(machines.into_iter().map(|machine| (machine, request)).collect())
             .await

@@ -69,7 +69,7 @@ impl Machines {
         }
         let (links, addresses) = slots.into_iter().flatten().unzip();
         let nodes = 0..plan.fleet.nodes.len() as u32;
-        let node_machines = nodes.map(|node| plan.placement.locate_node(node).0).collect();
+        let node_machines = nodes.map(|node| plan.fleet.locations.get_machine(node)).collect();
         Ok(Self { links, addresses, node_machines, plan_digest, arrivals: arrivals.into() })
     }
 

@@ -26,7 +26,7 @@ const MAX_CONCURRENT_TOKEN_COUNT: usize = 16;
 impl Coordinator {
     pub(super) async fn start_controllers(&self) -> Result<()> {
         let placement = self.plan.placement;
-        let set_network = MachineRequest::SetNetwork(self.network.clone());
+        let set_network = self.build_network_request();
         self.machines
             .call_each(
                 (0..placement.machine_count).map(|machine| (machine, &set_network)).collect(),
@@ -58,6 +58,11 @@ impl Coordinator {
         Ok(())
     }
 
+    fn build_network_request(&self) -> MachineRequest {
+        let machine_addresses = self.network.machine_addresses.clone();
+        MachineRequest::SetNetwork { machine_addresses, base_port: self.network.base_port }
+    }
+
     pub(super) async fn add_controller(
         &self,
         index: usize,
@@ -81,7 +86,7 @@ impl Coordinator {
         let mut tokens_by_machine = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (index, node) in nodes.iter().enumerate() {
             let needed = tokens_by_machine
-                .entry(self.plan.placement.locate_node(index as u32).0)
+                .entry(self.plan.fleet.locations.get_machine(index as u32))
                 .or_default();
             if !needed.contains_key(&node.tags) {
                 needed.insert(node.tags.clone(), tokens[&node.tags].clone());
@@ -152,7 +157,7 @@ impl Coordinator {
                 is_awaited,
             };
             starts_by_machine
-                .entry(self.plan.placement.locate_node(flow.source).0)
+                .entry(self.plan.fleet.locations.get_machine(flow.source))
                 .or_default()
                 .push(start);
             awaited_flows.extend(is_awaited.then_some(*flow));
@@ -242,7 +247,7 @@ impl Coordinator {
             let placement = self.plan.placement;
             let controllers = (0..placement.controller_count)
                 .filter(|&index| placement.locate_controller(index) == machine);
-            let mut requests = vec![MachineRequest::SetNetwork(self.network.clone())];
+            let mut requests = vec![self.build_network_request()];
             requests.extend(
                 controllers
                     .map(|index| MachineRequest::Controller(index, ControllerOperation::Start)),

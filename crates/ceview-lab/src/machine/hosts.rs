@@ -21,7 +21,7 @@ use crate::host::messages::{
     Effect, HostRequest, HostSetup, Impairment, NodeSetup, OutgoingFlow, Tally,
 };
 use crate::network::Network;
-use crate::plan::Plan;
+use crate::plan::{Plan, partition_nodes};
 use crate::scenario::{FaultKind, Protocol};
 use crate::{process, rpc};
 
@@ -289,8 +289,7 @@ impl Hosts {
     }
 }
 
-/// Returns the host of each node of `machine`. Consecutive nodes go to different hosts, and nodes
-/// share a host only if the same faults pause them.
+/// Returns the host of each node of `machine`. Nodes share a host only if the same faults pause them.
 fn assign_hosts(
     plan: &Plan,
     machine: usize,
@@ -301,18 +300,18 @@ fn assign_hosts(
     let pauses: Vec<_> =
         pauses.map(|(index, _)| plan.select_fault_nodes(index)).collect::<Result<_>>()?;
     let mut classes = BTreeMap::<Vec<bool>, Vec<u32>>::new();
-    for node in (0..plan.fleet.nodes.len() as u32)
-        .filter(|&node| plan.placement.locate_node(node).0 == machine)
-    {
+    for &node in plan.fleet.locations.get_nodes(machine) {
         let class = pauses.iter().map(|nodes| nodes.binary_search(&node).is_ok()).collect();
         classes.entry(class).or_default().push(node);
     }
-    let (mut host_by_node, mut hosts) = (HashMap::new(), 0..0);
-    for nodes in classes.into_values() {
-        hosts = hosts.end..hosts.end + nodes.len().div_ceil(nodes_per_process);
-        host_by_node.extend(nodes.into_iter().zip(hosts.clone().cycle()));
-    }
-    Ok(host_by_node)
+    let hosts = classes.into_values().flat_map(|nodes| {
+        let host_count = nodes.len().div_ceil(nodes_per_process);
+        partition_nodes(&plan.fleet.nodes, nodes, host_count)
+    });
+    Ok(hosts
+        .enumerate()
+        .flat_map(|(host, nodes)| nodes.into_iter().map(move |node| (node, host)))
+        .collect())
 }
 
 impl HostProcess {

@@ -9,14 +9,16 @@ use ceview_checker::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::host::messages::Tally;
-use crate::network::Network;
 use crate::scenario::{Direction, Links};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MachineRequest {
     Identify,
     ReadClock,
-    SetNetwork(Network),
+    SetNetwork {
+        machine_addresses: Vec<Ipv4Addr>,
+        base_port: u16,
+    },
     Controller(usize, ControllerOperation),
     /// Replaces the list of partitioned controllers.
     SetPartitions(Vec<Partition>),

@@ -128,7 +128,8 @@ impl Machine {
                 plan_digest: self.plan.compute_digest(),
             }),
             MachineRequest::ReadClock => MachineReply::Clock(Timestamp::now()),
-            MachineRequest::SetNetwork(network) => {
+            MachineRequest::SetNetwork { machine_addresses, base_port } => {
+                let network = Network::new(&self.plan, machine_addresses, base_port);
                 self.set_network(network).await.map(|()| MachineReply::Done)?
             }
             MachineRequest::Controller(index, operation) => {
@@ -201,9 +202,7 @@ impl Machine {
     }
 
     async fn set_network(&self, network: Network) -> Result<()> {
-        let placement = self.plan.placement;
-        let is_valid = network.placement == placement
-            && network.machine_addresses.len() == placement.machine_count;
+        let is_valid = network.machine_addresses.len() == self.plan.placement.machine_count;
         ensure!(
             is_valid && self.controllers.get().is_none(),
             "the network does not fit the plan, or is already set"

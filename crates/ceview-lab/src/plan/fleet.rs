@@ -1,10 +1,11 @@
 //! Expands groups into nodes, and resolves selections of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::Expander;
+use super::{Expander, NodeLocations};
 use crate::scenario::{Group, NodeSet};
 
 /// Leaves room for ten times the largest supplied scenario.
@@ -24,6 +25,7 @@ pub struct Node {
 pub struct Fleet {
     pub nodes: Vec<Node>,
     pub site_count: usize,
+    pub locations: Arc<NodeLocations>,
     /// The sorted members of each group and set.
     members: BTreeMap<String, Vec<u32>>,
 }
@@ -36,6 +38,7 @@ impl Fleet {
             let result = fleet.add_group(expander, group_index, group);
             result.with_context(|| format!("in group {:?}", group.name))?;
         }
+        fleet.locations = NodeLocations::assign(expander.placement, &fleet.nodes).into();
         fleet.define_members("all", (0..fleet.nodes.len() as u32).collect())?;
         for name in scenario.sets.keys() {
             ensure!(
@@ -131,7 +134,7 @@ impl Fleet {
             members.retain(|&node| sites.contains(&self.get_node(node).site));
         }
         if let Some(machines) = &set.machines {
-            members.retain(|&node| machines.contains(&expander.placement.locate_node(node).0));
+            members.retain(|&node| machines.contains(&self.locations.get_machine(node)));
         }
         let count = match (set.count, set.fraction) {
             (None, None) => members.len(),

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 pub use fleet::{Fleet, Node};
 pub use flows::Flow;
-pub use placement::Placement;
+pub use placement::{NodeLocations, Placement, partition_nodes};
 pub use rules::{RuleCatalog, render_policy};
 pub use summary::{Summary, count_hub_pairs, list_pairs};
 pub use timeline::{ALL_CHANGES, list_steps};

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::Node;
+
 /// Machine 0 coordinates, the next ones run one controller each, and the others run the nodes.
 /// With fewer machines than that, controllers and nodes share all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,19 +20,6 @@ impl Placement {
         (controller + 1) % self.machine_count
     }
 
-    /// Returns the node's machine and its index among that machine's nodes. Consecutive nodes go
-    /// to different machines, which spreads the hubs.
-    pub fn locate_node(self, node: u32) -> (usize, usize) {
-        let machines = self.get_node_machines();
-        (machines.start + node as usize % machines.len(), node as usize / machines.len())
-    }
-
-    /// The inverse of [`Self::locate_node`].
-    pub fn find_node(self, machine: usize, index: usize) -> Option<u32> {
-        let machines = self.get_node_machines();
-        u32::try_from(index * machines.len() + machine.checked_sub(machines.start)?).ok()
-    }
-
     /// Returns whether the coordinator and each controller have a machine without nodes.
     pub fn has_reserved_machines(self) -> bool {
         self.machine_count > self.controller_count + 1
@@ -40,4 +29,64 @@ impl Placement {
         let first = if self.has_reserved_machines() { self.controller_count + 1 } else { 0 };
         first..self.machine_count
     }
+}
+
+/// Where the nodes of a fleet run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeLocations {
+    machine_by_node: Vec<u32>,
+    /// Each list is sorted.
+    nodes_by_machine: Vec<Vec<u32>>,
+}
+
+impl NodeLocations {
+    pub(super) fn assign(placement: Placement, nodes: &[Node]) -> Self {
+        let machines = placement.get_node_machines();
+        let mut nodes_by_machine = vec![Vec::new(); machines.start];
+        nodes_by_machine.extend(partition_nodes(nodes, 0..nodes.len() as u32, machines.len()));
+        let mut machine_by_node = vec![0; nodes.len()];
+        for (machine, members) in (0..).zip(&nodes_by_machine) {
+            members.iter().for_each(|&node| machine_by_node[node as usize] = machine);
+        }
+        Self { machine_by_node, nodes_by_machine }
+    }
+
+    pub fn get_machine(&self, node: u32) -> usize {
+        self.machine_by_node[node as usize] as usize
+    }
+
+    /// Returns the nodes of `machine` in ascending order.
+    pub fn get_nodes(&self, machine: usize) -> &[u32] {
+        &self.nodes_by_machine[machine]
+    }
+}
+
+/// Splits `members` into `part_count` sorted parts of equal size. Nodes without a site go round
+/// robin, which spreads the hubs. The others fill the parts site by site, with a site's groups
+/// interleaved, so that a site that spans two parts has servers in both.
+pub fn partition_nodes(
+    nodes: &[Node],
+    members: impl IntoIterator<Item = u32>,
+    part_count: usize,
+) -> Vec<Vec<u32>> {
+    let get_key = |&node: &u32| (nodes[node as usize].site, nodes[node as usize].group_index);
+    let (site_members, others): (Vec<_>, Vec<_>) =
+        members.into_iter().partition(|node| get_key(node).0.is_some());
+    let total_count = site_members.len() + others.len();
+    let mut ordered = Vec::new();
+    for run in site_members.chunk_by(|first, second| get_key(first) == get_key(second)) {
+        let get_fraction = |rank: usize| ((2 * rank + 1) << 31) / run.len();
+        let ranked = run.iter().enumerate();
+        ordered.extend(ranked.map(|(rank, node)| (get_key(node).0, get_fraction(rank), *node)));
+    }
+    ordered.sort_unstable();
+    let mut ordered = ordered.into_iter().map(|entry| entry.2);
+    let build_part = |index| {
+        let size = total_count / part_count + usize::from(index < total_count % part_count);
+        let mut part = Vec::from_iter(others.iter().copied().skip(index).step_by(part_count));
+        part.extend(ordered.by_ref().take(size - part.len()));
+        part.sort_unstable();
+        part
+    };
+    (0..part_count).map(build_part).collect()
 }
