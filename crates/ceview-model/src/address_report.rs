@@ -1,12 +1,13 @@
 //! What a node tells the controllers about the addresses that its machine uses (R24, R25, R27).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use derive_more::Display;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, NodeId};
+use crate::{Addresses, Generation, NodeId};
 
 /// Replaces the node's previous report.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub struct AddressReport {
 impl AddressReport {
     pub const MAX_FLOW_COUNT: usize = 96;
     pub const MAX_LISTENER_COUNT: usize = 32;
+    pub const MAX_BINDING_COUNT: usize = 96;
     pub const MAX_DEPENDENCY_COUNT: usize = 64;
 
     /// Drops the items beyond the limit of each list.
@@ -33,7 +35,10 @@ impl AddressReport {
         self.omitted_flow_count = self.omitted_flow_count.saturating_add(excess_count as u32);
         self.flows.truncate(Self::MAX_FLOW_COUNT);
         self.flows.shrink_to_fit();
-        if let Some(InterfaceReport { listeners, dependencies }) = &mut self.interface {
+        if let Some(InterfaceReport { listeners, dependencies, bindings }) = &mut self.interface {
+            if let Some(bindings) = bindings {
+                *bindings = bindings.iter().copied().take(Self::MAX_BINDING_COUNT).collect();
+            }
             *listeners = listeners.iter().copied().take(Self::MAX_LISTENER_COUNT).collect();
             *dependencies = dependencies.iter().copied().take(Self::MAX_DEPENDENCY_COUNT).collect();
         }
@@ -59,6 +64,62 @@ pub struct InterfaceReport {
     pub listeners: Vec<Listener>,
     /// Sorted, so that routes are the first to be truncated.
     pub dependencies: Vec<Dependency>,
+    /// The sockets that listen on an overlay address, and during a renumber then those that listen
+    /// on every address. `None` from an agent of release 0.2.0.
+    #[serde(with = "crate::encoding::added")]
+    pub bindings: Option<Vec<Binding>>,
+}
+
+impl InterfaceReport {
+    /// `sockets` are all listening sockets of the machine whose node has `own`.
+    pub fn new(own: Addresses, sockets: &BTreeSet<Binding>, dependencies: Vec<Dependency>) -> Self {
+        let overlay = sockets.iter().filter(|it| own.contains(it.address));
+        let is_wildcard = |it: &&Binding| it.address.is_unspecified();
+        let bindings = overlay.clone().chain(sockets.iter().filter(is_wildcard)).copied().collect();
+        let mut report = Self { listeners: Vec::new(), dependencies, bindings: Some(bindings) };
+        let retiring = own.retiring().unwrap_or(own.active());
+        let services = report.list_sole_addresses(own).into_iter().flatten();
+        report.listeners = services.filter(|it| it.1 == Some(retiring)).map(|it| it.0).collect();
+        if own.retiring().is_none() {
+            report.bindings = Some(overlay.copied().collect());
+        }
+        report
+    }
+
+    /// Maps each service in `bindings` to the only one of `own` on which it listens, or to `None`
+    /// if it listens on all of them.
+    pub fn list_sole_addresses(
+        &self,
+        own: Addresses,
+    ) -> Option<BTreeMap<Listener, Option<Ipv4Addr>>> {
+        let mut services = BTreeMap::new();
+        for &Binding { listener, address } in self.bindings.as_ref()? {
+            if address.is_unspecified() {
+                services.insert(listener, None);
+            } else if own.contains(address) {
+                let sole_address = services.entry(listener).or_insert(Some(address));
+                *sole_address = sole_address.filter(|&other| other == address);
+            }
+        }
+        Some(services)
+    }
+
+    /// Returns whether the reports differ at most in sockets that listen on every address.
+    pub fn equals_without_wildcards(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|report| {
+            let bindings = report.bindings.iter().flatten().copied();
+            let bindings = bindings.filter(|it| !it.address.is_unspecified()).collect();
+            Self { bindings: Some(bindings), ..report.clone() }
+        });
+        own == others
+    }
+}
+
+/// A listening socket. The unspecified `address` stands for every address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Binding {
+    pub listener: Listener,
+    pub address: Ipv4Addr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ mod usage;
 mod view;
 
 pub use address_report::{
-    AddressReport, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
+    AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, NodeId, WireguardKey,

@@ -38,10 +38,13 @@ impl AddressReporter {
         }
     }
 
+    /// The sockets of UDP clients come and go on the wildcard address. They hold nothing, so they
+    /// wait for the next periodic scan.
     pub fn set_interface(&mut self, interface: InterfaceReport, now: Instant) {
-        if self.interface.as_ref() != Some(&interface) {
-            (self.interface, self.scan_at) = (Some(interface), Some(now));
+        if !self.interface.as_ref().is_some_and(|it| it.equals_without_wildcards(&interface)) {
+            self.scan_at = Some(now);
         }
+        self.interface = Some(interface);
     }
 
     /// A kernel interface is reported at once, so that the report precedes the acknowledgement.

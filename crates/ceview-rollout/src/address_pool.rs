@@ -40,7 +40,7 @@ impl FromIterator<Ipv4Net> for NetworkSet {
 }
 
 impl NetworkSet {
-    fn find_network(&self, address: Ipv4Addr) -> Option<Ipv4Net> {
+    pub fn find_network(&self, address: Ipv4Addr) -> Option<Ipv4Net> {
         let index = self.0.partition_point(|network| network.broadcast() < address);
         self.0.get(index).copied().filter(|network| network.contains(&address))
     }

@@ -1,6 +1,7 @@
 //! The latest report of each node on the addresses that its machine uses (R24, R25, R27).
 
 mod collisions;
+mod held_addresses;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub use self::collisions::Collision;
+pub(crate) use self::held_addresses::HeldAddress;
 use crate::ClusterTime;
 
 /// A node with a kernel interface always has a report. The others have one only during a renumber.

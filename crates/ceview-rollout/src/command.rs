@@ -236,6 +236,12 @@ pub enum Action {
     /// Makes the state version 4. Every controller must support that version, because an earlier
     /// release stops at this entry.
     UpgradeToVersion4,
+    /// Takes the selected nodes of a renumber back to their old addresses, where they wait for
+    /// `Advance` (R26). Selecting one node also overrides its listeners (R25).
+    Revert {
+        id: ChangeId,
+        selection: NodeSelection,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,12 @@ pub enum Gate {
     Stage,
     /// An address on which a service listens exclusively is neither replaced nor retired (R25).
     Listeners,
+    /// A service that stops keeps its hold (R25).
+    StoppedListener,
+    /// A node is not taken back while a service listens only on its new address (R25).
+    RevertListeners,
+    /// An abort waits for a reverted node, which may still be switched (R15).
+    RevertedNodes,
     /// Old addresses are retired after every node is switched (R15).
     AddressesSwitched,
     /// Old addresses are retired after every switch wave is acknowledged (R15).
@@ -44,13 +50,16 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 22] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
         Self::AddressAccepted,
         Self::Stage,
         Self::Listeners,
+        Self::StoppedListener,
+        Self::RevertListeners,
+        Self::RevertedNodes,
         Self::AddressesSwitched,
         Self::AddressWavesAcked,
         Self::OwnerConfirmed,

@@ -28,6 +28,16 @@ impl FormatVersion {
     fn has_restricted_log(self) -> bool {
         self == Self::V3
     }
+
+    /// A listener holds a renumber only while the latest report of its node shows it.
+    pub(crate) fn forgets_stopped_listeners(self) -> bool {
+        self <= Self::V3
+    }
+
+    /// A new node can get a retired address that a kernel interface holds.
+    pub(crate) fn reserves_held_addresses(self) -> bool {
+        self <= Self::V3
+    }
 }
 
 impl Mesh {
@@ -52,7 +62,9 @@ impl Mesh {
     }
 
     /// Derives what version 4 adds from nothing but what version 3 stores.
-    fn convert_to_version_4(&mut self, _observer: &mut dyn Observer) {}
+    fn convert_to_version_4(&mut self, _observer: &mut dyn Observer) {
+        self.hold_listening_nodes();
+    }
 }
 
 impl Command {

@@ -3,18 +3,22 @@
 mod holds;
 mod old_addresses;
 mod progress;
+mod reverts;
+mod services;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use ceview_model::{Addresses, ChangeId, Generation, NodeId, NodeRecord, Operation};
+use ceview_model::{Addresses, ChangeId, Generation, Listener, NodeId, NodeRecord, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use self::holds::Holds;
 use self::old_addresses::OldAddressUses;
 pub use self::old_addresses::{OldAddressEntry, OldAddressKind, UnreportedReason};
+use self::services::BoundServices;
 use crate::address_pool::{AddressPool, NetworkSet};
+use crate::address_reports::AddressReports;
 use crate::change::Enforcements;
 use crate::clock::WaveTimer;
 use crate::common::Common;
@@ -50,6 +54,11 @@ pub(crate) struct Renumber {
     /// The nodes that have reported their flows since the last wave that affected them.
     #[serde(with = "ceview_model::encoding::added")]
     reported: RoaringBitmap,
+    #[serde(with = "ceview_model::encoding::added")]
+    services: BoundServices,
+    /// The nodes that `Action::Revert` has taken back after their switch.
+    #[serde(with = "ceview_model::encoding::added")]
+    reverted: RoaringBitmap,
 }
 
 impl Renumber {
@@ -82,6 +91,8 @@ impl Renumber {
                 false => RoaringBitmap::new(),
             }),
             reported: RoaringBitmap::new(),
+            services: BoundServices::default(),
+            reverted: RoaringBitmap::new(),
             participants,
             accept: common.generations.get_next_generation(),
             waves: Vec::new(),
@@ -133,9 +144,14 @@ impl Renumber {
         new: Ipv4Addr,
         pool: &mut AddressPool,
         excluded: &NetworkSet,
+        common: &Common,
     ) -> Result<Ipv4Addr, Refusal> {
-        let old = match self.plan.find_counterpart(new).filter(|&old| pool.get_owner(old).is_none())
-        {
+        let is_free = |&old: &Ipv4Addr| {
+            pool.get_owner(old).is_none()
+                && (excluded.find_network(old).is_none()
+                    || common.version.reserves_held_addresses())
+        };
+        let old = match self.plan.find_counterpart(new).filter(is_free) {
             Some(old) => old,
             None => pool.find_free(self.plan.old_range, excluded)?,
         };
@@ -190,7 +206,11 @@ impl Renumber {
         self.holds = Holds::default();
         // A node that was never switched still sends from its old address, and a peer accepts its
         // packets whichever of the peer's addresses they name.
-        self.users -= std::mem::take(&mut self.unswitched);
+        let mut never_switched = std::mem::take(&mut self.unswitched);
+        if !Gate::RevertedNodes.is_removed() {
+            never_switched -= &self.reverted;
+        }
+        self.users -= never_switched;
         self.waves = vec![common.generations.get_next_generation()];
         (self.is_reverting, self.awaits_approval, self.drain_ends_at) = (true, false, None);
     }
@@ -223,6 +243,41 @@ impl Renumber {
 
     pub fn is_listening(&self, node_id: NodeId) -> bool {
         self.holds.is_listening(node_id)
+    }
+
+    /// Lists the services of `node_id` that listen only on the address that is going away.
+    pub fn list_listeners(
+        &self,
+        node_id: NodeId,
+        reports: &AddressReports,
+        common: &Common,
+    ) -> Vec<Listener> {
+        match common.members[node_id].record.addresses.retiring() {
+            Some(_) if common.version.forgets_stopped_listeners() => {
+                reports.get_listeners(node_id).into()
+            }
+            Some(address) => self.services.list_services(node_id, address),
+            None => Vec::new(),
+        }
+    }
+
+    /// Call it when an abort has changed which address is going away.
+    pub fn update_listener_holds(&mut self, common: &Common) {
+        for node_id in Vec::from_iter(self.services.iter_nodes()) {
+            self.update_listener_hold(node_id, common);
+        }
+    }
+
+    fn update_listener_hold(&mut self, node_id: NodeId, common: &Common) {
+        let retiring = common.members[node_id].record.addresses.retiring();
+        let services = retiring.map(|address| self.services.list_services(node_id, address));
+        self.holds.set_listening(node_id, services.is_some_and(|it| !it.is_empty()));
+    }
+
+    /// Returns how many active nodes the operator or a listener keeps from switching.
+    pub fn count_held_nodes(&self, common: &Common) -> u64 {
+        let unswitched = &self.unswitched & common.members.active();
+        unswitched.len() - self.holds.exclude_held(&unswitched).len()
     }
 
     /// Returns the nodes whose listeners hold the renumber.

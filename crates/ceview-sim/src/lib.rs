@@ -11,5 +11,5 @@ mod oracle;
 mod policy;
 pub mod simulation;
 
-pub use operation::Operation;
+pub use operation::{Operation, ServiceState};
 pub use policy::{Grant, PORTS, RuleChange, Selector, Slot};

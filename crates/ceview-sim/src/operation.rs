@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::control::IdentityProof;
-use ceview_model::{AddressReport, InterfaceReport, Listener, TCP};
+use ceview_model::{AddressReport, Addresses, Binding, InterfaceReport, Listener, TCP};
 use ceview_node::KeyPair;
 use ceview_rollout::{
     Action, ChangeKind, Command, Mesh, NodeSelection, PolicyRequest, RenumberRequest, Report,
@@ -24,9 +24,11 @@ pub enum Operation {
     StageRenumber(Ipv4Net),
     /// Advances one node of the open renumber, or all of them.
     Advance(Option<Slot>),
+    /// Takes one node of the open renumber back, or all of them.
+    Revert(Option<Slot>),
     ApproveRetire,
-    /// The node reports whether a service listens only on its old address.
-    SetListening(Slot, bool),
+    /// The node reports where its service listens.
+    SetService(Slot, ServiceState),
     /// Moves one node within the range.
     Move(Slot, Ipv4Addr),
     /// `None` rotates the keys of every node.
@@ -36,6 +38,26 @@ pub enum Operation {
     Revoke(Slot),
     ConfirmDown(Slot),
     Other(Action),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ServiceState {
+    OnOldAddress,
+    OnNewAddress,
+    OnBothAddresses,
+    Stopped,
+}
+
+impl ServiceState {
+    pub(crate) fn list_addresses(self, own: Addresses) -> Vec<Ipv4Addr> {
+        let (old, new) = (own.original(), own.iter().find(|&it| it != own.original()));
+        match self {
+            Self::OnOldAddress => vec![old],
+            Self::OnNewAddress => vec![new.unwrap_or(old)],
+            Self::OnBothAddresses => own.iter().collect(),
+            Self::Stopped => Vec::new(),
+        }
+    }
 }
 
 /// Returns the secret of the token that enrolls nodes with `tag`.
@@ -113,10 +135,11 @@ impl Operation {
             Self::Advance(slot) => {
                 Action::Advance { id: find_renumber()?, selection: select_nodes(*slot) }
             }
-            Self::ApproveRetire => Action::ApproveRetire(find_renumber()?),
-            &Self::SetListening(slot, is_listening) => {
-                return report_listener(mesh, slot, is_listening);
+            Self::Revert(slot) => {
+                Action::Revert { id: find_renumber()?, selection: select_nodes(*slot) }
             }
+            Self::ApproveRetire => Action::ApproveRetire(find_renumber()?),
+            &Self::SetService(slot, state) => return report_service(mesh, slot, state),
             Self::Move(slot, address) => {
                 renumber(mesh.get_range()?, [(format_name(*slot), *address)].into())
             }
@@ -140,13 +163,15 @@ fn select_nodes(slot: Option<Slot>) -> NodeSelection {
     slot.map_or(NodeSelection::All, |slot| NodeSelection::Node(format_name(slot)))
 }
 
-fn report_listener(mesh: &Mesh, slot: Slot, is_listening: bool) -> Option<Command> {
+fn report_service(mesh: &Mesh, slot: Slot, state: ServiceState) -> Option<Command> {
     let node = mesh.find_node(&format_name(slot)).ok()?;
-    let listeners = Vec::from_iter(is_listening.then_some(Listener { protocol: TCP, port: 5432 }));
+    let (own, listener) = (node.record.addresses, Listener { protocol: TCP, port: 5432 });
+    let sockets =
+        state.list_addresses(own).into_iter().map(|address| Binding { listener, address });
     let report = AddressReport {
         epoch: mesh.head().epoch,
         generation: node.acked,
-        interface: Some(InterfaceReport { listeners, dependencies: Vec::new() }),
+        interface: Some(InterfaceReport::new(own, &sockets.collect(), Vec::new())),
         ..AddressReport::default()
     };
     let reports = vec![(node.id(), Report::Addresses(report.into()))];

@@ -26,6 +26,8 @@ fn quick_seeds_keep_the_promises() {
         coverage.rotation_count,
         coverage.revocation_count,
         coverage.abort_count,
+        coverage.advance_count,
+        coverage.revert_count,
         coverage.cut_off_count,
         coverage.resync_count,
         coverage.restore_count,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ceview_model::control::ClusterInfo;
-use ceview_model::{Dependency, DependencyKind, FlowSummary, NodeId, Service};
+use ceview_model::{Dependency, DependencyKind, NodeId};
 use ipnet::Ipv4Net;
 
 use super::AddressReports;
@@ -140,36 +140,13 @@ impl AddressReports {
         common: &Common,
     ) -> Vec<String> {
         let new_owners = std::cell::LazyCell::new(|| index_new_owners(plan, common));
-        let get_name = |node_id| common.members[node_id].name();
-        let mut causes = Vec::new();
-        let mut check_address = |address, former_owner, describe_use: &dyn Fn() -> String| {
-            if let Some(&owner) = new_owners.get(&address).filter(|&&it| it != former_owner) {
-                causes.push(format!("{} would get {address}, {}", get_name(owner), describe_use()));
-            }
-        };
-        let is_active = |node_id| common.members.get(node_id).is_some_and(|it| it.is_active());
-        for (node_id, report) in self.iter_kernel_nodes().filter(|&(id, _)| is_active(id)) {
-            for flow in report.flows.iter().filter(|flow| is_active(flow.peer)) {
-                let &FlowSummary { peer, protocol, port, .. } = flow;
-                let ends = if flow.is_inbound { [peer, node_id] } else { [node_id, peer] };
-                let ([client, server], service) =
-                    (ends.map(get_name), Service::format_port(protocol, port));
-                let describe = || format!("which a flow from {client} to {server} {service} uses");
-                check_address(flow.local, node_id, &describe);
-                check_address(flow.remote, peer, &describe);
-            }
-            if report.generation >= self.retired_at && report.omitted_flow_count == 0 {
-                continue;
-            }
-            let describe = || format!("and {} has not listed all its flows", get_name(node_id));
-            for owner in common.peerings.iter_peers(node_id).chain([node_id]) {
-                let address = common.members[owner].record.addresses.target();
-                if let Some(retired) = previous_plan.and_then(|plan| plan.get_old(address)) {
-                    check_address(retired, owner, &describe);
-                }
-            }
-        }
-        causes
+        let held = self.list_held_addresses(previous_plan, common).into_iter();
+        held.filter_map(|held| {
+            let &owner = new_owners.get(&held.address).filter(|&&it| it != held.former_owner)?;
+            let name = common.members[owner].name();
+            Some(format!("{name} would get {}, {}", held.address, held.describe_use(common)))
+        })
+        .collect()
     }
 }
 

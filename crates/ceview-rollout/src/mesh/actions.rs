@@ -110,6 +110,10 @@ impl Mesh {
                 let subject = self.advance_nodes(*id, selection)?;
                 (Some(*id), format!("advance {subject} in change {id}"))
             }
+            Action::Revert { id, selection } => {
+                let subject = self.revert_nodes(*id, selection, observer)?;
+                (Some(*id), format!("revert {subject} in change {id}"))
+            }
             Action::ApproveRetire(id) => {
                 self.approve_retire(*id)?;
                 (Some(*id), format!("approve retiring the old addresses of change {id}"))

@@ -1,10 +1,13 @@
 //! Collects the nodes' address reports, and answers the operator's questions from them.
 
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::{AddressReport, ChangeId, Listener, NodeId};
 use ipnet::Ipv4Net;
 
+use crate::address_reports::HeldAddress;
 use crate::node_map::iter_ids;
 use crate::renumber::Renumber;
 use crate::{AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, Refusal, ReplicaId};
@@ -16,10 +19,22 @@ impl Mesh {
     }
 
     /// Lists the nodes whose listeners hold the open renumber (R25).
-    pub fn list_listeners(&self) -> Vec<(NodeId, &[Listener])> {
-        let node_ids = self.renumber.as_ref().map(|it| it.list_listening_nodes(&self.common));
-        let get_listeners = |node_id| (node_id, self.address_reports.get_listeners(node_id));
-        iter_ids(&node_ids.unwrap_or_default()).map(get_listeners).collect()
+    pub fn list_listeners(&self) -> Vec<(NodeId, Vec<Listener>)> {
+        let Some(renumber) = &self.renumber else { return Vec::new() };
+        let list_listeners =
+            |id| (id, renumber.list_listeners(id, &self.address_reports, &self.common));
+        iter_ids(&renumber.list_listening_nodes(&self.common)).map(list_listeners).collect()
+    }
+
+    /// Returns the unowned addresses that a kernel interface holds, which no new node gets (R24).
+    pub(super) fn list_held_addresses(&self) -> BTreeMap<Ipv4Addr, HeldAddress<'_>> {
+        if self.common.version.reserves_held_addresses() {
+            return BTreeMap::new();
+        }
+        let previous_plan = self.addresses.iter_retired_plans().next_back().map(|(_, plan)| plan);
+        let held = self.address_reports.list_held_addresses(previous_plan, &self.common);
+        let unowned = held.into_iter().filter(|it| self.addresses.get_owner(it.address).is_none());
+        unowned.map(|it| (it.address, it)).collect()
     }
 
     /// Iterates over the active nodes, each with what it knows to use the old addresses of `id`.
@@ -57,8 +72,8 @@ impl Mesh {
 
     /// Gives a new renumber the listeners that nodes reported before it (R25). Call it once the
     /// records have both addresses, which is how the renumber tells that a node moves.
-    pub(super) fn hold_listening_nodes(&mut self) {
-        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+    pub(crate) fn hold_listening_nodes(&mut self) {
+        let Some(renumber) = &mut self.renumber else { return };
         for (node_id, report) in self.address_reports.iter_kernel_nodes() {
             renumber.observe_report(node_id, Some(report), &self.common);
         }

@@ -58,12 +58,17 @@ impl Mesh {
     ) -> Result<usize, Refusal> {
         let mut staged = self.clone();
         let requested = reservations.iter().filter_map(|row| row.address.map(Ipv4Net::from));
-        let excluded = requested.chain(self.list_named_nodes().networks).collect();
+        let held = self.list_held_addresses();
+        let excluded = requested.chain(held.keys().map(|&address| address.into()));
+        let excluded = excluded.chain(self.list_named_nodes().networks).collect();
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
             staged.tokens.record_import(&identity);
             let Ok(node) = staged.find_node(&identity.name) else {
+                if let Some(held) = address.and_then(|address| held.get(&address)) {
+                    return Err(held.build_refusal(&identity.name, &self.common));
+                }
                 staged.reserve_node(identity, *address, &excluded)?;
                 added_count += 1;
                 continue;
@@ -129,7 +134,7 @@ impl Mesh {
         };
         let mut addresses = Addresses::Single(address);
         if let Some(renumber) = self.renumber.as_mut().filter(|renumber| renumber.is_moving_all()) {
-            let old = renumber.add_move_to(address, &mut self.addresses, excluded)?;
+            let old = renumber.add_move_to(address, &mut self.addresses, excluded, &self.common)?;
             addresses = Addresses::Accepting { old, new: address };
         }
         Ok(self.insert_reserved(Arc::new(identity), addresses))
@@ -158,7 +163,8 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Vec<Result<NodeId, Refusal>> {
         let NamedNodes { networks, names } = self.list_named_nodes();
-        let excluded = NetworkSet::from_iter(networks);
+        let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
+        let excluded = NetworkSet::from_iter(networks.into_iter().chain(held));
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {

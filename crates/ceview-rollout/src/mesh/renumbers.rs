@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, Subject};
+use ceview_model::{ChangeId, Generation, NodeId, Subject};
 use ipnet::Ipv4Net;
 
 use crate::events::format_quantity;
@@ -85,13 +85,15 @@ impl Mesh {
         let id = self.get_open_renumber().id();
         let Some(plan) = self.get_open_renumber().get_unretired_plan().map(AddressPlan::reverse)
         else {
-            return Err(Refusal::conflict(format!("change {id} has retired the old addresses"))
-                .with_help("wait for it to complete, and renumber back"));
+            return Err(build_retired_refusal(id));
         };
+        self.get_open_renumber().validate_abort(&self.common)?;
         let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         renumber.start_reverting(plan, &self.common);
         self.publish_target_addresses(policies, observer);
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.update_listener_holds(&self.common);
         self.changes.mark_aborting(id);
         self.restart_deadline(id);
         Ok(())
@@ -108,15 +110,57 @@ impl Mesh {
         id: ChangeId,
         selection: &'a NodeSelection,
     ) -> Result<&'a str, Refusal> {
+        let (node_ids, subject) = self.select_stage(id, selection)?;
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        renumber.advance_nodes(&node_ids, matches!(selection, NodeSelection::Node(_)));
+        self.restart_deadline(id);
+        Ok(subject)
+    }
+
+    /// Returns a description of the selected nodes.
+    pub(super) fn revert_nodes<'a>(
+        &mut self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+        observer: &mut dyn Observer,
+    ) -> Result<&'a str, Refusal> {
+        let (node_ids, subject) = self.select_stage(id, selection)?;
+        let node_ids = node_ids.iter().map(|node_id| node_id.0).collect();
+        let renumber = self.renumber.as_mut().expect("an open renumber has state");
+        if renumber.is_reverting() {
+            return Err(Refusal::conflict(format!("change {id} is being aborted")));
+        }
+        if renumber.get_unretired_plan().is_none() {
+            return Err(build_retired_refusal(id));
+        }
+        if !matches!(selection, NodeSelection::Node(_)) {
+            renumber.validate_revert(&node_ids, &self.common)?;
+        }
+        if let Some(draft) = renumber.draft_revert(&node_ids, &self.common) {
+            let wave = self.common.publish(draft, observer);
+            renumber.observe_wave(wave, &self.common);
+        }
+        self.restart_deadline(id);
+        Ok(subject)
+    }
+
+    /// Returns the nodes that `selection` names in the open renumber `id`, and a description.
+    pub fn select_stage<'a>(
+        &self,
+        id: ChangeId,
+        selection: &'a NodeSelection,
+    ) -> Result<(Vec<NodeId>, &'a str), Refusal> {
         self.find_open_renumber(id)?;
         let (node_ids, subject) = self.select_nodes(selection)?;
         if node_ids.is_empty() {
             return Err(Refusal::not_found(format!("no node matches {subject:?}")));
         }
-        let renumber = self.renumber.as_mut().expect("an open renumber has state");
-        renumber.advance_nodes(&node_ids, matches!(selection, NodeSelection::Node(_)));
-        self.restart_deadline(id);
-        Ok(subject)
+        Ok((node_ids, subject))
+    }
+
+    /// Returns how many nodes the operator or a listener keeps from switching in change `id`.
+    pub fn count_held_nodes(&self, id: ChangeId) -> u64 {
+        self.find_open_renumber(id).map_or(0, |renumber| renumber.count_held_nodes(&self.common))
     }
 
     pub(super) fn find_open_renumber(&self, id: ChangeId) -> Result<&Renumber, Refusal> {
@@ -201,4 +245,9 @@ impl Mesh {
         }
         self.common.publish(draft, observer)
     }
+}
+
+fn build_retired_refusal(id: ChangeId) -> Refusal {
+    Refusal::conflict(format!("change {id} has retired the old addresses"))
+        .with_help("wait for it to complete, and renumber back")
 }

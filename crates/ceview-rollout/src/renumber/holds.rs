@@ -44,6 +44,12 @@ impl Holds {
         self.staged -= node_ids;
     }
 
+    /// Undoes every `change advance` of `node_ids`.
+    pub fn restore_stage(&mut self, node_ids: &RoaringBitmap) {
+        self.staged |= node_ids;
+        self.forced -= node_ids;
+    }
+
     pub fn force_node(&mut self, node_id: NodeId) {
         self.forced.insert(node_id.0);
         self.listening.remove(node_id.0);

@@ -96,13 +96,11 @@ impl Renumber {
                 ..build_entry(OldAddressKind::NewFlow, Some((protocol, port)))
             }));
         }
-        if own.retiring().is_some() {
-            entries.extend(reports.get_listeners(node_id).iter().map(
-                |&Listener { protocol, port }| {
-                    build_entry(OldAddressKind::Listener, Some((protocol, port)))
-                },
-            ));
-        }
+        entries.extend(self.list_listeners(node_id, reports, common).into_iter().map(
+            |Listener { protocol, port }| {
+                build_entry(OldAddressKind::Listener, Some((protocol, port)))
+            },
+        ));
         let reason = self.find_unreported_reason(node, report, common);
         entries.extend(reason.map(|it| build_entry(OldAddressKind::Unreported(it), None)));
         entries
@@ -138,9 +136,14 @@ impl Renumber {
         common: &Common,
     ) {
         let interface = report.and_then(|report| report.interface.as_ref());
-        let is_moving = common.members[node_id].record.addresses.retiring().is_some();
-        let is_listening = interface.is_some_and(|interface| !interface.listeners.is_empty());
-        self.holds.set_listening(node_id, is_moving && is_listening);
+        let addresses = common.members[node_id].record.addresses;
+        if common.version.forgets_stopped_listeners() {
+            let is_listening = interface.is_some_and(|it| !it.listeners.is_empty());
+            self.holds.set_listening(node_id, addresses.retiring().is_some() && is_listening);
+        } else if let Some(interface) = interface {
+            self.services.observe_report(node_id, addresses, interface);
+            self.update_listener_hold(node_id, common);
+        }
         // A report precedes the acknowledgement of any later wave, so that wave is still pending.
         let is_current = report.is_some_and(|report| {
             let mut later_waves = self.waves.iter().filter(|&&wave| wave > report.generation);

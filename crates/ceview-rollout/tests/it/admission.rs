@@ -132,7 +132,9 @@ fn a_session_bounds_each_report_and_loses_no_item() {
     let error = Some("\u{1b}[2J\u{10ffff}".repeat(50_000).into());
     let (peer, protocol, port, local) = (peers[0], u8::MAX, u16::MAX, [255; 4].into());
     let flow = FlowSummary { is_inbound: true, peer, protocol, port, local, remote: local };
+    let binding = ceview_model::Binding { listener: Listener { protocol, port }, address: local };
     let interface = Some(InterfaceReport {
+        bindings: Some(vec![binding; 50_000]),
         listeners: vec![Listener { protocol, port }; 50_000],
         dependencies: vec![
             Dependency { kind: DependencyKind::Route, network: local.into() };

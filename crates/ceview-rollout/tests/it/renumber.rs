@@ -133,7 +133,7 @@ fn moving_one_node_waits_for_its_peers_and_for_no_other_node() {
         fleet.submit(Action::Renumber(make_request("10.10.0.0/16", &[("server-1", "10.10.7.7")])));
     fleet.run_for(SETTLE);
     assert_eq!(fleet.list_awaited(id), ["scanner-2"]);
-    let address = Ipv4Addr::new(10, 10, 0, 4);
+    let address = Ipv4Addr::new(10, 10, 0, 3);
     let expected = Addresses::Accepting { old: address, new: address };
     assert_eq!(fleet.get_record("scanner-2").addresses, expected);
 }

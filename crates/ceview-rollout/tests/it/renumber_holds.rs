@@ -1,5 +1,6 @@
 //! Stages, listeners, collisions and held addresses (R24 to R27).
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ceview_model::*;
@@ -11,6 +12,8 @@ use crate::renumber::make_request;
 const SETTLE: Duration = Duration::from_secs(5);
 const NAMES: [&str; 3] = ["server-1", "scanner-1", "scanner-2"];
 const DATABASE: Listener = Listener { protocol: TCP, port: 5432 };
+const OLD: Ipv4Addr = Ipv4Addr::new(10, 10, 0, 1);
+const NEW: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 1);
 
 fn start_renumber(fleet: &mut Fleet, is_staged: bool) -> ChangeId {
     let deadline = Some(Duration::from_secs(10));
@@ -28,10 +31,16 @@ fn send_report(fleet: &mut Fleet, name: &str, report: AddressReport) {
     fleet.report(name, Report::Addresses(AddressReport { epoch, generation, ..report }.into()));
 }
 
-fn report_interface(fleet: &mut Fleet, listeners: &[Listener], dependencies: &[Dependency]) {
-    let interface =
-        Some(InterfaceReport { listeners: listeners.into(), dependencies: dependencies.into() });
+/// Reports the `DATABASE` of server-1 on each of `addresses`.
+fn report_interface(fleet: &mut Fleet, addresses: &[Ipv4Addr], dependencies: &[Dependency]) {
+    let sockets = addresses.iter().map(|&address| Binding { listener: DATABASE, address });
+    let own = fleet.get_record("server-1").addresses;
+    let interface = Some(InterfaceReport::new(own, &sockets.collect(), dependencies.into()));
     send_report(fleet, "server-1", AddressReport { interface, ..AddressReport::default() });
+}
+
+fn select_server() -> NodeSelection {
+    NodeSelection::Node("server-1".into())
 }
 
 #[test]
@@ -61,23 +70,24 @@ fn a_staged_renumber_switches_only_advanced_nodes_and_cuts_none_off_meanwhile() 
 }
 
 #[test]
-fn a_listener_holds_its_node_until_it_is_gone_or_overridden() {
-    let releases: [fn(&mut Fleet, ChangeId); 3] = [
-        |fleet, _| report_interface(fleet, &[], &[]),
-        |fleet, id| {
-            fleet.submit(Action::Advance { id, selection: NodeSelection::Node("server-1".into()) });
-        },
-        // The agent restarts without a kernel interface.
-        |fleet, _| fleet.bring_online("server-1"),
+fn a_listener_holds_its_node_until_it_has_the_new_address_or_is_overridden() {
+    let releases: [fn(&mut Fleet, ChangeId); 4] = [
+        |fleet, _| report_interface(fleet, &[OLD, NEW], &[]),
+        |fleet, _| report_interface(fleet, &[NEW], &[]),
+        |fleet, _| report_interface(fleet, &[Ipv4Addr::UNSPECIFIED], &[]),
+        |fleet, id| _ = fleet.submit(Action::Advance { id, selection: select_server() }),
     ];
     for release_hold in releases {
         let mut fleet = Fleet::new_site();
-        report_interface(&mut fleet, &[DATABASE], &[]);
+        report_interface(&mut fleet, &[OLD], &[]);
         let id = start_renumber(&mut fleet, false);
         fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+        // The service stops, and then the agent forwards before it has reported its interface.
+        report_interface(&mut fleet, &[], &[]);
+        fleet.bring_online("server-1");
         fleet.run_for(Duration::from_secs(120));
         assert_eq!(list_switched(&fleet), ["scanner-1", "scanner-2"]);
-        assert_eq!(fleet.mesh.list_listeners(), [(fleet.get_id("server-1"), &[DATABASE][..])]);
+        assert_eq!(fleet.mesh.list_listeners(), [(fleet.get_id("server-1"), vec![DATABASE])]);
         assert_eq!(fleet.get_node_state("server-1"), NodeState::Live);
         release_hold(&mut fleet, id);
         fleet.run_for(SETTLE);
@@ -89,10 +99,72 @@ fn a_listener_holds_its_node_until_it_is_gone_or_overridden() {
 fn a_listener_that_appears_after_the_switch_holds_the_retirement() {
     let mut fleet = Fleet::new_site();
     let id = start_renumber(&mut fleet, false);
-    report_interface(&mut fleet, &[DATABASE], &[]);
+    report_interface(&mut fleet, &[OLD], &[]);
     fleet.run_for(SETTLE);
     assert_eq!(list_switched(&fleet), NAMES);
     assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::Listeners));
+}
+
+#[test]
+fn a_hold_of_version_3_survives_the_upgrade_and_a_reboot() {
+    let mut fleet = Fleet::new_site();
+    report_interface(&mut fleet, &[OLD], &[]);
+    start_renumber(&mut fleet, false);
+    fleet.mesh = fleet.mesh.to_version_3();
+    fleet.operate(Action::UpgradeToVersion4).unwrap();
+    report_interface(&mut fleet, &[], &[]);
+    fleet.run_for(SETTLE);
+    assert_eq!(list_switched(&fleet), ["scanner-1", "scanner-2"]);
+}
+
+#[test]
+fn an_agent_that_reports_no_bindings_ends_its_hold_with_an_empty_list() {
+    let mut fleet = Fleet::new_site();
+    let id = start_renumber(&mut fleet, true);
+    for (listeners, expected_count) in [(vec![DATABASE], 2), (vec![], 3)] {
+        let interface = Some(InterfaceReport { listeners, ..InterfaceReport::default() });
+        send_report(&mut fleet, "server-1", AddressReport { interface, ..Default::default() });
+        fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+        assert_eq!(list_switched(&fleet).len(), expected_count);
+    }
+}
+
+#[test]
+fn a_listener_on_the_new_address_holds_a_revert_and_an_abort() {
+    let mut fleet = Fleet::new_site();
+    let id = start_renumber(&mut fleet, true);
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    report_interface(&mut fleet, &[NEW], &[]);
+    report_interface(&mut fleet, &[], &[]);
+    for action in [Action::Abort(id), Action::Revert { id, selection: NodeSelection::All }] {
+        let refusal = fleet.operate(action).unwrap_err();
+        assert!(refusal.message.ends_with("new address, on server-1 (tcp:5432)"), "{refusal:?}");
+        assert_eq!(list_switched(&fleet), NAMES);
+    }
+    fleet.submit(Action::Revert { id, selection: select_server() });
+    fleet.submit(Action::Abort(id));
+    fleet.run_for(SETTLE);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::Listeners));
+    report_interface(&mut fleet, &[OLD], &[]);
+    fleet.run_for(SETTLE);
+    assert_eq!(fleet.get_state(id), ChangeState::Aborted);
+}
+
+#[test]
+fn a_revert_stages_its_nodes_again_until_the_retirement() {
+    let mut fleet = Fleet::new_site();
+    let id = start_renumber(&mut fleet, false);
+    fleet.submit(Action::Revert { id, selection: NodeSelection::Tag("tag:scanner".into()) });
+    fleet.run_for(Duration::from_secs(120));
+    assert_eq!((list_switched(&fleet), fleet.mesh.count_held_nodes(id)), (vec!["server-1"], 2));
+    fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+    fleet.run_for(SETTLE);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::RetireApproval));
+
+    fleet.freeze("scanner-1");
+    fleet.submit(Action::ApproveRetire(id));
+    let refusal = fleet.operate(Action::Revert { id, selection: select_server() }).unwrap_err();
+    assert!(refusal.message.ends_with("has retired the old addresses"), "{refusal:?}");
 }
 
 #[test]
@@ -194,4 +266,32 @@ fn a_retired_address_changes_its_owner_only_when_no_interface_can_hold_it() {
 
     report_interface(&mut fleet, &[], &[]);
     assert_eq!(get_refusal(&fleet), None);
+}
+
+#[test]
+fn a_new_node_gets_no_retired_address_that_an_interface_holds() {
+    let mut fleet = Fleet::new_site();
+    report_interface(&mut fleet, &[], &[]);
+    // The range then has two addresses that are neither in use nor retired.
+    fleet.submit(Action::Renumber(make_request("10.20.0.0/29", &[])));
+    fleet.run_for(SETTLE);
+    report_interface(&mut fleet, &[], &[]);
+    fleet.submit(Action::Renumber(make_request("10.20.0.0/29", &[("server-1", "10.20.0.6")])));
+    fleet.run_for(SETTLE);
+    let (peer, local, remote) =
+        (fleet.get_id("scanner-1"), [10, 20, 0, 1].into(), [10, 20, 0, 2].into());
+    let flows =
+        vec![FlowSummary { is_inbound: true, peer, protocol: TCP, port: 22, local, remote }];
+    let interface = Some(InterfaceReport::default());
+    send_report(&mut fleet, "server-1", AddressReport { flows, interface, ..Default::default() });
+
+    let identity = Identity { name: "imported".into(), ..Identity::default() };
+    let import = Action::ImportInventory(vec![Reservation { identity, address: Some(local) }]);
+    let refusal = fleet.operate(import.clone()).unwrap_err();
+    assert!(refusal.message.ends_with("from scanner-1 to server-1 tcp:22 uses"), "{refusal:?}");
+    let results = ["server-2", "server-3", "server-4"].map(|name| fleet.enroll(name).is_ok());
+    assert_eq!(results, [true, true, false]);
+
+    report_interface(&mut fleet, &[], &[]);
+    fleet.operate(import).unwrap();
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ceview_rollout::{ChangeKind, Settings};
 use ipnet::Ipv4Net;
 
-use crate::{Grant, Operation, RuleChange, Selector, Slot};
+use crate::{Grant, Operation, RuleChange, Selector, ServiceState, Slot};
 
 /// How often each kind of optional step can occur in one schedule.
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -157,6 +157,7 @@ macro_rules! budget {
 /// The configurations that the tests search. Together they need every gate.
 pub fn list_quick_configurations() -> Vec<Configuration> {
     use Operation::*;
+    use ServiceState::*;
     let new = |name, script: &[Operation], budget| Configuration::new(name, script, budget);
     let close_and_reopen = [allow_ports(&[1]), allow_ports(&[2]), allow_ports(&[])];
     let (close, renumber) = ([allow_ports(&[1])], [Renumber(NEW_RANGE)]);
@@ -229,8 +230,39 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         ),
         new(
             "addresses-listener",
-            &[SetListening(1, true), Renumber(NEW_RANGE), Advance(None), SetListening(1, false)],
+            &[
+                SetService(1, OnOldAddress),
+                Renumber(NEW_RANGE),
+                Advance(None),
+                SetService(1, Stopped),
+                SetService(1, OnBothAddresses),
+            ],
             budget!(ticks: 2),
+        ),
+        new(
+            "addresses-listener-abort",
+            &[
+                StageRenumber(NEW_RANGE),
+                Advance(None),
+                SetService(1, OnNewAddress),
+                SetService(1, Stopped),
+                Revert(None),
+                Abort(ChangeKind::Renumber),
+                Revert(Some(1)),
+                Abort(ChangeKind::Renumber),
+                SetService(1, OnBothAddresses),
+            ],
+            budget!(ticks: 1),
+        ),
+        new(
+            "addresses-revert",
+            &[Renumber(NEW_RANGE), Revert(Some(1)), Advance(None), ApproveRetire],
+            budget!(ticks: 2),
+        ),
+        new(
+            "addresses-revert-abort",
+            &[Renumber(NEW_RANGE), Revert(None), Abort(ChangeKind::Renumber)],
+            budget!(ticks: 1, disconnects: 1),
         ),
         new("addresses-abort", &abort_renumber, budget!(ticks: 1, disconnects: 1)),
         new(

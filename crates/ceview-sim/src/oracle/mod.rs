@@ -108,6 +108,7 @@ impl Oracle {
         let before = operation.map(|_| mesh.clone());
         let reply = mesh.apply(entry, observer);
         mesh.check_invariants()?;
+        let mut new_operation = operation;
         if let (Command::Operate(request), Some(operation), Some(mut before)) =
             (&entry.command, operation, before)
         {
@@ -119,6 +120,7 @@ impl Oracle {
                     self.exposed_keys.record_rotation(mesh, id, slot);
                 }
             } else {
+                new_operation = None;
                 let is_same_reply =
                     first_outcome.is_none_or(|&first| reply == Reply::Operated(Ok(first)));
                 ensure!(is_same_reply, "P1: a retry of {operation:?} got another reply: {reply:?}");
@@ -129,8 +131,7 @@ impl Oracle {
                 );
             }
         }
-        let is_refused = matches!(reply, Reply::Operated(Err(_)));
-        self.holds.check_entry(mesh, operation.filter(|_| !is_refused))?;
+        self.holds.check_entry(mesh, new_operation)?;
         self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
         self.follow_changes(mesh)?;

@@ -20,7 +20,7 @@ use super::nftables::Table;
 use super::plan::Configuration;
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{abort_connections, list_listeners};
+use super::sockets::{abort_connections, list_bindings};
 use crate::log_limit::log_limited;
 
 /// systemd-resolved and NetworkManager list their upstream servers in files of their own.
@@ -94,11 +94,10 @@ impl Interface {
         }
         let addresses = view.local.addresses;
         self.update_routes(node)?;
-        let listeners = list_listeners(addresses).inspect_err(|_| self.installed = None);
-        let report = InterfaceReport {
-            listeners: Vec::from_iter(listeners.context("cannot list sockets with sock_diag")?),
-            dependencies: self.dependencies.iter().copied().collect(),
-        };
+        let bindings = list_bindings().inspect_err(|_| self.installed = None);
+        let bindings = bindings.context("cannot list sockets with sock_diag")?;
+        let dependencies = self.dependencies.iter().copied().collect();
+        let report = InterfaceReport::new(addresses, &bindings, dependencies);
         node.set_interface_report(report, now);
         Ok(())
     }

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use ceview_model::KeyChain;
 use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
-use ceview_rollout::{ChangeKind, ChangeState, Settings};
+use ceview_rollout::{ChangeKind, ChangeState, Hold, Settings};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -36,6 +36,8 @@ pub struct Coverage {
     pub rotation_count: u64,
     pub revocation_count: u64,
     pub abort_count: u64,
+    pub advance_count: u64,
+    pub revert_count: u64,
     pub cut_off_count: u64,
     pub resync_count: u64,
     pub restore_count: u64,
@@ -76,6 +78,15 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
     }
     schedule.run_convergence_phase()?;
     Ok(schedule.measure_coverage())
+}
+
+/// Returns what an open renumber needs from the operator.
+fn find_operator_step(simulation: &Simulation) -> Option<Operation> {
+    match simulation.mesh().get_renumber_hold()? {
+        Hold::Stage { .. } => Some(Operation::Advance(None)),
+        Hold::RetireApproval => Some(Operation::ApproveRetire),
+        _ => None,
+    }
 }
 
 fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
@@ -237,6 +248,7 @@ impl Schedule {
             let is_decided = |simulation: &Simulation| {
                 find_rejected(simulation).is_some()
                     || simulation.find_stopped_straggler().is_some()
+                    || find_operator_step(simulation).is_some()
                     || simulation.find_unfinished_work().is_none()
             };
             let result = self.simulation.run_until(CONVERGENCE_TIMEOUT, is_decided);
@@ -244,6 +256,14 @@ impl Schedule {
             result.map_err(|error| error.context(format!("while {work}")))?;
             if let Some(name) = self.simulation.find_stopped_straggler() {
                 self.simulation.confirm_down(&name)?;
+                continue;
+            }
+            if let Some(operation) = find_operator_step(&self.simulation) {
+                let simulation = &mut self.simulation;
+                if let Some(proposal) = simulation.build_proposal(operation, None) {
+                    simulation.cluster.propose(&mut simulation.environment, proposal);
+                }
+                simulation.run_for(Duration::from_secs(1))?;
                 continue;
             }
             let Some(slot) = find_rejected(&self.simulation) else { break };
@@ -280,6 +300,10 @@ impl Schedule {
             |kind| mesh.iter_changes().filter(|change| change.kind == kind).count() as u64;
         let count_events =
             |kind| mesh.iter_events_after(0).filter(|event| event.kind == kind).count() as u64;
+        let count_actions = |prefix| {
+            mesh.iter_events_after(0).filter(|event| event.message.starts_with(prefix)).count()
+                as u64
+        };
         Coverage {
             virtual_ms: self.simulation.now_ms(),
             delivery_count: self.simulation.delivery_count,
@@ -292,6 +316,8 @@ impl Schedule {
                 .iter_changes()
                 .filter(|change| change.state == ChangeState::Aborted)
                 .count() as u64,
+            advance_count: count_actions("advance "),
+            revert_count: count_actions("revert "),
             cut_off_count: count_events(NodeCutOff),
             resync_count: count_events(NodeResynced),
             restore_count: self.simulation.restored_at_ms.is_some().into(),

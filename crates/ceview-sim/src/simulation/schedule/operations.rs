@@ -20,6 +20,10 @@ const RANGES: [Ipv4Net; 3] = [
 enum Kind {
     ChangeRules,
     Renumber,
+    StageRenumber,
+    Advance,
+    Revert,
+    ApproveRetire,
     Move,
     RotateAll,
     RotateOne,
@@ -32,7 +36,7 @@ enum Kind {
 }
 
 /// A repeated kind is drawn more often. Each entry has a bit in `Schedule::operation_mask`.
-const KINDS: [Kind; 18] = [
+const KINDS: [Kind; 24] = [
     Kind::ChangeRules,
     Kind::ChangeRules,
     Kind::ChangeRules,
@@ -51,6 +55,12 @@ const KINDS: [Kind; 18] = [
     Kind::StartRecoveryEpoch,
     Kind::Remove,
     Kind::Reserve,
+    Kind::StageRenumber,
+    Kind::Advance,
+    Kind::Advance,
+    Kind::Revert,
+    Kind::Revert,
+    Kind::ApproveRetire,
 ];
 
 impl Schedule {
@@ -64,6 +74,10 @@ impl Schedule {
         let operation = match KINDS[index] {
             Kind::ChangeRules => Operation::ChangeRules(self.draw_rule_change()),
             Kind::Renumber => Operation::Renumber(self.choose(&RANGES)),
+            Kind::StageRenumber => Operation::StageRenumber(self.choose(&RANGES)),
+            Kind::Advance => Operation::Advance(self.choose(&[Some(slot), None])),
+            Kind::Revert => Operation::Revert(self.choose(&[Some(slot), None])),
+            Kind::ApproveRetire => Operation::ApproveRetire,
             Kind::Move => Operation::Move(
                 slot,
                 Ipv4Addr::from_bits(range.network().to_bits() + 4 + self.draw(8) as u32),
