@@ -267,9 +267,10 @@ impl HostState {
 
 fn lock_directory(directory: &Path) -> Result<File, TryLockError> {
     create_private_directory(directory).map_err(TryLockError::Error)?;
-    let file =
-        File::options().append(true).create(true).mode(0o600).open(directory.join(LOCK_FILE_NAME));
-    let file = file.map_err(TryLockError::Error)?;
+    let path = directory.join(LOCK_FILE_NAME);
+    let file = File::options().append(true).create(true).mode(0o600).open(&path);
+    // A lock needs no write access, so a node also starts on a read-only file system.
+    let file = file.or_else(|error| File::open(&path).map_err(|_| TryLockError::Error(error)))?;
     file.try_lock()?;
     Ok(file)
 }

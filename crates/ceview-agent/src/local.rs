@@ -29,6 +29,13 @@ const MAX_CLIENT_COUNT: usize = 256;
 const RESERVED_CLIENT_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How `bind` fails on a full or read-only disk. The last is for a file that could not be removed.
+const UNWRITABLE_ERRORS: [io::ErrorKind; 4] = [
+    io::ErrorKind::ReadOnlyFilesystem,
+    io::ErrorKind::StorageFull,
+    io::ErrorKind::QuotaExceeded,
+    io::ErrorKind::AddrInUse,
+];
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,7 +57,8 @@ pub struct Services {
 
 /// Removes the socket file when dropped.
 pub struct Server {
-    listener: UnixListener,
+    /// `None` if the file system has refused the socket file.
+    listener: Option<UnixListener>,
     /// Holds the lock that makes the socket file this process's own.
     host: Host,
 }
@@ -65,16 +73,22 @@ impl Server {
             std::fs::set_permissions(&path, Permissions::from_mode(0o600))?;
             Ok(listener)
         };
-        let listener = use_socket_path(host.data_directory(), bind)
-            .with_context(|| format!("cannot bind {path:?}"))?;
+        let listener = match use_socket_path(host.data_directory(), bind) {
+            Err(error) if UNWRITABLE_ERRORS.contains(&error.kind()) => {
+                tracing::warn!(?path, %error, "cannot bind; `ceview status`, `ping` and `doctor` will not reach this agent");
+                None
+            }
+            result => Some(result.with_context(|| format!("cannot bind {path:?}"))?),
+        };
         Ok(Self { listener, host: host.clone() })
     }
 
     /// Answers requests until it is cancelled.
     pub async fn serve(&self, services: Arc<Services>) {
+        let Some(listener) = &self.listener else { return std::future::pending().await };
         let mut clients = JoinSet::new();
         loop {
-            let accepted = self.listener.accept().await;
+            let accepted = listener.accept().await;
             while clients.try_join_next().is_some() {}
             let permit = (clients.len() >= RESERVED_CLIENT_COUNT).then(reserve_descriptor);
             match (accepted, permit.transpose()) {

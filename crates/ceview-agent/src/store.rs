@@ -18,12 +18,12 @@ pub use self::database::Mutation;
 const FILE_NAME: &str = "nodes.redb";
 
 /// While this many writes arrive in each interval, a change is still reaching the host's nodes.
-/// The commit then waits, so that their acks do not compete with the other nodes' enforcement.
+/// The commit then waits, so that it does not compete with the other nodes' enforcement.
 const BURST_WRITE_COUNT: usize = 24;
 const BURST_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 
-/// Erasing dropped keys copies the file, and delays acks meanwhile. It waits this long for each
+/// Erasing dropped keys copies the file, and delays writes meanwhile. It waits this long for each
 /// whole MiB, so a host of a few nodes does it before the ack, and a large one does it rarely.
 const ERASURE_DELAY_PER_MIB: Duration = Duration::from_secs(1);
 const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -46,16 +46,16 @@ impl Store {
     /// Opens the database in `directory`, and lists the nodes that it holds.
     pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<SmolStr>)> {
         let path = directory.join(FILE_NAME);
-        let database = Database::open(&path)?;
-        let names = database.list_names()?;
         let (sender, requests) = mpsc::channel();
         let mut writer = Writer {
             path,
-            database: Some(database),
+            database: None,
+            memory_copy: None,
             batch: Vec::new(),
             batch_names: HashSet::new(),
             erasure_at: None,
         };
+        let names = writer.read_database(Database::list_names).map_err(anyhow::Error::msg)?;
         // The previous run may have ended between dropping a key and erasing it.
         if !names.is_empty() {
             writer.schedule_erasure();
@@ -103,6 +103,8 @@ struct Writer {
     path: PathBuf,
     /// `None` after an error, until it is opened again.
     database: Option<Database>,
+    /// Serves reads while the file cannot be opened for writing.
+    memory_copy: Option<Database>,
     batch: Vec<(Mutation, oneshot::Sender<WriteResult>)>,
     batch_names: HashSet<SmolStr>,
     /// Set while free pages of the file may hold a dropped private key.
@@ -165,7 +167,7 @@ impl Writer {
                 self.batch.push((mutation, reply));
             }
             Request::Load(name, reply) => {
-                let _ = reply.send(self.use_database(|database| database.load_node(&name)));
+                let _ = reply.send(self.read_database(|database| database.load_node(&name)));
             }
         }
     }
@@ -214,6 +216,19 @@ impl Writer {
         }
     }
 
+    /// Runs `operation` on the file, or on a copy if the disk is full or read-only.
+    fn read_database<T>(
+        &mut self,
+        operation: impl Fn(&Database) -> anyhow::Result<T>,
+    ) -> Result<T, SmolStr> {
+        self.use_database(|database| operation(database)).or_else(|cause| {
+            let copy =
+                self.memory_copy.take().or_else(|| Database::open_in_memory(&self.path).ok());
+            self.memory_copy = copy;
+            self.memory_copy.as_ref().and_then(|copy| operation(copy).ok()).ok_or(cause)
+        })
+    }
+
     /// Closes the database if `operation` fails, because redb refuses all work after an I/O error.
     fn use_database<T>(
         &mut self,
@@ -221,6 +236,7 @@ impl Writer {
     ) -> Result<T, SmolStr> {
         let database = self.database.take().map_or_else(|| Database::open(&self.path), Ok);
         let result = database.and_then(|mut database| {
+            self.memory_copy = None;
             let value = operation(&mut database)?;
             self.database = Some(database);
             Ok(value)

@@ -262,10 +262,6 @@ impl NodeTask {
         let Some(write) = is_due.then(|| self.node.poll_write(read_clocks())).flatten() else {
             return;
         };
-        // A generation is not persisted, and so not acknowledged, until its routes exist (R27).
-        if let Some(error) = self.interface_error.clone() {
-            return self.handle_write_result(Err(error), now);
-        }
         let mutation = Mutation { name: self.config.name.clone(), write, is_reset: false };
         let host = self.host.clone();
         let commit = async move { flatten_reply(host.store.submit_write(mutation).await) };

@@ -123,11 +123,16 @@ impl NodeHistory {
     }
 
     /// Returns whether the node can have enforced `generation` by `time`. Its events are unknown
-    /// from a lost tail until its next start, which shows what it had persisted.
+    /// from a lost tail until its next start. It has caught up again by the time it forwards.
     pub fn may_have_reached(&self, generation: u64, time: Timestamp) -> bool {
         let is_in_lost_tail = |&lost_at: &Timestamp| {
-            let restart = self.generations.iter().find(|&&(at, _)| at > lost_at);
-            lost_at <= time && restart.is_none_or(|&(_, on_disk)| on_disk >= generation)
+            let mut events = self.events.iter();
+            let resumption =
+                events.find(|it| it.0 > lost_at && it.1 == NodeEvent::Forwarding(true));
+            let resumed_at = resumption.map_or(Timestamp::MAX, |event| event.0);
+            let caught_up =
+                self.generations.iter().rfind(|it| it.0 > lost_at && it.0 <= resumed_at);
+            lost_at <= time && caught_up.is_none_or(|&(_, reached)| reached >= generation)
         };
         generation == 0
             || self.find_time_of(generation).is_some_and(|reached_at| reached_at <= time)

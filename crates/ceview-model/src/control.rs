@@ -75,6 +75,13 @@ pub enum NodeMessage {
     Usage(Box<UsageReport>),
     /// Answers a `Ping`, without waiting for the disk.
     Pong,
+    /// Like `Ack`, but only the generations up to `stored` are on disk (R4). It needs a controller
+    /// with [`crate::Capability::EarlyAcks`].
+    EarlyAck {
+        epoch: u64,
+        generation: Generation,
+        stored: Generation,
+    },
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.

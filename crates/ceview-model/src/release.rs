@@ -16,6 +16,8 @@ pub enum Capability {
     Prompts = 9,
     /// Since 0.2.0: answers a `Ping`.
     Pings = 10,
+    /// Since 0.3.0: takes an `EarlyAck`. A controller withholds it until the state is upgraded.
+    EarlyAcks = 16,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -32,10 +34,14 @@ impl Capabilities {
         .with(Capability::Prompts)
         .with(Capability::Pings);
     /// The capabilities of this program.
-    pub const SUPPORTED: Self = Self::REQUIRED;
+    pub const SUPPORTED: Self = Self::REQUIRED.with(Capability::EarlyAcks);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)
+    }
+
+    pub const fn without(self, capability: Capability) -> Self {
+        Self(self.0 & !(1 << capability as u8))
     }
 
     pub fn contains(self, capability: Capability) -> bool {

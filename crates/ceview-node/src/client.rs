@@ -1,5 +1,6 @@
 //! The node's side of the control protocol.
 
+mod acks;
 mod inbound;
 mod outbound;
 
@@ -15,6 +16,7 @@ use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
+use self::acks::Ack;
 pub use self::inbound::{ClientError, ClientEvent};
 use crate::key_ring::{KeyRequest, KeyRing};
 use crate::lease::LeaseState;
@@ -61,7 +63,7 @@ enum Phase {
 /// What the current connection has carried. A report is due when the node's state differs from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Sent {
-    ack: Option<Head>,
+    ack: Option<Ack>,
     status: Option<NodeStatus>,
     has_endpoints: bool,
     key_offer: Option<KeyRequest>,
@@ -102,6 +104,8 @@ pub struct ControlClient {
     last_edit: Generation,
     /// Why the last update or snapshot was refused, until one is applied.
     apply_error: Option<SmolStr>,
+    /// Why the kernel interface differs from the view.
+    interface_error: Option<SmolStr>,
     network_fault: Option<NetworkFault>,
     pub(crate) address_collision: Option<SmolStr>,
     listen_port: u16,
@@ -116,7 +120,7 @@ impl ControlClient {
         mut stored: StoredNode,
         now: ClockReading,
     ) -> Result<Self, UpdateError> {
-        let mut persistence = Persistence::new(&stored.log, config.seed);
+        let mut persistence = Persistence::new(&stored, config.seed);
         stored.replay_log()?;
         persistence.persisted_head = stored.checkpoint.as_ref().map(|state| state.view.head);
         if stored.header.lease.is_some() {
@@ -140,6 +144,7 @@ impl ControlClient {
             endpoints: None,
             last_edit: Generation(0),
             apply_error: None,
+            interface_error: None,
             network_fault: None,
             address_collision: None,
             listen_port: stored.header.listen_port,
@@ -197,18 +202,15 @@ impl ControlClient {
 
     /// Returns why the node cannot persist or apply generations.
     pub fn get_error(&self) -> Option<&SmolStr> {
-        self.persistence.error.as_ref().or(self.apply_error.as_ref())
+        [&self.interface_error, &self.persistence.error, &self.apply_error]
+            .into_iter()
+            .find_map(Option::as_ref)
     }
 
-    /// Returns whether a controller waits for an `Ack` and has not been told of an error. It then
-    /// counts the node as offline after `ANSWER_TIMEOUT` of silence.
-    pub fn is_ack_pending(&self) -> bool {
-        let is_persisted = |(persisted, view): (Head, &NodeView)| {
-            persisted.epoch == view.head.epoch && persisted.generation >= self.last_edit
-        };
-        self.is_established()
-            && self.get_error().is_none()
-            && !self.persisted_head().zip(self.view()).is_some_and(is_persisted)
+    /// States why the kernel interface differs from the view. Nothing is acknowledged while it
+    /// does (R27).
+    pub fn set_interface_error(&mut self, error: Option<SmolStr>) {
+        self.interface_error = error;
     }
 
     pub fn get_lease_expiry(&self, now: Millis) -> Option<Millis> {
@@ -287,8 +289,8 @@ impl ControlClient {
         }))
     }
 
-    /// Reports the outcome of the write in flight. After a failure the node keeps enforcing and
-    /// forwarding, reports the error in its status, and retries.
+    /// Reports the outcome of the write in flight. After a failure the node reports the error in
+    /// its status, and retries.
     pub fn handle_write_result(&mut self, result: Result<(), SmolStr>, now: Millis) {
         if let Some(write) = self.persistence.finish_write(result, now)
             && let Some(newest_key) = write.newest_key

@@ -113,9 +113,13 @@ impl LeaseState {
         matches!(self.renewal, Renewal::Requested { .. })
     }
 
+    pub fn is_request_due(&self, now: Millis) -> bool {
+        self.renewal == Renewal::Idle && !self.current.is_ok_and(|lease| now < lease.renews_at)
+    }
+
     /// Starts a request if one is due, and returns its ID.
     pub fn poll_request(&mut self, now: Millis) -> Option<u64> {
-        if self.renewal != Renewal::Idle || self.current.is_ok_and(|lease| now < lease.renews_at) {
+        if !self.is_request_due(now) {
             return None;
         }
         let request_id = self.next_request_id;

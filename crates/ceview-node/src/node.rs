@@ -122,6 +122,11 @@ impl Node {
         self.client.handle_write_result(result, now.boot_ms);
     }
 
+    /// See [`ControlClient::set_interface_error`].
+    pub fn set_interface_error(&mut self, error: Option<SmolStr>) {
+        self.client.set_interface_error(error);
+    }
+
     /// States that the node's applications are ready for traffic.
     pub fn set_listeners_bound(&mut self) {
         self.client.set_has_listeners(true);

@@ -51,11 +51,11 @@ impl Confirmations {
         self.unsent.make_contiguous().sort_unstable();
     }
 
-    /// Dequeues owners that were confirmed at or before `persisted`.
-    pub fn take_owners(&mut self, persisted: Generation) -> Vec<NodeId> {
+    /// Dequeues owners that were confirmed at or before `acked`.
+    pub fn take_owners(&mut self, acked: Generation) -> Vec<NodeId> {
         let mut owners = Vec::new();
         while owners.len() < MAX_IDS_PER_MESSAGE
-            && let Some((at, owner)) = self.unsent.pop_front_if(|&mut (at, _)| at <= persisted)
+            && let Some((at, owner)) = self.unsent.pop_front_if(|&mut (at, _)| at <= acked)
         {
             if self.confirmed.get(&owner) == Some(&at) {
                 owners.push(owner);

@@ -122,6 +122,7 @@ impl StoredNode {
 pub(crate) struct InFlight {
     head: Option<Head>,
     has_header: bool,
+    has_lease: bool,
     pub newest_key: Option<WireguardKey>,
 }
 
@@ -131,6 +132,8 @@ pub(crate) struct Persistence {
     pub persisted_head: Option<Head>,
     /// Why the last write failed, until one succeeds.
     pub error: Option<SmolStr>,
+    /// The disk may hold a lease, under which a restarted node would forward from the stored view.
+    pub may_hold_lease: bool,
     is_header_dirty: bool,
     /// The next write is a checkpoint, which makes `pending_log` unnecessary.
     needs_checkpoint: bool,
@@ -144,14 +147,15 @@ pub(crate) struct Persistence {
 }
 
 impl Persistence {
-    pub fn new(stored_log: &[LogRecord], seed: u64) -> Self {
+    pub fn new(stored: &StoredNode, seed: u64) -> Self {
         Self {
             persisted_head: None,
             error: None,
+            may_hold_lease: stored.header.lease.is_some(),
             is_header_dirty: false,
             needs_checkpoint: false,
             pending_log: Vec::new(),
-            log_weight: stored_log.iter().map(LogRecord::get_weight).sum(),
+            log_weight: stored.log.iter().map(LogRecord::get_weight).sum(),
             checkpoint_jitter: (seed >> 56) as u8,
             in_flight: None,
             retries_at: 0,
@@ -162,8 +166,10 @@ impl Persistence {
         self.is_header_dirty = true;
     }
 
-    pub fn is_header_persisted(&self) -> bool {
-        !self.is_header_dirty && self.in_flight.is_none_or(|write| !write.has_header)
+    /// Returns whether the header differs from the disk, and the last write did not fail.
+    pub fn expects_header_write(&self) -> bool {
+        self.error.is_none()
+            && (self.is_header_dirty || self.in_flight.is_some_and(|write| write.has_header))
     }
 
     pub fn request_checkpoint(&mut self) {
@@ -199,9 +205,12 @@ impl Persistence {
     ) -> Write {
         let header = std::mem::take(&mut self.is_header_dirty).then(|| Box::new(build_header()));
         let newest_pair = header.as_ref().and_then(|header| header.keys.last());
+        let has_lease = header.as_ref().is_some_and(|header| header.lease.is_some());
+        self.may_hold_lease |= has_lease;
         self.in_flight = Some(InFlight {
             head: checkpoint.map(|checkpoint| checkpoint.view.head),
             has_header: header.is_some(),
+            has_lease,
             newest_key: newest_pair.map(|pair| pair.wireguard_key),
         });
         let needs_checkpoint = std::mem::take(&mut self.needs_checkpoint);
@@ -225,6 +234,9 @@ impl Persistence {
         }
         self.retries_at = 0;
         self.persisted_head = write.head;
+        if write.has_header {
+            self.may_hold_lease = write.has_lease;
+        }
         Some(write)
     }
 

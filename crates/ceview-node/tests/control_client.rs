@@ -8,8 +8,8 @@ use ceview_model::control::{
     PeerTarget, Rejection, ResyncReason,
 };
 use ceview_model::{
-    Addresses, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView, Operation,
-    Release, Update, WireguardKey,
+    Addresses, Capability, Generation, Head, InstanceId, Keys, NodeId, NodeRecord, NodeView,
+    Operation, Release, Update, WireguardKey,
 };
 use ceview_node::{
     ClientConfig, ClientError, ClockReading, ControlClient, KeyPair, SecretKeys, StopReason,
@@ -28,6 +28,7 @@ struct Harness {
     clock: ClockReading,
     generated_key_count: u8,
     lease_terms: Option<LeaseTerms>,
+    controller_release: Release,
 }
 
 fn build_head(generation: u64) -> Head {
@@ -36,6 +37,14 @@ fn build_head(generation: u64) -> Head {
 
 fn build_ack(generation: u64) -> NodeMessage {
     NodeMessage::Ack { epoch: 0, generation: Generation(generation) }
+}
+
+fn build_early_ack(generation: u64, stored: u64) -> NodeMessage {
+    NodeMessage::EarlyAck {
+        epoch: 0,
+        generation: Generation(generation),
+        stored: Generation(stored),
+    }
 }
 
 fn build_snapshot(generation: u64, keys: Keys) -> ControllerMessage {
@@ -84,6 +93,7 @@ impl Harness {
             clock,
             generated_key_count: 0,
             lease_terms: None,
+            controller_release: Release::CURRENT,
         };
         harness.persist();
         assert!(harness.connect().enrollment.is_some());
@@ -116,7 +126,7 @@ impl Harness {
             node_id: LOCAL,
             incarnation: 1,
             peering_idle_timeout: Duration::MAX,
-            release: Release::CURRENT,
+            release: self.controller_release.clone(),
             lease_terms: self.lease_terms,
         });
     }
@@ -190,6 +200,11 @@ impl Harness {
         }
     }
 
+    fn fail_write(&mut self) {
+        self.client.poll_write(self.clock).unwrap();
+        self.client.handle_write_result(Err("disk full".into()), self.clock.boot_ms);
+    }
+
     fn take_messages(&mut self) -> Vec<NodeMessage> {
         std::iter::from_fn(|| self.client.poll_message(self.clock.boot_ms, create_proof)).collect()
     }
@@ -204,27 +219,104 @@ impl Harness {
 }
 
 #[test]
-fn ack_covers_only_what_a_finished_write_contained() {
+fn update_causes_one_ack_and_the_stored_generation_waits_for_another_report() {
     let mut harness = Harness::start(false);
-    harness.send_generation(&[]);
-    harness.client.poll_write(harness.clock).unwrap();
-    harness.send_generation(&[]);
-    assert_eq!(harness.take_messages(), []);
-    harness.client.handle_write_result(Ok(()), 0);
-    assert_eq!(harness.take_messages(), [build_ack(2)]);
+    for generation in [2, 3] {
+        harness.send_generation(&[Operation::EditRules(Arc::default())]);
+        assert_eq!(harness.take_messages(), [build_early_ack(generation, generation - 1)]);
+        harness.persist();
+        assert_eq!(harness.take_messages(), []);
+    }
+    harness.clock.boot_ms += LEASE_MS / 2;
+    let messages = harness.take_messages();
+    assert!(matches!(messages[..], [_, NodeMessage::RequestLease { .. }]), "{messages:?}");
+    assert_eq!(messages[0], build_ack(3));
 }
 
 #[test]
-fn ack_is_owed_until_the_write_succeeds_or_fails() {
+fn ack_covers_only_a_finished_write_for_offline_start_or_an_earlier_controller() {
+    let mut with_earlier_controller = Harness::start(false);
+    let capabilities = &mut with_earlier_controller.controller_release.capabilities;
+    *capabilities = capabilities.without(Capability::EarlyAcks);
+    with_earlier_controller.reconnect();
+    with_earlier_controller.take_messages();
+    for mut harness in [Harness::start(true), with_earlier_controller] {
+        harness.send_generation(&[]);
+        harness.client.poll_write(harness.clock).unwrap();
+        harness.send_generation(&[]);
+        assert_eq!(harness.take_messages(), []);
+        harness.client.handle_write_result(Ok(()), 0);
+        assert_eq!(harness.take_messages(), [build_ack(2)]);
+    }
+}
+
+#[test]
+fn ack_waits_for_the_disk_while_a_failed_write_may_have_stored_a_lease() {
+    let mut harness = Harness::start(false);
+    harness.clock.boot_ms += LEASE_MS / 2;
+    harness.grant_lease(1, true);
+    harness.fail_write();
+    harness.clock.boot_ms += LEASE_MS / 2;
+    harness.grant_lease(1, false);
+    harness.fail_write();
+    harness.take_messages();
+    harness.send_generation(&[]);
+    assert_eq!(harness.take_messages(), []);
+
+    harness.clock.boot_ms += 1000;
+    harness.persist();
+    harness.send_generation(&[]);
+    assert!(harness.take_messages().contains(&build_early_ack(3, 2)));
+}
+
+#[test]
+fn new_epoch_is_acked_only_from_the_disk() {
+    let mut harness = Harness::start(false);
+    let ControllerMessage::Snapshot(mut view) = build_snapshot(2, Keys::Single(FIRST_KEY)) else {
+        panic!()
+    };
+    view.head.epoch = 1;
+    harness.receive(ControllerMessage::Snapshot(view));
+    harness.fail_write();
+    let is_ack = |it: &_| matches!(it, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. });
+    assert!(!harness.take_messages().iter().any(is_ack));
+    harness.clock.boot_ms += 1000;
+    harness.persist();
+    assert_eq!(
+        harness.take_messages()[0],
+        NodeMessage::Ack { epoch: 1, generation: Generation(2) }
+    );
+}
+
+#[test]
+fn nothing_is_acked_while_the_kernel_interface_differs_from_the_view() {
+    let mut harness = Harness::start(false);
+    harness.client.set_interface_error(Some("no route".into()));
+    harness.send_generation(&[]);
+    harness.persist();
+    let status = NodeStatus { is_forwarding: true, error: Some("no route".into()) };
+    assert_eq!(harness.take_messages(), [NodeMessage::Status(status)]);
+    harness.client.set_interface_error(None);
+    assert_eq!(harness.take_messages()[0], build_ack(2));
+}
+
+#[test]
+fn ack_of_a_key_request_is_owed_until_the_write_succeeds_or_fails() {
     for result in [Ok(()), Err("disk full".into())] {
         let mut harness = Harness::start(false);
-        harness.send_generation(&[]);
-        assert!(!harness.client.is_ack_pending());
-        harness.send_generation(&[Operation::SetKeyRequest(None)]);
+        harness.send_generation(&[Operation::SetKeyRequest(Some(Generation(2)))]);
+        assert_eq!(harness.take_messages(), []);
+        harness.generate_keys();
         harness.client.poll_write(harness.clock).unwrap();
         assert!(harness.client.is_ack_pending());
-        harness.client.handle_write_result(result, 0);
+        assert_eq!(harness.take_messages(), []);
+        harness.client.handle_write_result(result.clone(), 0);
         assert!(!harness.client.is_ack_pending());
+        match (result, &harness.take_messages()[..]) {
+            (Ok(()), [NodeMessage::Ack { .. }, NodeMessage::OfferKeys(_)])
+            | (Err(_), [NodeMessage::EarlyAck { .. }, NodeMessage::Status(_)]) => {}
+            outcome => panic!("{outcome:?}"),
+        }
     }
 }
 
@@ -232,17 +324,16 @@ fn ack_is_owed_until_the_write_succeeds_or_fails() {
 fn failed_write_is_reported_and_retried_as_a_checkpoint() {
     let mut harness = Harness::start(false);
     harness.send_generation(&[]);
-    harness.client.poll_write(harness.clock).unwrap();
-    harness.client.handle_write_result(Err("disk full".into()), harness.clock.boot_ms);
+    harness.fail_write();
     harness.send_generation(&[]);
     harness.persist();
     let status = NodeStatus { is_forwarding: true, error: Some("disk full".into()) };
-    assert_eq!(harness.take_messages(), [NodeMessage::Status(status)]);
+    assert_eq!(harness.take_messages(), [build_early_ack(3, 1), NodeMessage::Status(status)]);
 
     harness.clock.boot_ms = harness.client.poll_timeout(harness.clock.boot_ms).unwrap();
     harness.persist();
     let status = NodeStatus { is_forwarding: true, error: None };
-    assert_eq!(harness.take_messages(), [build_ack(3), NodeMessage::Status(status)]);
+    assert_eq!(harness.take_messages(), [NodeMessage::Status(status)]);
     harness.restart();
     assert_eq!(harness.client.view().unwrap().head, build_head(3));
 }
@@ -307,16 +398,16 @@ fn keys_are_generated_once_offered_from_disk_and_erased_on_retirement() {
 
     harness.send_keys(Keys::Switched { old: FIRST_KEY, new: SECOND_KEY });
     harness.client.confirm_keys(LOCAL);
-    assert_eq!(harness.take_messages(), []);
-    harness.persist();
     let confirmation =
         NodeMessage::ConfirmKeys { epoch: 0, generation: Generation(3), owners: vec![LOCAL] };
-    assert_eq!(harness.take_messages(), [build_ack(3), confirmation.clone()]);
+    assert_eq!(harness.take_messages(), [build_early_ack(3, 2), confirmation.clone()]);
     harness.reconnect();
     assert!(harness.take_messages().contains(&confirmation));
 
     harness.send_keys(Keys::Single(SECOND_KEY));
+    assert_eq!(harness.take_messages(), []);
     harness.persist();
+    assert_eq!(harness.take_messages(), [build_ack(4)]);
     assert_eq!((harness.list_stored_keys(), harness.generated_key_count), (vec![SECOND_KEY], 2));
     harness.reconnect();
     assert!(

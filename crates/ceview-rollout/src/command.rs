@@ -108,6 +108,12 @@ pub enum Report {
         instance: InstanceId,
         release: Box<Release>,
     },
+    /// Like `Ack`, but only the generations up to `stored` are on the node's disk (R4).
+    EarlyAck {
+        epoch: u64,
+        generation: Generation,
+        stored: Generation,
+    },
 }
 
 impl Report {

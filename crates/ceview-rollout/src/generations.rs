@@ -1,4 +1,4 @@
-//! Builds generations, and keeps each one until its whole audience has acknowledged it (R3, R4).
+//! Builds generations, and keeps each one until its whole audience has stored it (R3, R4).
 
 mod delta_table;
 mod draft;
@@ -18,7 +18,7 @@ use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
 use crate::{ClusterTime, InvariantError, Node, Notice, Observer, PendingResponse, ResponseKind};
 
-/// The unacknowledged generations that affect a node, each with the index of the node's delta.
+/// The generations that affect a node and may not be on its disk, each with the index of its delta.
 pub(crate) type Backlog = VecDeque<(Generation, u32)>;
 
 /// The index of a delta that is in the generation's table.
@@ -26,15 +26,19 @@ const TABLE_INDEX: u32 = u32::MAX;
 /// A table is rebuilt once it has this many recipients for each that still needs it.
 const COMPACTION_RATIO: u64 = 8;
 
-/// A generation that part of its audience has not acknowledged.
+/// A generation that part of its audience has not stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct PendingGeneration {
     emitted_at: ClusterTime,
+    /// The nodes that have not acknowledged it.
     nodes: RoaringBitmap,
     /// Each shared delta with the number of nodes that still need it. It is freed at zero.
     deltas: Vec<Option<(Delta, u32)>>,
     #[serde(with = "ceview_model::encoding::added")]
     table: Arc<DeltaTable>,
+    /// The nodes that have acknowledged it, and replay it if they restart.
+    #[serde(with = "ceview_model::encoding::added")]
+    unstored_nodes: RoaringBitmap,
 }
 
 impl PendingGeneration {
@@ -55,22 +59,31 @@ pub(crate) struct History {
 }
 
 impl History {
+    fn get_pending_mut(&mut self, generation: Generation) -> &mut PendingGeneration {
+        Arc::make_mut(self.pending.get_mut(&generation).expect("a backlog entry is pending"))
+    }
+
+    fn iter_unacked(&self) -> impl Iterator<Item = &Arc<PendingGeneration>> {
+        self.pending.values().filter(|pending| !pending.nodes.is_empty())
+    }
+
     fn release_delta(&mut self, generation: Generation, delta_index: u32, node_id: NodeId) {
-        let pending = self.pending.get_mut(&generation).expect("a backlog entry is pending");
-        let pending = Arc::make_mut(pending);
-        pending.nodes.remove(node_id.0);
+        let pending = self.get_pending_mut(generation);
+        if !pending.nodes.remove(node_id.0) {
+            pending.unstored_nodes.remove(node_id.0);
+        }
         if delta_index != TABLE_INDEX {
             pending.deltas[delta_index as usize].take_if(|(_, node_count)| {
                 *node_count -= 1;
                 *node_count == 0
             });
         }
-        if pending.nodes.is_empty() {
+        let node_count = pending.nodes.len() + pending.unstored_nodes.len();
+        if node_count == 0 {
             self.pending.remove(&generation);
-        } else if pending.nodes.len() * COMPACTION_RATIO
-            <= pending.table.iter_recipients().len() as u64
-        {
-            pending.table = Arc::new(pending.table.restrict_to(&pending.nodes));
+        } else if node_count * COMPACTION_RATIO <= pending.table.iter_recipients().len() as u64 {
+            let nodes = &pending.nodes | &pending.unstored_nodes;
+            pending.table = Arc::new(pending.table.restrict_to(&nodes));
         }
     }
 }
@@ -87,8 +100,10 @@ impl GenerationLog {
         Self { history, backlogs }
     }
 
-    pub fn get_backlog(&self, node_id: NodeId) -> &Backlog {
-        &self.backlogs[node_id]
+    /// Iterates over the generations that affect `node` and that it has not acknowledged.
+    pub fn iter_unacked(&self, node: &Node) -> impl Iterator<Item = Generation> {
+        let backlog = &self.backlogs[node.id()];
+        backlog.range(backlog.partition_point(|it| it.0 <= node.acked)..).map(|entry| entry.0)
     }
 
     pub fn insert_node(&mut self, node_id: NodeId) {
@@ -127,16 +142,17 @@ impl GenerationLog {
         self.history.pending.get(&generation).map_or(&EMPTY, |pending| &pending.nodes)
     }
 
-    /// Returns when `generation` was emitted, if it is still pending.
+    /// Returns when `generation` was emitted, if a node has yet to acknowledge it.
     pub fn get_emitted_at(&self, generation: Generation) -> Option<ClusterTime> {
-        self.history.pending.get(&generation).map(|pending| pending.emitted_at)
+        let pending = self.history.pending.get(&generation)?;
+        (!pending.nodes.is_empty()).then_some(pending.emitted_at)
     }
 
-    /// Lists the distinct rule edits that the pending generations hold.
+    /// Lists the distinct rule edits that a node has yet to acknowledge.
     pub fn list_rule_edits(&self) -> Vec<&RuleDelta> {
-        let deltas = self.history.pending.values().flat_map(|it| &it.deltas).flatten();
+        let deltas = self.history.iter_unacked().flat_map(|it| &it.deltas).flatten();
         let edits = deltas.flat_map(|(delta, _)| shared_edits::split_rule_edits(delta).1);
-        let operations = self.history.pending.values().flat_map(|it| it.table.operations());
+        let operations = self.history.iter_unacked().flat_map(|it| it.table.operations());
         let edits = edits.chain(operations.filter_map(shared_edits::to_edit));
         let mut addresses = foldhash::HashSet::default();
         edits.filter(|edit| addresses.insert(Arc::as_ptr(edit))).map(Arc::as_ref).collect()
@@ -215,11 +231,34 @@ impl GenerationLog {
             let nodes =
                 RoaringBitmap::from_sorted_iter(audience.iter().map(|(node_id, _)| node_id.0));
             let nodes = nodes.expect("recipients are distinct");
-            let pending =
-                PendingGeneration { emitted_at: now, nodes, deltas, table: Arc::new(table) };
+            let pending = PendingGeneration {
+                emitted_at: now,
+                nodes,
+                deltas,
+                table: Arc::new(table),
+                unstored_nodes: RoaringBitmap::new(),
+            };
             self.history.pending.insert(head.generation, Arc::new(pending));
         }
         head.generation
+    }
+
+    /// Records that `node_id` has advanced from `previous` to `acked`, and has `stored` on disk.
+    pub fn record_ack(
+        &mut self,
+        node_id: NodeId,
+        previous: Generation,
+        acked: Generation,
+        stored: Generation,
+    ) {
+        self.trim_backlog(node_id, stored);
+        let backlog = &self.backlogs[node_id];
+        let unacked = backlog.range(backlog.partition_point(|entry| entry.0 <= previous)..);
+        for &(generation, _) in unacked.take_while(|entry| entry.0 <= acked) {
+            let pending = self.history.get_pending_mut(generation);
+            pending.nodes.remove(node_id.0);
+            pending.unstored_nodes.insert(node_id.0);
+        }
     }
 
     /// Removes the generations up to `last` from the backlog of `node_id`.
@@ -249,10 +288,13 @@ impl GenerationLog {
     pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {
         let node_ids = members.iter_all().map(Node::id);
         ensure!(self.backlogs.keys().eq(node_ids), "backlogs and members have different nodes");
-        let mut expected: BTreeMap<_, (RoaringBitmap, BTreeMap<u32, u32>)> = BTreeMap::new();
+        let mut expected: BTreeMap<_, ([RoaringBitmap; 2], BTreeMap<u32, u32>)> = BTreeMap::new();
         for (id, backlog) in self.backlogs.iter() {
-            let mut previous = members[id].acked;
-            ensure!(previous <= self.head().generation, "node_id={id} has acked={previous}");
+            let (mut previous, acked) = (members[id].get_stored(), members[id].acked);
+            ensure!(
+                (previous..=self.head().generation).contains(&acked),
+                "node_id={id} has stored={previous} and acked={acked}"
+            );
             for &(generation, index) in backlog {
                 ensure!(
                     previous < generation && members[id].is_active(),
@@ -260,7 +302,7 @@ impl GenerationLog {
                 );
                 previous = generation;
                 let (nodes, node_counts) = expected.entry(generation).or_default();
-                nodes.insert(id.0);
+                nodes[usize::from(generation <= acked)].insert(id.0);
                 if index != TABLE_INDEX {
                     *node_counts.entry(index).or_default() += 1;
                 }
@@ -271,11 +313,13 @@ impl GenerationLog {
         }
         let pending = &self.history.pending;
         ensure!(pending.keys().eq(expected.keys()), "pending generations differ from backlogs");
-        for (generation, (nodes, node_counts)) in expected {
+        for (generation, ([nodes, unstored_nodes], node_counts)) in expected {
             let deltas = (0..).zip(&pending[&generation].deltas);
             let counts = deltas.filter_map(|(index, delta)| Some((index, delta.as_ref()?.1)));
             ensure!(
-                pending[&generation].nodes == nodes && counts.eq(node_counts),
+                pending[&generation].nodes == nodes
+                    && pending[&generation].unstored_nodes == unstored_nodes
+                    && counts.eq(node_counts),
                 "the audience of generation={generation} differs from the backlogs"
             );
         }

@@ -248,8 +248,9 @@ impl Members {
         }
     }
 
-    pub fn set_acked(&mut self, node_id: NodeId, generation: Generation) {
-        self.nodes[node_id].acked = generation;
+    pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {
+        let node = &mut self.nodes[node_id];
+        (node.acked, node.lagging_stored) = (acked, (stored < acked).then_some(stored));
     }
 
     pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {

@@ -134,7 +134,7 @@ impl Mesh {
             self.enforce_deadlines(observer);
             self.rotate_expired_keys(observer);
             let active = self.common.members.iter().filter(|node| node.is_active());
-            let oldest = active.map(|node| node.acked.max(node.snapshot_generation)).min();
+            let oldest = active.map(|node| node.get_stored().max(node.snapshot_generation)).min();
             self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));
             self.delete_obsolete_state();
         }
@@ -229,7 +229,7 @@ impl Mesh {
 
     /// Returns how many generations affect `node_id` and are unacknowledged.
     pub fn count_backlog(&self, node_id: NodeId) -> usize {
-        self.common.generations.get_backlog(node_id).len()
+        self.common.generations.iter_unacked(&self.common.members[node_id]).count()
     }
 
     /// Returns the view that `node_id` has once it has applied the head (R2).

@@ -16,11 +16,12 @@
 //!   must not set a new field by themselves at version 3. If nodes have to repeat what was dropped,
 //!   send their sessions [`crate::Notice::StateUpgraded`] in the conversion.
 
+use ceview_model::Capability;
 use ceview_model::encoding::{Encoding, encode_for_previous_release};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Action, Command, FormatVersion, Mesh, Observer, Refusal};
+use crate::{Action, Command, FormatVersion, Mesh, Node, Notice, Observer, Refusal};
 
 /// Each predicate names one way in which version 3 behaves differently.
 impl FormatVersion {
@@ -37,6 +38,11 @@ impl FormatVersion {
     /// A new node can get a retired address that a kernel interface holds.
     pub(crate) fn reserves_held_addresses(self) -> bool {
         self <= Self::V3
+    }
+
+    /// A node acknowledges only what it has stored.
+    pub(crate) fn lacks_early_acks(self) -> bool {
+        self == Self::V3
     }
 }
 
@@ -62,8 +68,13 @@ impl Mesh {
     }
 
     /// Derives what version 4 adds from nothing but what version 3 stores.
-    fn convert_to_version_4(&mut self, _observer: &mut dyn Observer) {
+    fn convert_to_version_4(&mut self, observer: &mut dyn Observer) {
         self.hold_listening_nodes();
+        // Only a new `Welcome` lets a node acknowledge early.
+        let is_upgraded = |node: &Node| node.release.capabilities.contains(Capability::EarlyAcks);
+        for node_id in self.common.members.list_ids(is_upgraded) {
+            observer.notify(node_id, Notice::StateUpgraded);
+        }
     }
 }
 

@@ -52,6 +52,11 @@ pub struct Session {
     /// The newest generation that was sent with content.
     required_ack: Generation,
     acked: Generation,
+    /// The newest generation on the node's disk, and the one in the last report.
+    stored: Generation,
+    reported_stored: Generation,
+    /// Whether every controller can apply a [`Report::EarlyAck`].
+    takes_early_acks: bool,
     /// A lease request, and the generation that the node has to acknowledge first (R17).
     lease_request: Option<(u64, Generation)>,
     /// Whether the replicated state has had the node on this replica since the admission.
@@ -68,6 +73,7 @@ impl Session {
         proven_keys: Vec<IdentityKey>,
         sent: Head,
         required_ack: Generation,
+        takes_early_acks: bool,
     ) -> Self {
         let (node_id, acked) = (node.id(), node.acked);
         Self {
@@ -78,6 +84,9 @@ impl Session {
             sent,
             required_ack,
             acked,
+            stored: node.get_stored(),
+            reported_stored: node.get_stored(),
+            takes_early_acks,
             lease_request: None,
             is_present: node.replica == Some(replica),
             has_error: false,
@@ -170,11 +179,13 @@ impl Session {
                 None
             }
             NodeMessage::Ack { epoch, generation } => {
-                let is_new = self.is_current(epoch, generation)? && generation > self.acked;
-                is_new.then(|| {
-                    self.acked = generation;
-                    Report::Ack { epoch, generation }
-                })
+                self.handle_ack(epoch, generation, generation)?
+            }
+            NodeMessage::EarlyAck { .. } if !self.takes_early_acks => {
+                return Err(SessionEnd::ProtocolViolation("EarlyAck before the upgrade".into()));
+            }
+            NodeMessage::EarlyAck { epoch, generation, stored } => {
+                self.handle_ack(epoch, generation, stored.min(generation))?
             }
             NodeMessage::ConfirmKeys { epoch, generation, owners } => {
                 if self.is_current(epoch, generation)? {
@@ -235,9 +246,38 @@ impl Session {
         if let Some((request_id, _)) =
             self.lease_request.take_if(|(_, required_ack)| *required_ack <= self.acked)
         {
+            if self.stored > self.reported_stored {
+                output.reports.push(self.take_ack_report());
+            }
             output.reports.push(Report::RequestLease { request_id });
         }
         Ok(())
+    }
+
+    /// No gate reads `stored`, so by itself it waits for the next acknowledgement or lease request.
+    fn handle_ack(
+        &mut self,
+        epoch: u64,
+        generation: Generation,
+        stored: Generation,
+    ) -> Result<Option<Report>, SessionEnd> {
+        if !self.is_current(epoch, generation)? {
+            return Ok(None);
+        }
+        self.stored = self.stored.max(stored);
+        Ok((generation > self.acked).then(|| {
+            self.acked = generation;
+            self.take_ack_report()
+        }))
+    }
+
+    fn take_ack_report(&mut self) -> Report {
+        let (epoch, generation, stored) = (self.sent.epoch, self.acked, self.stored);
+        self.reported_stored = stored;
+        match stored == generation {
+            true => Report::Ack { epoch, generation },
+            false => Report::EarlyAck { epoch, generation, stored },
+        }
     }
 
     /// Returns whether a report is about this epoch. A node cannot be ahead of what it was sent.

@@ -48,7 +48,7 @@ impl Generator {
         let (incarnation, epoch) = node.map_or((0, 0), |node| (node.incarnation, node.lease.epoch));
         let request =
             node.and_then(|_| self.mesh.build_view(node_id).key_request).unwrap_or(generation);
-        match self.draw(14) {
+        match self.draw(15) {
             0 => Report::Online,
             1 => Report::Offline,
             2 => Report::RequestLease { request_id: 0 },
@@ -70,6 +70,10 @@ impl Generator {
                     instance: ceview_model::InstanceId(self.draw(2)),
                     ..Resync::default()
                 }))
+            }
+            11 => {
+                let stored = Generation(self.draw(head.generation.0 + 2));
+                Report::EarlyAck { epoch: head.epoch, generation, stored }
             }
             _ => Report::Ack { epoch: head.epoch, generation },
         }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use ceview_model::ChangeId;
 use ceview_model::control::Rejection;
 use ceview_node::StopReason;
-use ceview_rollout::{ChangeState, CutOffReason, NodeState, Settings};
+use ceview_rollout::{Action, ChangeState, CutOffReason, NodeState, Settings};
 use ceview_sim::simulation::{AddressFamily, Flow, Simulation};
 use ceview_sim::{Grant, Operation, RuleChange, Selector, Slot};
 
@@ -331,5 +331,28 @@ fn status_from_a_replica_that_the_node_has_left_is_corrected() -> Result<()> {
         simulation.run_for(30 * SECOND)?;
         simulation.converge(SECOND)?;
     }
+    Ok(())
+}
+
+#[test]
+fn full_disk_costs_no_traffic_and_a_restart_replays() -> Result<()> {
+    let mut simulation = start_mesh()?;
+    let settings = Settings { offline_deadline: MINUTE, ..simulation.mesh().settings().clone() };
+    simulation.operate(Operation::Other(Action::SetSettings(settings)), None)?;
+    simulation.machines[SERVER].disk_full_until_ms = u64::MAX;
+    let renumber = submit(&mut simulation, Operation::Renumber("100.64.0.0/10".parse()?), None)?;
+    let rotation = submit(&mut simulation, Operation::Rotate(Some(SCANNER)), None)?;
+    let rule_change = change_rules(&mut simulation, [Grant::allow_all(1)])?;
+    for id in [rule_change, rotation, renumber] {
+        wait_for_state(&mut simulation, id, ChangeState::Complete, HOUR)?;
+    }
+    simulation.run_for(3 * MINUTE)?;
+    assert_has_no_gap(&simulation, SCANNER_FLOWS[0]);
+
+    simulation.crash_machine(SERVER, 0);
+    simulation.run_for(10 * SECOND)?;
+    let server = &simulation.machines[SERVER];
+    assert_eq!(server.get_view().unwrap().head, simulation.mesh().head());
+    assert_eq!(server.snapshot_count, 1, "only the enrollment takes a snapshot");
     Ok(())
 }

@@ -155,12 +155,15 @@ fn old_disk_resyncs_before_it_forwards() {
     fs::copy(&database, &copy).unwrap();
     pair.server.restart();
     pair.server.wait_until_forwarding();
-    let generation =
-        pair.cluster.apply_policy(ALLOW_ECHO, "enforced")["generation"].as_u64().unwrap();
-    wait_until(
-        || pair.cluster.get_node("server")["generation"].as_u64(),
-        |acked| *acked >= Some(generation),
-    );
+    // Each acknowledgement says that the change before it is stored.
+    for policy in [ALLOW_ECHO, ALLOW_ALL, ALLOW_ECHO] {
+        let generation = pair.cluster.apply_policy(policy, "enforced")["generation"].as_u64();
+        pair.server.wait_for_status(|status| status["persisted_generation"].as_u64() >= generation);
+        wait_until(
+            || pair.cluster.get_node("server")["generation"].as_u64(),
+            |acked| *acked >= generation,
+        );
+    }
     let incarnation = pair.cluster.get_node("server")["incarnation"].as_u64();
 
     pair.server.kill();
@@ -198,32 +201,34 @@ fn empty_disk_needs_a_replacement_token() {
 }
 
 #[test]
-fn full_disk_stops_acks_but_not_enforcement_or_forwarding() {
-    let pair = Pair::start(&[]);
-    let set_file_size_limit = |current| {
-        let pid = Pid::from_raw(pair.server.get_pid() as i32);
-        prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
-    };
-    set_file_size_limit(Some(0));
+fn node_with_a_full_disk_acknowledges_and_replays_after_a_restart() {
+    let mut pair = Pair::start(&[]);
+    let pid = Pid::from_raw(pair.server.get_pid() as i32);
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
     let generation =
-        pair.cluster.apply_policy(ALLOW_ECHO, "running")["generation"].as_u64().unwrap();
+        pair.cluster.apply_policy(ALLOW_ECHO, "enforced")["generation"].as_u64().unwrap();
     let status = pair
         .server
         .wait_for_status(|status| status["rule_count"] == 1 && status["error"].is_string());
     assert!(status["persisted_generation"].as_u64() < Some(generation), "{status}");
-    let node = wait_until(|| pair.cluster.get_node("server"), |node| node["error"].is_string());
-    assert!(node["generation"].as_u64() < Some(generation), "{node}");
+    let has_acked =
+        |node: &Value| node["error"].is_string() && node["generation"].as_u64() >= Some(generation);
+    let incarnation =
+        wait_until(|| pair.cluster.get_node("server"), has_acked)["incarnation"].clone();
     pair.connect().unwrap();
 
-    set_file_size_limit(None);
-    let is_recovered =
-        |node: &Value| node["error"].is_null() && node["generation"].as_u64() >= Some(generation);
-    wait_until(|| pair.cluster.get_node("server"), is_recovered);
+    pair.server.kill();
+    pair.server.restart();
+    assert_eq!(pair.server.wait_until_forwarding()["rule_count"], 1);
+    let node = wait_until(|| pair.cluster.get_node("server"), |node| node["error"].is_null());
+    assert_eq!(node["incarnation"], incarnation);
 }
 
 #[test]
 fn metered_node_is_offline_after_an_unanswered_update_but_not_with_a_full_disk() {
     let cluster = Cluster::start(1);
+    // Only such a node leaves updates unacknowledged because of its disk.
+    cluster.run_ok(&["settings", "set", "offline_start_tags=tag:full"]);
     let [full, paused, mut killed] =
         ["full", "paused", "killed"].map(|name| cluster.start_agent(name, &["--metered"]));
     let limit = Rlimit { current: Some(0), maximum: None };

@@ -85,7 +85,7 @@ faults = [
   { name = "churn", kind = "churn", nodes = "client-7", mean_online = "200ms", mean_offline = "100ms", for = "1s" },
 ]
 expectations = [
-  { name = "held", at = "close.saved", change = "close", state = "running", waits_for = ["client-2", "client-3", "client-4"], for = "500ms" },
+  { name = "held", at = "close.saved", change = "close", state = "running", waits_for = ["client-3", "client-4"], for = "500ms" },
 ]"#;
     let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(0);
     assert_measured(

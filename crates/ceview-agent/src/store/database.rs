@@ -17,7 +17,8 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use ceview_model::encoding::Encoding;
 use ceview_node::{Checkpoint, Header, LogRecord, StoredNode, Write};
-use redb::{ReadableDatabase, ReadableTable, Table, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{ReadableDatabase, ReadableTable, StorageBackend, Table, TableDefinition};
 use smol_str::SmolStr;
 
 const FORMAT_VERSION: u64 = 2;
@@ -95,6 +96,20 @@ impl Database {
         }
         // The file may be new, or a copy that has just been renamed.
         File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        Self::from_file(file)
+    }
+
+    /// Opens a copy in memory, for a file system that refuses writes. redb's read-only mode would
+    /// refuse a file that was not closed cleanly.
+    pub fn open_in_memory(path: &Path) -> anyhow::Result<Self> {
+        let bytes = zeroize::Zeroizing::new(std::fs::read(path)?);
+        let backend = InMemoryBackend::new();
+        backend.set_len(bytes.len() as u64)?;
+        backend.write(0, &bytes)?;
+        Self::from_file(create_builder().create_with_backend(backend)?)
+    }
+
+    fn from_file(file: redb::Database) -> anyhow::Result<Self> {
         let version =
             file.begin_read()?.open_table(METADATA)?.get(VERSION_KEY)?.map_or(0, |row| row.value());
         match version {
@@ -189,8 +204,13 @@ impl Database {
 
 fn open_file(path: &Path) -> anyhow::Result<redb::Database> {
     File::options().append(true).create(true).mode(0o600).open(path)?;
+    Ok(create_builder().create(path)?)
+}
+
+fn create_builder() -> redb::Builder {
     let mut builder = redb::Builder::new();
-    Ok(builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?)
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
 }
 
 fn copy_table<K: redb::Key, V: redb::Value>(

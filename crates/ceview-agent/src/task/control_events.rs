@@ -68,13 +68,17 @@ impl NodeTask {
     }
 
     pub(super) fn send_messages(&mut self, now: Now) {
-        let persisted_head = self.node.client().persisted_head();
+        let client = self.node.client();
+        let (stored_head, head) = (client.persisted_head(), client.view().map(|view| view.head));
         let observer = self.config.hooks.observer.as_deref();
         let context = &mut self.wakers.get_context(Source::Control);
         self.control.send_messages(context, &mut self.node, now, |message| {
-            if let (NodeMessage::Ack { .. }, Some(observer), Some(head)) =
-                (message, observer, persisted_head)
-            {
+            let acked_head = match message {
+                NodeMessage::Ack { .. } => stored_head,
+                NodeMessage::EarlyAck { .. } => head,
+                _ => None,
+            };
+            if let Some((observer, head)) = observer.zip(acked_head) {
                 observer.observe(NodeEvent::Acked(head));
             }
         });

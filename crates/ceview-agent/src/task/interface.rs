@@ -41,6 +41,7 @@ impl NodeTask {
         if let Some(error) = error.as_ref().filter(|_| error != self.interface_error) {
             self.log_problem(error);
         }
+        self.node.set_interface_error(error.clone());
         self.interface_error = error;
     }
 

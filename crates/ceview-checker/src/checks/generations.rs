@@ -60,16 +60,13 @@ struct Replay<'a> {
     incarnation: Option<u32>,
     /// The highest acknowledgement since the last snapshot.
     acked: u64,
-    /// When `acked` was first sent. A rollback before that explains no later loss.
-    acked_at: Timestamp,
     /// The first acknowledgement after the last snapshot. A reason to resync has to be later.
     resynced_at: Timestamp,
 }
 
 impl<'a> Replay<'a> {
     fn new(history: &'a History, node: NodeIndex) -> Self {
-        let (head, incarnation, [acked_at, resynced_at]) = (None, None, [Timestamp::MIN; 2]);
-        Self { history, node, head, incarnation, acked: 0, acked_at, resynced_at }
+        Self { history, node, head: None, incarnation: None, acked: 0, resynced_at: Timestamp::MIN }
     }
 
     fn check_event(&self, time: Timestamp, event: &NodeEvent) -> Result<(), (Promise, String)> {
@@ -97,15 +94,7 @@ impl<'a> Replay<'a> {
                 Promise::P5,
                 format!("acknowledged generation={generation} at generation={enforced}"),
             )),
-            NodeEvent::Started { head }
-                if head.map_or(0, |head| head.generation) < acked
-                    && find_rollback(self.acked_at).is_none() =>
-            {
-                Err((
-                    Promise::P5,
-                    format!("acknowledged generation={acked}, but its disk has {head:?}"),
-                ))
-            }
+            // A disk may be behind the acknowledgements (R4), so a restarted node has to catch up.
             NodeEvent::Forwarding(true) if enforced < acked => Err((
                 Promise::P5,
                 format!("forwards at generation={enforced} after acknowledging generation={acked}"),
@@ -160,7 +149,7 @@ impl<'a> Replay<'a> {
                 if self.acked == 0 {
                     self.resynced_at = time;
                 }
-                (self.acked, self.acked_at) = (generation, time);
+                self.acked = generation;
             }
             _ => {}
         }

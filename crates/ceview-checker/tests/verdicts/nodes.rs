@@ -25,7 +25,6 @@ fn invalid_node_event_fails() {
         ),
         (NodeEvent::Snapshot { head: create_head(12), incarnation: 1 }, Promise::P1, "skipped"),
         (NodeEvent::Acked { generation: 10 }, Promise::P5, "acknowledged generation=10"),
-        (NodeEvent::Started { head: Some(create_head(8)) }, Promise::P5, "its disk has"),
         (NodeEvent::CutOff, Promise::P4, "before any deadline"),
     ];
     for (event, promise, expected_text) in test_cases {
@@ -198,11 +197,17 @@ fn one_cut_off_exempts_no_later_cut_off_or_snapshot() {
 }
 
 #[test]
-fn one_old_disk_exempts_no_later_loss() {
-    let mut fixture = Fixture::new();
-    fixture.add_fault(FaultKind::DiskRollback, &[GATEWAY], 5000..5001);
-    fixture.add_node_event(40_000, GATEWAY, NodeEvent::Started { head: Some(create_head(8)) });
-    fixture.assert_fails(Promise::P5, "its disk has");
+fn node_that_restarts_behind_its_acknowledgement_has_to_replay_before_it_forwards() {
+    let create_fixture = |event| {
+        let mut fixture = Fixture::new();
+        fixture.add_node_event(40_000, GATEWAY, NodeEvent::Started { head: Some(create_head(8)) });
+        fixture.add_node_event(40_001, GATEWAY, event);
+        fixture
+    };
+    create_fixture(NodeEvent::Applied { from: create_head(8), to: create_head(9) }).assert_passes();
+    create_fixture(NodeEvent::Forwarding(true)).assert_fails(Promise::P5, "after acknowledging");
+    create_fixture(NodeEvent::Snapshot { head: create_head(9), incarnation: 2 })
+        .assert_fails(Promise::P1, "without a reason to resync");
 }
 
 #[test]

@@ -216,6 +216,8 @@ impl ControlClient {
             ViewChange::for_snapshot(previous_records)
         };
         self.persistence.request_checkpoint();
+        // Delays the acknowledgement until the write, so that a crash needs no second snapshot.
+        self.persistence.mark_header_dirty();
         self.last_edit = generation;
         // The controllers may have no record of the lease that the node held until now.
         self.lease.restart_renewal();

@@ -6,7 +6,7 @@ use ceview_model::control::{
 };
 use ceview_model::{Endpoints, IdentityKey, KeyChain, Release};
 
-use super::{ControlClient, Phase, Sent};
+use super::{Ack, ControlClient, Phase, Sent};
 use crate::key_ring::{KeyRequest, KeyRing};
 use crate::outbox::MAX_IDS_PER_MESSAGE;
 use crate::{KeyPair, Millis};
@@ -92,7 +92,7 @@ impl ControlClient {
         now: Millis,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
-        self.poll_ack(sent)
+        self.poll_ack(sent, now)
             .or_else(|| self.poll_endpoints(sent))
             .or_else(|| self.poll_status(sent, now))
             .or_else(|| self.poll_lease(sent, now))
@@ -104,21 +104,6 @@ impl ControlClient {
             .or_else(|| {
                 std::mem::take(&mut sent.is_heartbeat_due).then_some(NodeMessage::Heartbeat)
             })
-    }
-
-    fn poll_ack(&self, sent: &mut Sent) -> Option<NodeMessage> {
-        let head = self.persisted_head().filter(|&head| sent.ack != Some(head))?;
-        let is_deferred = self.config.defers_empty_acks
-            && sent
-                .ack
-                .is_some_and(|ack| ack.epoch == head.epoch && ack.generation >= self.last_edit)
-            && !sent.is_heartbeat_due
-            && !self.lease.is_requesting();
-        if is_deferred {
-            return None;
-        }
-        sent.ack = Some(head);
-        Some(NodeMessage::Ack { epoch: head.epoch, generation: head.generation })
     }
 
     fn poll_endpoints(&self, sent: &mut Sent) -> Option<NodeMessage> {
@@ -146,7 +131,7 @@ impl ControlClient {
             return Some(NodeMessage::RequestLease { request_id });
         }
         // The release names the newest epoch, and waits until no earlier lease is left on disk.
-        if self.lease.is_requesting() || !self.persistence.is_header_persisted() {
+        if self.lease.is_requesting() || self.persistence.may_hold_lease {
             return None;
         }
         let epoch = self.get_releasable_epoch().filter(|_| sent.released_epoch.is_none())?;
@@ -166,10 +151,9 @@ impl ControlClient {
         Some(NodeMessage::OfferKeys(offer))
     }
 
-    /// Confirms at the persisted generation, so that a restart cannot bring an old key back.
+    /// Confirms at the acknowledged generation, so that a restart cannot bring an old key back.
     fn poll_confirmations(&mut self) -> Option<NodeMessage> {
-        let epoch = self.view()?.head.epoch;
-        let generation = self.persisted_head().filter(|head| head.epoch == epoch)?.generation;
+        let Ack { epoch, generation, .. } = self.get_ack()?;
         let owners = self.confirmations.take_owners(generation);
         (!owners.is_empty()).then_some(NodeMessage::ConfirmKeys { epoch, generation, owners })
     }

@@ -83,6 +83,9 @@ pub struct Node {
     /// The token that enrolled the node. Release 0.1.0 did not record it.
     #[serde(with = "ceview_model::encoding::added")]
     pub token_id: Option<SmolStr>,
+    /// The newest generation that is known to be on the node's disk, if it is before `acked`.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) lagging_stored: Option<Generation>,
 }
 
 impl Node {
@@ -103,6 +106,7 @@ impl Node {
             offline_since: ClusterTime::default(),
             status: NodeStatus::default(),
             token_id: None,
+            lagging_stored: None,
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
             failover_ends_at: ClusterTime::default(),
@@ -111,6 +115,11 @@ impl Node {
 
     pub fn id(&self) -> NodeId {
         self.record.id
+    }
+
+    /// Returns the generation after which the node's backlog is kept, for a replay after a restart.
+    pub fn get_stored(&self) -> Generation {
+        self.lagging_stored.unwrap_or(self.acked)
     }
 
     /// Returns this node as rules see it, with its entry of `identities` if it has one.

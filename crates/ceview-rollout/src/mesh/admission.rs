@@ -1,7 +1,7 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Head, IdentityKey, NodeId, Release};
+use ceview_model::{Capability, Head, IdentityKey, NodeId, Release};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Resync, Session, SessionOutput,
@@ -65,9 +65,10 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::Duplicate);
         }
         let is_current = node.instances.accepts(instance);
+        let stored = node.get_stored();
         let replay_from =
-            head.filter(|head| head.generation >= node.acked.max(node.snapshot_generation));
-        let awaits_snapshot = node.acked < node.snapshot_generation;
+            head.filter(|head| head.generation >= stored.max(node.snapshot_generation));
+        let awaits_snapshot = stored < node.snapshot_generation;
         let has_all_keys =
             keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key));
         if node.is_active()
@@ -137,11 +138,16 @@ impl AdmissionRequest {
             output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
         }
         output.reports.push(Report::Online);
+        let takes_early_acks = !mesh.common.version.lacks_early_acks();
+        let mut own_release = Release::CURRENT;
+        if !takes_early_acks {
+            own_release.capabilities = own_release.capabilities.without(Capability::EarlyAcks);
+        }
         output.messages.push(ControllerMessage::Welcome {
             node_id: node.id(),
             incarnation: node.incarnation,
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
-            release: Release::CURRENT,
+            release: own_release,
             lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
         });
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
@@ -170,6 +176,7 @@ impl AdmissionRequest {
             self.proven_keys.clone(),
             mesh.head(),
             required_ack,
+            takes_early_acks,
         );
         Admission::Accept(session, output)
     }

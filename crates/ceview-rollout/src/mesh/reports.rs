@@ -1,10 +1,14 @@
 //! Applies a replica's batch of node reports.
 
-use ceview_model::{Endpoints, NodeId};
+use ceview_model::{Endpoints, Generation, NodeId};
 
 use super::peerings::PeeringDraft;
 use crate::generations::Draft;
 use crate::{Mesh, Notice, Observer, ReplicaId, Report};
+
+/// Bounds the backlog of a node whose disk fails, counted back from its previous acknowledgement.
+/// A node that restarts from an earlier generation loads a snapshot.
+const MAX_UNSTORED_GENERATION_COUNT: u64 = 1024;
 
 impl Mesh {
     pub(super) fn apply_reports(
@@ -36,11 +40,10 @@ impl Mesh {
                     self.common.members.identify(node_id, *instance, release, now, observer)
                 }
                 &Report::Ack { epoch, generation } => {
-                    let head = self.head();
-                    if epoch == head.epoch && (node.acked..=head.generation).contains(&generation) {
-                        self.common.members.set_acked(node_id, generation);
-                        self.common.generations.trim_backlog(node_id, generation);
-                    }
+                    self.record_ack(node_id, epoch, generation, generation)
+                }
+                &Report::EarlyAck { epoch, generation, stored } => {
+                    self.record_ack(node_id, epoch, generation, stored)
                 }
                 Report::Status(status) => {
                     if status.is_forwarding {
@@ -111,6 +114,17 @@ impl Mesh {
         }
         self.common.publish_unless_empty(resyncs, observer);
         self.start_owed_rotation(owed_rotations, observer);
+    }
+
+    fn record_ack(&mut self, node_id: NodeId, epoch: u64, acked: Generation, stored: Generation) {
+        let (node, head) = (&self.common.members[node_id], self.head());
+        if epoch != head.epoch || !(node.acked..=head.generation).contains(&acked) {
+            return;
+        }
+        let min_stored = Generation(node.acked.0.saturating_sub(MAX_UNSTORED_GENERATION_COUNT));
+        let stored = stored.clamp(node.get_stored().max(min_stored), acked);
+        self.common.generations.record_ack(node_id, node.acked, acked, stored);
+        self.common.members.set_acked(node_id, acked, stored);
     }
 
     fn set_endpoints(

@@ -13,9 +13,8 @@ use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
 /// Returns since when `node` has been offline or has left a generation unacknowledged.
 fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
-    let oldest = common.generations.get_backlog(node.id()).front();
-    let unacked_since =
-        oldest.and_then(|&(generation, _)| common.generations.get_emitted_at(generation));
+    let oldest = common.generations.iter_unacked(node).next();
+    let unacked_since = oldest.and_then(|generation| common.generations.get_emitted_at(generation));
     unacked_since.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
 }
 

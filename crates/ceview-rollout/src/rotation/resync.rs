@@ -26,10 +26,10 @@ pub(super) fn iter_unaware_peers(
     common: &Common,
 ) -> impl Iterator<Item = NodeId> {
     peers.filter(move |peer| common.peerings.get(node_id).contains_key(peer)).filter(move |&peer| {
-        let (node, oldest) = (&common.members[peer], common.generations.get_backlog(peer).front());
+        let node = &common.members[peer];
         node.is_active()
             && (node.acked < node.snapshot_generation
-                || oldest.is_some_and(|it| it.0 <= generation))
+                || common.generations.iter_unacked(node).next().is_some_and(|it| it <= generation))
     })
 }
 

@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use ceview_model::control::*;
 use ceview_model::{
-    AddressReport, Dependency, DependencyKind, Endpoints, FlowSummary, Generation, Head,
-    HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId,
+    AddressReport, Capability, Dependency, DependencyKind, Endpoints, FlowSummary, Generation,
+    Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId,
 };
 use ceview_rollout::*;
 
@@ -207,5 +207,90 @@ fn a_session_shortens_the_timeout_until_the_last_update_is_acked_or_an_error_is_
     ] {
         session.handle_message(message.clone(), head, &mut SessionOutput::default()).unwrap();
         assert_eq!(session.get_silence_timeout(heartbeat_timeout), expected_timeout, "{message:?}");
+    }
+}
+
+/// Acknowledges the head for `scanner-1`, whose disk is at `stored`.
+fn report_early_ack(fleet: &mut Fleet, stored: Head) {
+    let Head { epoch, generation, .. } = fleet.mesh.head();
+    fleet.report("scanner-1", Report::EarlyAck { epoch, generation, stored: stored.generation });
+}
+
+#[test]
+fn an_early_ack_opens_the_gates_and_keeps_the_backlog_for_a_restart() {
+    let mut fleet = Fleet::new_site();
+    let mut disk = fleet.get_view("scanner-1").clone();
+    fleet.freeze("scanner-1");
+    let id = fleet.apply_grants(&[]);
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
+    report_early_ack(&mut fleet, disk.head);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+    assert_eq!(fleet.mesh.count_backlog(fleet.get_id("scanner-1")), 0);
+
+    fleet.run_for(Duration::from_secs(3));
+    fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
+    let old_head = disk.head;
+    let Admission::Accept(_, output) = admit(&fleet, "scanner-1", old_head) else {
+        panic!("not accepted")
+    };
+    let ControllerMessage::Update(update) = &output.messages[2] else { panic!("no replay") };
+    disk.apply_update(update).unwrap();
+    assert_eq!(disk, fleet.mesh.build_view(fleet.get_id("scanner-1")));
+
+    report_early_ack(&mut fleet, disk.head);
+    assert!(matches!(admit(&fleet, "scanner-1", old_head), Admission::Resync { .. }));
+}
+
+#[test]
+fn the_backlog_of_a_node_that_stores_nothing_is_bounded() {
+    let mut fleet = Fleet::new_site();
+    let stored = fleet.get_view("scanner-1").head;
+    fleet.freeze("scanner-1");
+    for index in 0..1100 {
+        fleet.apply_grants(&[("tag:scanner", "tag:server", ["tcp:22", "tcp:443"][index % 2])]);
+        report_early_ack(&mut fleet, stored);
+    }
+    let node = fleet.mesh.find_node("scanner-1").unwrap();
+    assert_eq!(node.acked.0 - node.get_stored().0, 1025);
+    assert!(node.is_active());
+}
+
+#[test]
+fn a_session_commits_the_stored_generation_only_with_another_report() {
+    let mut fleet = Fleet::new_site();
+    let from = fleet.get_view("scanner-1").head;
+    fleet.freeze("scanner-1");
+    fleet.apply_grants(&[]);
+    let Head { epoch, generation, .. } = fleet.mesh.head();
+    let Admission::Accept(mut session, _) = admit(&fleet, "scanner-1", from) else {
+        panic!("not accepted")
+    };
+    let mut send = |message| {
+        let mut output = SessionOutput::default();
+        session.handle_message(message, fleet.mesh.head(), &mut output).unwrap();
+        output.reports
+    };
+    let stored = from.generation;
+    let reports = send(NodeMessage::EarlyAck { epoch, generation, stored });
+    assert_eq!(reports, [Report::EarlyAck { epoch, generation, stored }]);
+    assert_eq!(send(NodeMessage::Ack { epoch, generation }), []);
+    let expected = [Report::Ack { epoch, generation }, Report::RequestLease { request_id: 7 }];
+    assert_eq!(send(NodeMessage::RequestLease { request_id: 7 }), expected);
+}
+
+#[test]
+fn early_acks_start_with_the_upgrade_of_the_state() {
+    let mut fleet = Fleet::new_site();
+    fleet.mesh = fleet.mesh.to_version_3();
+    for is_upgraded in [false, true] {
+        let head @ Head { epoch, generation, .. } = fleet.mesh.head();
+        let Admission::Accept(mut session, mut output) = admit(&fleet, "scanner-1", head) else {
+            panic!("not accepted")
+        };
+        let ControllerMessage::Welcome { release, .. } = &output.messages[0] else { panic!() };
+        assert_eq!(release.capabilities.contains(Capability::EarlyAcks), is_upgraded);
+        let ack = NodeMessage::EarlyAck { epoch, generation, stored: Generation(1) };
+        assert_eq!(session.handle_message(ack, head, &mut output).is_ok(), is_upgraded);
+        fleet.operate(Action::UpgradeToVersion4).unwrap();
     }
 }

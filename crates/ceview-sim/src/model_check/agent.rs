@@ -22,6 +22,8 @@ pub(super) struct Agent {
     key_count: u8,
     pub client: ControlClient,
     pub disk: StoredNode,
+    /// Every write fails, until the next start.
+    pub is_disk_full: bool,
     pub session: Option<Session>,
     /// What the session has sent and the client has not received.
     pub inbox: VecDeque<ControllerMessage>,
@@ -54,6 +56,7 @@ impl Agent {
             key_count: 0,
             client,
             disk,
+            is_disk_full: false,
             session: None,
             inbox: VecDeque::new(),
         })
@@ -70,7 +73,7 @@ impl Agent {
         self.inbox.clear();
     }
 
-    /// Generates the keys that are asked for, and writes everything to disk.
+    /// Generates the keys that are asked for, and writes everything that the disk takes.
     pub fn persist(&mut self, now_ms: u64) -> Result<()> {
         if let Some(request) = self.client.get_key_request() {
             let mut bytes = [0; 32];
@@ -86,6 +89,10 @@ impl Agent {
             self.client.add_keys(KeyPair::new(request, WireguardKey(bytes), secrets));
         }
         while let Some(write) = self.client.poll_write(read_clock(now_ms)) {
+            if self.is_disk_full {
+                self.client.handle_write_result(Err("disk full".into()), now_ms);
+                break;
+            }
             self.disk.apply_write(write);
             self.client.handle_write_result(Ok(()), now_ms);
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ceview_rollout::{ChangeKind, Settings};
 use ipnet::Ipv4Net;
 
+use crate::policy::{format_tag, get_initial_tag};
 use crate::{Grant, Operation, RuleChange, Selector, ServiceState, Slot};
 
 /// How often each kind of optional step can occur in one schedule.
@@ -24,6 +25,8 @@ pub struct Budget {
     pub peering_requests: u8,
     pub clones: u8,
     pub restores: u8,
+    pub early_reports: u8,
+    pub full_disks: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +115,11 @@ impl Configuration {
         self
     }
 
+    fn with_offline_start(mut self) -> Self {
+        self.settings.offline_start_tags = [format_tag(get_initial_tag(0))].into();
+        self
+    }
+
     fn with_initial_backup(self) -> Self {
         Self { has_initial_backup: true, ..self }
     }
@@ -191,6 +199,14 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
         new("rules-restart", &close, budget!(shutdowns: 1, disconnects: 1, delays: 1))
             .with_two_faulty_nodes()
             .with_reordered_grants(),
+        new("rules-early-ack", &close_and_reopen[..2], budget!(early_reports: 2, crashes: 1))
+            .with_two_faulty_nodes()
+            .with_reordered_grants(),
+        new("rules-offline-start", &close, budget!(early_reports: 1, full_disks: 1, crashes: 1))
+            .with_offline_start(),
+        new("keys-full-disk", &[Rotate(Some(0))], budget!(ticks: 1, full_disks: 1, crashes: 1))
+            .with_two_faulty_nodes(),
+        new("addresses-early-ack", &renumber, budget!(ticks: 2, early_reports: 3, crashes: 1)),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
@@ -385,6 +401,27 @@ pub fn list_full_configurations() -> Vec<Configuration> {
         new("rules-restore-anytime", &close_twice, budget!(ticks: 1, restores: 1)),
         new("keys-restore-anytime", std::slice::from_ref(&rotate), budget!(ticks: 1, restores: 1)),
         new("addresses-restore", std::slice::from_ref(&renumber), budget!(ticks: 1, restores: 1)),
+        new(
+            "rules-early-ack-failover",
+            &close_twice,
+            budget!(early_reports: 2, failovers: 1, crashes: 1, heartbeats: 1),
+        ),
+        new(
+            "keys-full-disk-deadline",
+            std::slice::from_ref(&rotate),
+            budget!(ticks: 3, full_disks: 1, crashes: 1),
+        )
+        .with_deadline(),
+        new(
+            "rules-full-disk-restore",
+            &close_twice[..1],
+            budget!(ticks: 1, full_disks: 1, crashes: 1, restores: 1),
+        ),
+        new(
+            "rules-early-ack-clone",
+            &close_twice[..1],
+            budget!(ticks: 1, early_reports: 1, clones: 1, disconnects: 1),
+        ),
         new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
     ]
 }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget, Rejection};
+use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget, Rejection, ResyncReason};
 use ceview_model::{InstanceId, NodeId};
 use ceview_node::StoredNode;
 use ceview_rollout::{
@@ -219,12 +219,24 @@ impl State {
                     drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
                 }
                 Admission::Resync { node_id, resync, message } => {
+                    let is_old_disk = matches!(
+                        message,
+                        ControllerMessage::ResyncRequired { reason: ResyncReason::OldDisk, .. }
+                    );
+                    ensure!(
+                        !is_old_disk || self.has_lost_keys || self.controller.mesh.head().epoch > 0,
+                        "P1: slot={slot} kept its disk, and cannot replay"
+                    );
                     agent.receive(message)?;
                     agent.persist(now_ms)?;
                     let Some(NodeMessage::Resync(offer)) =
                         agent.client.poll_message(now_ms, create_proof)
                     else {
-                        bail!("P4: slot={slot} did not answer ResyncRequired");
+                        ensure!(
+                            agent.is_disk_full,
+                            "P4: slot={slot} did not answer ResyncRequired"
+                        );
+                        break;
                     };
                     self.commit_reports(vec![(
                         node_id,

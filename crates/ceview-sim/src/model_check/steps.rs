@@ -30,6 +30,10 @@ pub enum Step {
     ReceiveGrantEarly(Slot),
     /// The node persists its state and sends its messages, and their reports commit.
     Report(Slot),
+    /// As `Report`, but the messages leave before the write.
+    ReportEarly(Slot),
+    /// The node's writes fail until it restarts.
+    FillDisk(Slot),
     /// The node's heartbeat fetches the generations that are empty for it.
     Heartbeat(Slot),
     Connect(Slot),
@@ -69,10 +73,11 @@ impl State {
             (Step::CommitStalled, self.stalled.is_some()),
         ];
         for (slot, agent) in self.agents.iter().enumerate() {
-            let has_reports = agent.client.get_key_request().is_some()
-                || agent.client.is_write_due(self.now_ms)
-                || (agent.session.is_some()
-                    && agent.client.clone().poll_message(self.now_ms, create_proof).is_some());
+            let has_write =
+                agent.client.get_key_request().is_some() || agent.client.is_write_due(self.now_ms);
+            let has_messages = agent.session.is_some()
+                && agent.client.clone().poll_message(self.now_ms, create_proof).is_some();
+            let has_reports = has_write || has_messages;
             let is_behind = agent.client.view().is_some_and(|view| view.head != mesh.head());
             let has_later_grant =
                 agent.client.is_established() && agent.inbox.iter().skip(1).any(is_grant);
@@ -91,6 +96,11 @@ impl State {
             if slot < configuration.faulty_node_count {
                 steps.extend([
                     (Step::Disconnect(slot), budget.disconnects > 0 && is_connected),
+                    (
+                        Step::ReportEarly(slot),
+                        budget.early_reports > 0 && has_write && has_messages,
+                    ),
+                    (Step::FillDisk(slot), budget.full_disks > 0 && !agent.is_disk_full),
                     (Step::CloneDisk(slot), budget.clones > 0),
                     (Step::Crash(slot), budget.crashes > 0),
                     (Step::RollBackDisk(slot), budget.rollbacks > 0),
@@ -154,6 +164,8 @@ impl State {
             Step::Receive(slot)
             | Step::ReceiveGrantEarly(slot)
             | Step::Report(slot)
+            | Step::ReportEarly(slot)
+            | Step::FillDisk(slot)
             | Step::Heartbeat(slot)
             | Step::Disconnect(slot)
             | Step::Crash(slot)
@@ -221,6 +233,14 @@ impl State {
                 agent.disconnect();
                 self.commit_reports(vec![(to_id(slot), Report::Offline)])
             }
+            Step::ReportEarly(_) => {
+                let reports = self.send_messages(slot)?;
+                self.commit_reports(reports)
+            }
+            Step::FillDisk(_) => {
+                agent.is_disk_full = true;
+                Ok(())
+            }
             Step::Crash(_) => agent.restart(agent.disk.clone(), now_ms),
             Step::RollBackDisk(_) => {
                 self.has_lost_keys = true;
@@ -253,8 +273,12 @@ impl State {
     }
 
     fn collect_reports(&mut self, slot: Slot) -> Result<Vec<(NodeId, Report)>> {
+        self.agents[slot].get_mut().persist(self.now_ms)?;
+        self.send_messages(slot)
+    }
+
+    fn send_messages(&mut self, slot: Slot) -> Result<Vec<(NodeId, Report)>> {
         let agent = self.agents[slot].get_mut();
-        agent.persist(self.now_ms)?;
         let reports = agent.send_messages(self.controller.mesh.head(), self.now_ms)?;
         Ok(reports.into_iter().map(|report| (to_id(agent.slot), report)).collect())
     }
@@ -267,6 +291,8 @@ impl State {
             Step::Heartbeat(_) => &mut budget.heartbeats,
             Step::Disconnect(_) => &mut budget.disconnects,
             Step::CloneDisk(_) => &mut budget.clones,
+            Step::ReportEarly(_) => &mut budget.early_reports,
+            Step::FillDisk(_) => &mut budget.full_disks,
             Step::Restore => &mut budget.restores,
             Step::Crash(_) => &mut budget.crashes,
             Step::RollBackDisk(_) => &mut budget.rollbacks,

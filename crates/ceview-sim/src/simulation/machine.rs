@@ -415,12 +415,25 @@ impl Machine {
         while let Some(stream) = &process.sockets.stream
             && let Some(message) = process.node.poll_message(self.get_now(), create_proof)
         {
-            if let NodeMessage::Ack { epoch, generation }
-            | NodeMessage::ConfirmKeys { epoch, generation, .. } = message
-            {
+            // An early report is about a stored generation too if a restart would forward from the
+            // disk, and is always about a stored epoch.
+            let get_required = |generation, stored| match self.disk.header.lease {
+                Some(_) => generation,
+                None => stored,
+            };
+            let required = match message {
+                NodeMessage::Ack { epoch, generation } => Some((epoch, generation)),
+                NodeMessage::EarlyAck { epoch, generation, stored } => {
+                    Some((epoch, get_required(generation, stored)))
+                }
+                NodeMessage::ConfirmKeys { epoch, generation, .. } => {
+                    Some((epoch, get_required(generation, Generation(0))))
+                }
+                _ => None,
+            };
+            if let Some(required) = required {
                 ensure!(
-                    (epoch, generation)
-                        <= (process.durable_head.epoch, process.durable_head.generation),
+                    required <= (process.durable_head.epoch, process.durable_head.generation),
                     "P5: n{} sent {message:?} before it was on disk",
                     self.slot
                 );

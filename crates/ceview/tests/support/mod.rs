@@ -266,6 +266,15 @@ impl Agent {
         self.wait_until_forwarding();
     }
 
+    /// Restarts the agent in a mount namespace in which its data directory is read-only.
+    pub fn restart_on_read_only_disk(&mut self) {
+        self.kill();
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", r#"mount --bind -o ro "$0" "$0" && exec "$@""#]);
+        command.arg(&self.data_directory).arg(self.command.get_program());
+        self.process = spawn_logged(command.args(self.command.get_args()), &self.data_directory);
+    }
+
     /// Kills the agent if it is running, and starts it again with the same arguments.
     pub fn restart(&mut self) {
         self.kill();
