@@ -1,7 +1,12 @@
 //! The TLS connections of nodes that reach the relay without UDP.
+//!
+//! They share one budget of descriptors with the control connections, and yield to those: a node
+//! without a relay loses some paths, and one without a controller misses every change.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
@@ -10,21 +15,27 @@ use ceview_tunnel::StreamCommand;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::{Interval, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Interval, MissedTickBehavior};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a connection may go without an authentic frame: at first, and after one. A metered node
-/// sends one every 80 s.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may go without an authentic frame: at first, which includes the TLS
+/// handshake, and after one. A metered node sends one every 80 s.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(100);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Relay connections are closed until an eighth of the open-file limit is free, or this many
+/// descriptors: more than a reconnect storm takes in one [`BUDGET_CHECK_INTERVAL`].
+const MAX_RESERVE_COUNT: usize = 1024;
+const BUDGET_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Readers wait while this many frames wait for the relay.
 const INPUT_QUEUE_LENGTH: usize = 256;
 
 enum Input {
-    Opened(SocketAddr, Connection),
+    /// Precedes the TLS handshake. The semaphore is the budget of descriptors.
+    Opened(SocketAddr, Connection, Arc<Semaphore>),
     Frame(SocketAddr, Vec<u8>),
     Closed(SocketAddr),
 }
@@ -55,16 +66,30 @@ pub(crate) struct Streams {
     connections: HashMap<SocketAddr, Connection>,
     inputs: mpsc::Receiver<Input>,
     expiries: Interval,
+    budget: Option<Arc<Semaphore>>,
+    budget_checks: Interval,
+    reserve_count: usize,
+    warned_at: Option<Instant>,
 }
 
 impl RelayListener {
     pub fn new(acceptor: RelayAcceptor, runtime: Handle) -> (Self, Streams) {
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
-        let expiries = {
+        let [expiries, budget_checks] = [EXPIRY_INTERVAL, BUDGET_CHECK_INTERVAL].map(|period| {
             let _context = runtime.enter();
-            tokio::time::interval(EXPIRY_INTERVAL)
+            let mut interval = tokio::time::interval(period);
+            interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            interval
+        });
+        let streams = Streams {
+            connections: HashMap::new(),
+            inputs,
+            expiries,
+            budget: None,
+            budget_checks,
+            reserve_count: (ceview_proto::get_open_file_limit() / 8).min(MAX_RESERVE_COUNT),
+            warned_at: None,
         };
-        let streams = Streams { connections: HashMap::new(), inputs, expiries };
         (Self { acceptor, runtime, inputs: sender }, streams)
     }
 
@@ -80,11 +105,12 @@ impl RelayListener {
         let address = to_canonical_address(address);
         let (acceptor, inputs) = (self.acceptor.clone(), self.inputs.clone());
         self.runtime.spawn(async move {
-            if let Err(error) = run_connection(socket, address, &acceptor, &inputs).await {
+            let budget = permit.semaphore().clone();
+            if let Err(error) = run_connection(socket, address, budget, &acceptor, &inputs).await {
                 tracing::debug!(%address, %error, "a relay connection ended");
             }
-            let _is_relay_running = inputs.send(Input::Closed(address)).await;
             drop(permit);
+            let _is_relay_running = inputs.send(Input::Closed(address)).await;
         });
     }
 }
@@ -92,6 +118,7 @@ impl RelayListener {
 async fn run_connection(
     socket: std::net::TcpStream,
     address: SocketAddr,
+    budget: Arc<Semaphore>,
     acceptor: &RelayAcceptor,
     inputs: &mpsc::Sender<Input>,
 ) -> anyhow::Result<()> {
@@ -99,15 +126,17 @@ async fn run_connection(
     SockRef::from(&socket).set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
     // BBR keeps the queue of the node's link short, which generations share. It may not be permitted.
     let _is_available = SockRef::from(&socket).set_tcp_congestion(b"bbr");
-    let handshake = Box::pin(acceptor.accept(TcpStream::from_std(socket)?));
-    let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let ((frames, mut queue), (close_guard, closed)) = (create_frame_queue(), oneshot::channel());
     let expires_at = Instant::now() + AUTHENTICATION_TIMEOUT;
     let connection =
         Connection { frames, node_id: None, expires_at, close_guard: Some(close_guard) };
-    inputs.send(Input::Opened(address, connection)).await?;
+    inputs.send(Input::Opened(address, connection, budget)).await?;
+    let exchange_frames = async {
+        let stream = Box::pin(acceptor.accept(TcpStream::from_std(socket)?)).await?;
+        stream.exchange_frames(&mut queue, inputs, |it| Input::Frame(address, it)).await
+    };
     tokio::select! {
-        result = stream.exchange_frames(&mut queue, inputs, |it| Input::Frame(address, it)) => result?,
+        result = exchange_frames => result?,
         _ = closed => {}
     }
     Ok(())
@@ -125,10 +154,15 @@ impl Streams {
                     }
                     continue;
                 }
+                now = self.budget_checks.tick(), if !self.connections.is_empty() => {
+                    self.release_descriptors(now.into_std());
+                    continue;
+                }
             };
             match input {
-                Input::Opened(address, connection) => {
-                    drop(self.connections.insert(address, connection))
+                Input::Opened(address, connection, budget) => {
+                    self.connections.insert(address, connection);
+                    self.budget = Some(budget);
                 }
                 Input::Frame(address, frame) => return StreamEvent::Frame(address, frame),
                 Input::Closed(address) => {
@@ -139,6 +173,35 @@ impl Streams {
                     }
                 }
             }
+        }
+    }
+
+    /// Closes connections while less than the reserve is free: first those that have not
+    /// authenticated, then each node's older ones, and then those that have been silent longest.
+    fn release_descriptors(&mut self, now: Instant) {
+        let free_count = self.budget.as_ref().map_or(usize::MAX, |it| it.available_permits());
+        if free_count >= self.reserve_count {
+            return;
+        }
+        let (mut open, closing): (Vec<_>, Vec<_>) =
+            self.connections.values_mut().partition(|it| it.close_guard.is_some());
+        let excess_count = self.reserve_count.saturating_sub(free_count + closing.len());
+        if excess_count == 0 {
+            return;
+        }
+        open.sort_unstable_by_key(|it| Reverse((it.node_id.is_some(), it.expires_at)));
+        let mut node_ids = HashSet::new();
+        let (newest, surplus): (Vec<_>, Vec<_>) =
+            open.into_iter().partition(|it| it.node_id.is_some_and(|id| node_ids.insert(id)));
+        let connections = newest.into_iter().chain(surplus).rev();
+        connections.take(excess_count).for_each(|connection| connection.close_guard = None);
+        if self.warned_at.is_none_or(|at| now >= at + WARNING_INTERVAL) {
+            self.warned_at = Some(now);
+            tracing::warn!(
+                open_file_limit = ceview_proto::get_open_file_limit(),
+                "closing relay connections to keep descriptors for control connections; raise the \
+                 open-file limit"
+            );
         }
     }
 

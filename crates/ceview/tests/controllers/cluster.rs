@@ -136,12 +136,17 @@ impl Cluster {
     }
 
     pub fn spawn(&mut self, machine: usize) {
+        self.spawn_with(machine, |_| {});
+    }
+
+    pub fn spawn_with(&mut self, machine: usize, configure: impl FnOnce(&mut Command)) {
         let log = File::options()
             .create(true)
             .append(true)
             .open(self.get_path(&format!("log-{machine}")));
         let mut command = self
             .build_command(&format!("controller run --data-dir data-{machine} --node-threads 1"));
+        configure(&mut command);
         let previous =
             self.processes[machine].replace(command.stderr(log.unwrap()).spawn().unwrap());
         assert!(previous.is_none(), "machine={machine} is running");

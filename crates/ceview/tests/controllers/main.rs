@@ -6,5 +6,6 @@ mod certificates;
 mod cluster;
 mod faults;
 mod nodes;
+mod relay;
 #[path = "../support/mod.rs"]
 mod support;
