@@ -17,7 +17,7 @@ use crate::message::{
     INITIATION_TYPE, Initiation, InitiationBody, RESPONSE_TYPE, Response, ResponseBody,
     SessionIndex,
 };
-use crate::noise::{HANDSHAKE_STACK_SIZE, SymmetricState, run_and_erase_stack};
+use crate::noise::{HANDSHAKE_STACK_SIZE, PRESHARED_KEY, SymmetricState, run_and_erase_stack};
 use crate::transport::{Cipher, TransportKeys};
 
 /// A TAI64N label. Its bytes are ordered like the times that they stand for.
@@ -117,7 +117,7 @@ impl Initiator {
             symmetric.mix_ephemeral(&body.ephemeral_key);
             symmetric.mix_agreement(ephemeral, &body.ephemeral_key)?;
             symmetric.mix_agreement(&local_key.0.agreement_key, &body.ephemeral_key)?;
-            let key = symmetric.mix_preshared_key();
+            let key = symmetric.mix_preshared_key(&PRESHARED_KEY);
             let [] = symmetric.decrypt_field(key, &body.encrypted_nothing)?;
 
             let [sending, receiving] = &*symmetric.derive_transport_keys();
@@ -156,7 +156,7 @@ impl Responder {
             symmetric.mix_ephemeral(&ephemeral_key);
             symmetric.mix_agreement(&ephemeral, &body.ephemeral_key)?;
             symmetric.mix_agreement(&ephemeral, &remote_key)?;
-            let key = symmetric.mix_preshared_key();
+            let key = symmetric.mix_preshared_key(&PRESHARED_KEY);
             let encrypted_nothing = symmetric.encrypt_field(key, &[]);
 
             let receiver_index = initiation.sender_index;

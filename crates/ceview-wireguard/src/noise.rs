@@ -1,5 +1,8 @@
 //! The symmetric state of `Noise_IKpsk2_25519_ChaChaPoly_BLAKE2s`.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::LazyLock;
 
 use blake2::{Blake2s256, Digest};
@@ -13,7 +16,7 @@ const CONSTRUCTION: &[u8] = b"Noise_IKpsk2_25519_ChaChaPoly_BLAKE2s";
 const IDENTIFIER: &[u8] = b"WireGuard v1 zx2c4 Jason@zx2c4.com";
 
 /// WireGuard's value when none is configured.
-const PRESHARED_KEY: [u8; 32] = [0; 32];
+pub(crate) const PRESHARED_KEY: [u8; 32] = [0; 32];
 
 pub(crate) const TAG_SIZE: usize = 16;
 
@@ -70,14 +73,16 @@ pub(crate) struct SymmetricState {
 
 impl SymmetricState {
     pub fn new(responder_key: &[u8; 32]) -> Self {
-        static INITIAL: LazyLock<SymmetricState> = LazyLock::new(|| {
-            let chaining_key = compute_hash(CONSTRUCTION, &[]);
-            let hash = compute_hash(&chaining_key, IDENTIFIER);
-            SymmetricState { chaining_key: chaining_key.into(), hash }
-        });
+        static INITIAL: LazyLock<SymmetricState> =
+            LazyLock::new(|| SymmetricState::from_prologue(IDENTIFIER));
         let mut state = INITIAL.clone();
         state.mix_hash(responder_key);
         state
+    }
+
+    fn from_prologue(prologue: &[u8]) -> Self {
+        let chaining_key = compute_hash(CONSTRUCTION, &[]);
+        Self { chaining_key: chaining_key.into(), hash: compute_hash(&chaining_key, prologue) }
     }
 
     /// Processes the token `e`.
@@ -99,8 +104,8 @@ impl SymmetricState {
     }
 
     /// Processes `psk`, and returns the key for the next field of the message.
-    pub fn mix_preshared_key(&mut self) -> Secret {
-        let [_, hash_input, field_key] = *self.mix_key::<3>(&PRESHARED_KEY);
+    pub fn mix_preshared_key(&mut self, key: &[u8; 32]) -> Secret {
+        let [_, hash_input, field_key] = *self.mix_key::<3>(key);
         self.mix_hash(&hash_input);
         field_key.into()
     }

@@ -202,13 +202,3 @@ fn damage_to_any_authenticated_byte_is_detected() {
     }
     assert_eq!(decrypt_datagram(&mut receiver, &datagram), Some(vec![7; 16]));
 }
-
-#[test]
-fn low_order_points_are_refused() {
-    for first_byte in [0, 1] {
-        let mut point = WireguardKey([0; 32]);
-        point.0[0] = first_byte;
-        assert!(start_handshake(&PrivateKey::generate(), point).is_none());
-        assert!(PrivateKey::generate().derive_shared_key(point, "test").is_none());
-    }
-}
