@@ -35,7 +35,10 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
 
 /// The size limit of a request body that carries a policy or a list of nodes.
-pub const MAX_BULK_BODY_BYTES: usize = 16 << 20;
+pub const MAX_BULK_BODY_BYTES: usize = 64 << 20;
+
+/// The size limit of such a body from a read-only token.
+pub const MAX_READ_ONLY_BODY_BYTES: usize = 16 << 20;
 
 /// The size limit of any other request body.
 pub const MAX_BODY_BYTES: usize = 256 << 10;

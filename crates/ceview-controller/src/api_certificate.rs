@@ -1,12 +1,12 @@
 //! Serves the API with a certificate that the operator supplies, and follows its renewals.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ceview_proto::tls::{self, ReplaceableCertificate};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -26,17 +26,22 @@ impl CertificateFiles {
     fn load_certificate(&self) -> Result<CertifiedKey> {
         let Self { chain: chain_path, key: key_path } = self;
         let chain: Vec<_> =
-            CertificateDer::pem_file_iter(chain_path)
-                .and_then(Iterator::collect)
+            parse_pem_file(chain_path, |pem| CertificateDer::pem_slice_iter(pem).collect())
                 .with_context(|| format!("cannot read api_certificate.chain={chain_path:?}"))?;
         ensure!(!chain.is_empty(), "api_certificate.chain={chain_path:?} has no PEM certificate");
-        let key = PrivateKeyDer::from_pem_file(key_path).with_context(|| {
+        let key = parse_pem_file(key_path, PrivateKeyDer::from_pem_slice).with_context(|| {
             format!("cannot read an unencrypted PEM key from api_certificate.key={key_path:?}")
         })?;
         CertifiedKey::from_der(chain, key, &tls::get_crypto_provider()).with_context(|| {
             format!("cannot use api_certificate.key={key_path:?} with chain={chain_path:?}")
         })
     }
+}
+
+/// A byte-order mark would hide the first block, also where it starts a part of a concatenated file.
+fn parse_pem_file<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T, pem::Error>) -> Result<T> {
+    let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+    Ok(parse(text.as_bytes())?)
 }
 
 /// Clients that verify the cluster's authority ask for [`tls::CONTROLLER_NAME`], and get `issued`.

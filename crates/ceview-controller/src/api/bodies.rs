@@ -25,6 +25,9 @@ const UNRESERVED_BYTES: usize = 64 << 10;
 /// The memory that is reserved for each byte of a request: its text, parsed form and action.
 const REQUEST_EXPANSION_FACTOR: usize = 8;
 
+/// Further bytes reserve nothing. A request of this size holds most of the budget, and so runs alone.
+const MAX_RESERVED_BYTES: usize = 16 << 20;
+
 #[derive(Default)]
 pub struct RequestBody {
     bytes: Vec<u8>,
@@ -70,7 +73,7 @@ impl RequestBody {
                 format!("the request body exceeds this route's limit of {max_bytes} bytes");
             return Err(ApiError::new(ProblemCode::TooLarge, message));
         }
-        if size > UNRESERVED_BYTES {
+        if (UNRESERVED_BYTES + 1..=MAX_RESERVED_BYTES).contains(&size) {
             let byte_count = chunk.len() * REQUEST_EXPANSION_FACTOR;
             self.reservations.push(reserve_memory(connection, BodyKind::Request, byte_count)?);
         }

@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts};
 use axum::http::request::Parts;
 use ceview_api::{
-    FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES, Outcome,
-    Preview, ProblemCode, WriteQuery,
+    FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES,
+    MAX_READ_ONLY_BODY_BYTES, Outcome, Preview, ProblemCode, WriteQuery,
 };
 use ceview_model::ChangeId;
 use ceview_rollout::{
@@ -103,7 +103,11 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
         let is_final_attempt = parts.headers.contains_key(FINAL_ATTEMPT_HEADER);
         // The body is read first, because a client that is still sending misses the refusal.
         let request = axum::extract::Request::from_parts(parts.clone(), body);
-        let body = RequestBody::read(request, MAX_BYTES).await?;
+        let max_bytes = match caller.require_writer() {
+            Ok(()) => MAX_BYTES,
+            Err(_) => MAX_BYTES.min(MAX_READ_ONLY_BODY_BYTES),
+        };
+        let body = RequestBody::read(request, max_bytes).await?;
         if !query.dry_run {
             caller.require_writer()?;
         }

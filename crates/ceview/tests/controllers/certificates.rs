@@ -12,9 +12,13 @@ const HOST: &str = "mesh.example.com";
 fn write_certificate(cluster: &Cluster) -> Vec<u8> {
     let generated = rcgen::generate_simple_self_signed([HOST.into()]).unwrap();
     let directory = cluster.get_data_directory(0);
-    std::fs::write(directory.join("chain.pem"), generated.cert.pem().replace('\n', "\r\n"))
-        .unwrap();
-    std::fs::write(directory.join("key.pem"), generated.signing_key.serialize_pem()).unwrap();
+    let files =
+        [("chain.pem", generated.cert.pem()), ("key.pem", generated.signing_key.serialize_pem())];
+    for (name, text) in files {
+        // As a Windows editor saves them.
+        std::fs::write(directory.join(name), format!("\u{feff}{}", text.replace('\n', "\r\n")))
+            .unwrap();
+    }
     generated.cert.der().to_vec()
 }
 

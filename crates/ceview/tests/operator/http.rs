@@ -124,6 +124,18 @@ fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
 }
 
 #[test]
+fn only_a_writer_can_send_a_list_of_nodes_of_over_16_mib() {
+    let cluster = Cluster::start(1);
+    let (writer, mut viewer) = (HttpClient::new(&cluster), HttpClient::new(&cluster));
+    viewer.config.token =
+        cluster.succeed("token create --operator viewer --read-only").trim().into();
+    let body = format!(r#"{{"nodes": [{}{{"name": "last"}}]}}"#, " ".repeat(40 << 20));
+    let statuses =
+        [writer, viewer].map(|it| it.send("POST /v1/inventory?dry_run=true", "", &body).0);
+    assert_eq!(statuses, [200, 413]);
+}
+
+#[test]
 fn malformed_requests_get_a_problem_and_change_nothing() {
     let cluster = Cluster::start_with_inventory();
     let (client, audit) = (HttpClient::new(&cluster), cluster.get_json("audit"));
