@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use ceview_model::InstanceId;
@@ -13,28 +13,38 @@ use ceview_model::InstanceId;
 /// The value of `addr_assign_type` for an address that the hardware itself stores.
 const PERMANENT_ADDRESS: &str = "0";
 
+/// Only root can read `product_uuid`, so the systemd unit passes it as a credential. This is the
+/// unit's default for a machine that has none.
+const NO_CREDENTIAL: &str = "none";
+
 pub fn compute_instance_id(data_directory: &Path) -> io::Result<InstanceId> {
-    compute_instance_id_under("/".as_ref(), data_directory)
+    let credentials = std::env::var_os("CREDENTIALS_DIRECTORY").map(PathBuf::from);
+    compute_instance_id_under("/".as_ref(), credentials.as_deref(), data_directory)
 }
 
-fn compute_instance_id_under(root: &Path, data_directory: &Path) -> io::Result<InstanceId> {
+fn compute_instance_id_under(
+    root: &Path,
+    credentials: Option<&Path>,
+    data_directory: &Path,
+) -> io::Result<InstanceId> {
     let directory = data_directory.metadata()?;
     // Unlike the device number, the inode and its creation time are the same after a reboot.
     let created_at = directory.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let mut hasher = blake3::Hasher::new_derive_key("ceview instance v1");
     hasher.update(&directory.ino().to_le_bytes());
     hasher.update(&created_at.unwrap_or_default().as_nanos().to_le_bytes());
-    hasher.update(identify_machine(root).as_bytes());
+    hasher.update(identify_machine(root, credentials).as_bytes());
     let digest = *hasher.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes");
     Ok(InstanceId(u64::from_le_bytes(digest).max(1)))
 }
 
 /// `/etc/machine-id` is of no use, because it is on the disk. A machine without any hardware
 /// identifier is a new one after each boot.
-fn identify_machine(root: &Path) -> String {
+fn identify_machine(root: &Path, credentials: Option<&Path>) -> String {
     find_permanent_mac_address(root)
         .or_else(|| read_value(&root.join("sys/firmware/devicetree/base/serial-number")))
         .or_else(|| read_value(&root.join("sys/class/dmi/id/product_uuid")))
+        .or_else(|| read_value(&credentials?.join("product_uuid")).filter(|it| it != NO_CREDENTIAL))
         .or_else(|| read_value(&root.join("proc/sys/kernel/random/boot_id")))
         .unwrap_or_else(|| rand::random::<u128>().to_string())
 }
@@ -83,7 +93,7 @@ mod tests {
         let root = &root.path().canonicalize().unwrap();
         let boot = |boot_id| {
             write_value(root, "proc/sys/kernel/random/boot_id", boot_id);
-            compute_instance_id_under(root, root).unwrap()
+            compute_instance_id_under(root, None, root).unwrap()
         };
         assert_eq!(boot("1"), boot("1"));
         assert_ne!(boot("1"), boot("2"), "only hardware shows that the machine is the same");
@@ -93,8 +103,27 @@ mod tests {
         add_interface(root, "wwan0", "pci1/usb1", PERMANENT_ADDRESS);
         add_interface(root, "random0", "pci2", "1");
         assert_eq!(boot("4"), original);
-        assert_ne!(compute_instance_id_under(root, &root.join("sys")).unwrap(), original);
+        assert_ne!(compute_instance_id_under(root, None, &root.join("sys")).unwrap(), original);
         write_value(root, "sys/class/net/eth0/address", "another machine");
         assert_ne!(boot("4"), original);
+    }
+
+    #[test]
+    fn product_uuid_from_the_unit_gives_the_same_id_as_root_reads() {
+        let root = tempfile::tempdir().unwrap();
+        let (root, credentials) = (root.path(), root.path().join("credentials"));
+        let boot = |boot_id, product_uuid| {
+            write_value(root, "proc/sys/kernel/random/boot_id", boot_id);
+            write_value(&credentials, "product_uuid", product_uuid);
+            compute_instance_id_under(root, Some(&credentials), root).unwrap()
+        };
+        let unit = include_str!("../../../packaging/systemd/ceview-agent.service");
+        let default = unit.lines().find_map(|it| it.strip_prefix("SetCredential=product_uuid:"));
+        assert_ne!(boot("1", default.unwrap()), boot("2", default.unwrap()));
+        let original = boot("1", "first");
+        assert_eq!(boot("2", "first"), original);
+        assert_ne!(boot("1", "second"), original);
+        write_value(root, "sys/class/dmi/id/product_uuid", "first");
+        assert_eq!(compute_instance_id_under(root, None, root).unwrap(), original);
     }
 }

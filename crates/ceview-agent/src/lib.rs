@@ -38,6 +38,6 @@ pub use error::AgentError;
 pub use handle::{NodeHandle, NodeState};
 pub use host::{DiskImage, Host};
 pub use packet_port::{PacketBatch, PacketPort, PacketSender, PortEvent, SendError};
-pub use process::{AgentOptions, run_agent};
+pub use process::{AgentOptions, drop_unused_capabilities, run_agent};
 pub use routes::watch_routes;
 pub use status::{ControlCounters, PeerReport, RelayReport, StatusReport};

@@ -33,9 +33,6 @@ pub struct AgentOptions {
 
 /// Runs the nodes until SIGTERM, SIGINT or a fatal error.
 pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
-    if options.apps.tun.is_none() {
-        drop_network_capability().context("cannot drop CAP_NET_ADMIN")?;
-    }
     let (runtime, job_runtime) = build_runtimes(&options)?;
     let result = runtime.block_on(run_nodes(options, job_runtime.as_ref().map(Runtime::handle)));
     // Dropping the runtime would wait for a host name lookup that has not returned.
@@ -43,10 +40,10 @@ pub fn run_agent(options: AgentOptions) -> anyhow::Result<()> {
     result
 }
 
-/// The systemd unit grants `CAP_NET_ADMIN`, so that `--tun` works without editing it. Capabilities
-/// belong to a thread, so this has to run before any other thread starts.
-fn drop_network_capability() -> std::io::Result<()> {
-    if capability_is_in_ambient_set(CapabilitySet::NET_ADMIN) == Ok(true) {
+/// Drops `CAP_NET_ADMIN` unless `apps` need it. The systemd unit grants it, so that `--tun` works
+/// without editing that. Capabilities belong to a thread, so call this before any other one starts.
+pub fn drop_unused_capabilities(apps: &AppArgs) -> std::io::Result<()> {
+    if apps.tun.is_none() && capability_is_in_ambient_set(CapabilitySet::NET_ADMIN) == Ok(true) {
         let mut sets = capabilities(None)?;
         for set in [&mut sets.effective, &mut sets.permitted, &mut sets.inheritable] {
             set.remove(CapabilitySet::NET_ADMIN);

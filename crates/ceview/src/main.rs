@@ -82,6 +82,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { options, command } = Cli::parse();
+    // Logging starts a thread.
+    if let Command::Agent(arguments) = &command
+        && let Err(error) = commands::agent::drop_capabilities(arguments)
+    {
+        return exit::report(Err(error));
+    }
     let log_guard = logging::initialize(options.log_format);
     let result = match command {
         Command::Overview => commands::overview::run(&options),

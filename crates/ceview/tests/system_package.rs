@@ -68,3 +68,31 @@ fn files_that_root_creates_belong_to_the_owner_of_the_data_directory() {
     let owners: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().uid()).collect();
     assert_eq!(owners, [SERVICE_ID; 3]);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn every_thread_of_an_agent_without_tun_drops_the_capability_that_its_unit_grants() {
+    const CAP_NET_ADMIN: u64 = 1 << 12;
+    let directory = tempfile::tempdir().unwrap();
+    // The agent blocks on this token file, after it has started its threads.
+    let token_path = directory.path().join("token");
+    run_program(Command::new("mkfifo").arg(&token_path));
+    let mut agent = Command::new("setpriv")
+        .args(["--inh-caps=+net_admin", "--ambient-caps=+net_admin", env!("CARGO_BIN_EXE_ceview")])
+        .args(["agent", "--name", "scanner", "--listen", "127.0.0.1:0", "--data-dir"])
+        .arg(directory.path())
+        .spawn()
+        .unwrap();
+    let token_writer = fs::File::options().write(true).open(token_path).unwrap();
+
+    let tasks = fs::read_dir(format!("/proc/{}/task", agent.id())).unwrap();
+    let statuses =
+        tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("status")).ok());
+    let masks = Vec::from_iter(statuses.map(|status| {
+        let mask = status.lines().find_map(|line| line.strip_prefix("CapPrm:")).unwrap();
+        u64::from_str_radix(mask.trim(), 16).unwrap()
+    }));
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    drop(token_writer);
+    assert!(masks.len() > 1 && masks.iter().all(|mask| mask & CAP_NET_ADMIN == 0), "{masks:x?}");
+}

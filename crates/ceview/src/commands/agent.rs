@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::Context;
 use ceview_agent::apps::AppArgs;
 use ceview_agent::{AgentOptions, NodeConfig, RESERVED_FILE_COUNT};
 
@@ -47,6 +48,11 @@ pub struct Arguments {
     apps: AppArgs,
 }
 
+/// Must run while the process has one thread.
+pub fn drop_capabilities(arguments: &Arguments) -> anyhow::Result<()> {
+    ceview_agent::drop_unused_capabilities(&arguments.apps).context("cannot drop CAP_NET_ADMIN")
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let node_count = arguments.node_count.unwrap_or(1);
     if node_count > 1 && (!arguments.apps.is_empty() || arguments.listen.port() != 0) {
@@ -55,6 +61,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Err(Failure::usage(message)
             .with_help("run those nodes in agents of their own")
             .into());
+    }
+    let is_unusable = |it: &&SocketAddr| it.port() == 0 || it.ip().is_unspecified();
+    if let Some(address) = arguments.advertise.iter().find(is_unusable) {
+        let message = format!("--advertise {address} needs an IP address and a port other than 0");
+        return Err(Failure::usage(message).into());
     }
     raise_file_limit(node_count)?;
     ceview_agent::run_agent(AgentOptions {
