@@ -31,6 +31,7 @@ type NodeReader = Box<dyn FnOnce(&Node) + Send>;
 
 pub(crate) enum Command {
     SendPackets(PacketBatch),
+    #[cfg(feature = "egress-bypass")]
     SendPacketsIgnoringRules(PacketBatch),
     OpenPort(mpsc::Sender<PortEvent>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),

@@ -103,6 +103,7 @@ impl PacketSender {
     }
 
     /// Sends as a compromised node would, to test the filter of the receiver.
+    #[cfg(feature = "egress-bypass")]
     pub fn try_send_ignoring_rules(&self, batch: PacketBatch) -> Result<(), SendError> {
         self.try_send_command(Command::SendPacketsIgnoringRules(batch))
     }

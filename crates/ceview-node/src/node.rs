@@ -187,6 +187,7 @@ impl Node {
     }
 
     /// See [`DataPlane::handle_packet_ignoring_rules`].
+    #[cfg(feature = "egress-bypass")]
     pub fn handle_packet_ignoring_rules(&mut self, packet: &[u8], now: Now, output: &mut Output) {
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_packet_ignoring_rules(context, packet)

@@ -50,6 +50,7 @@ impl NodeTask {
     fn handle_command(&mut self, command: Command, turn: &mut TurnContext<'_>) {
         match command {
             Command::SendPackets(batch) => self.send_packets(&batch, turn),
+            #[cfg(feature = "egress-bypass")]
             Command::SendPacketsIgnoringRules(batch) => {
                 for packet in batch.iter() {
                     self.node.handle_packet_ignoring_rules(packet, turn.now, turn.output);

@@ -1,5 +1,6 @@
 //! The interface of the data plane, and the state that it keeps for each active peer.
 
+#[cfg(feature = "egress-bypass")]
 mod compromised;
 mod decryption;
 mod handshakes;
