@@ -1,6 +1,6 @@
 //! The tunnel's UDP socket, with batched receives and segmentation offload.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
@@ -8,6 +8,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use ceview_proto::{bind_udp_socket, to_canonical_address, to_socket_family};
 use ceview_tunnel::Transmit;
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -143,21 +145,36 @@ impl DatagramSocket for TunnelSocket {
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
         let Transmit { destination, contents, segment_size } = transmit;
         let destination = to_socket_family(destination, self.local_address);
-        let send_chunk = |contents: &[u8]| {
-            let segment_size = Some(segment_size);
-            let transmit = quinn_udp::Transmit {
-                destination,
-                ecn: None,
-                contents,
-                segment_size,
-                src_ip: None,
-            };
-            self.state.try_send(self.socket.get_ref().into(), &transmit)
-        };
         let chunks = contents.chunks(segment_size * self.state.max_gso_segments());
-        let refused_chunks = chunks.filter(|chunk| send_chunk(chunk).is_err());
-        refused_chunks.map(|chunk| chunk.len().div_ceil(segment_size)).sum()
+        chunks
+            .map(|chunk| send_segments(self.socket.get_ref(), destination, chunk, segment_size))
+            .sum()
     }
+}
+
+/// Sends `contents` in datagrams of `segment_size` bytes, and returns how many the kernel refused.
+///
+/// Linux reports a route that cannot segment with `EIO` or `EINVAL`, and an invalid destination with
+/// `EINVAL` too. Both concern one peer, so only this call falls back to single datagrams. quinn-udp's
+/// own function would end segmentation offload for the socket.
+fn send_segments(
+    socket: &UdpSocket,
+    destination: SocketAddr,
+    contents: &[u8],
+    segment_size: usize,
+) -> usize {
+    let datagrams = contents.chunks(segment_size);
+    if datagrams.len() > 1 {
+        let (slices, address) = ([IoSlice::new(contents)], SockaddrStorage::from(destination));
+        let segment_size = segment_size as u16;
+        let options = [ControlMessage::UdpGsoSegments(&segment_size)];
+        match sendmsg(socket.as_raw_fd(), &slices, &options, MsgFlags::empty(), Some(&address)) {
+            Ok(_) => return 0,
+            Err(Errno::EIO | Errno::EINVAL) => {}
+            Err(_) => return datagrams.len(),
+        }
+    }
+    datagrams.len() - datagrams.take_while(|it| socket.send_to(it, destination).is_ok()).count()
 }
 
 /// Returns whether over three quarters of the receive buffer of `socket` are in use.
@@ -172,4 +189,59 @@ fn is_nearly_full(socket: &UdpSocket) -> bool {
     };
     let [used_byte_count, capacity] = values;
     used_byte_count > capacity / 4 * 3
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, Ipv4Addr};
+
+    use super::*;
+
+    /// Port 0 is an invalid destination.
+    const TRANSMIT: Transmit<'_> = Transmit {
+        destination: SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0),
+        contents: &[7; 250],
+        segment_size: 100,
+    };
+
+    fn set_no_check(socket: &TunnelSocket, value: libc::c_int) {
+        let (descriptor, pointer) = (socket.socket.as_raw_fd(), (&raw const value).cast());
+        let length = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: the kernel reads `length` bytes from `pointer`.
+        let result = unsafe {
+            libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_NO_CHECK, pointer, length)
+        };
+        assert_eq!(result, 0);
+    }
+
+    /// Sends three segments, and returns the refused count and the number of received messages.
+    async fn transfer_segments(sender: &TunnelSocket, receiver: &TunnelSocket) -> (usize, usize) {
+        let destination = receiver.local_address;
+        let refused_count = sender.send_transmit(Transmit { destination, ..TRANSMIT });
+        let (mut buffer, mut sizes, mut message_count) = (ReceiveBuffer::default(), Vec::new(), 0);
+        while sizes.len() + refused_count < 3 {
+            std::future::poll_fn(|context| receiver.poll_receive(context, &mut buffer)).await;
+            sizes.extend(buffer.iter_datagrams().map(|(_, bytes)| bytes.len()));
+            message_count += buffer.message_count;
+        }
+        assert_eq!(sizes, [100, 100, 50]);
+        (refused_count, message_count)
+    }
+
+    #[tokio::test]
+    async fn a_failed_send_does_not_end_segmentation_offload() {
+        let [sender, receiver] =
+            [(); 2].map(|()| TunnelSocket::bind(TRANSMIT.destination, 0).unwrap());
+        // Loopback keeps the segments in one message, if the kernel has both offloads.
+        let expected = transfer_segments(&sender, &receiver).await;
+
+        assert_eq!(sender.send_transmit(TRANSMIT), 3);
+        assert_eq!(transfer_segments(&sender, &receiver).await, expected);
+
+        // Without checksums the kernel refuses to segment, as it does on some routes.
+        set_no_check(&sender, 1);
+        assert_eq!(transfer_segments(&sender, &receiver).await, (0, 3));
+        set_no_check(&sender, 0);
+        assert_eq!(transfer_segments(&sender, &receiver).await, expected);
+    }
 }
