@@ -247,6 +247,14 @@ impl Client {
         self.list("/v1/tokens", &(), usize::MAX).await
     }
 
+    /// Each range has up to `limit` attempts.
+    pub async fn list_retired_ranges(
+        &self,
+        limit: usize,
+    ) -> Result<Vec<crate::RetiredRange>, ClientError> {
+        self.get("/v1/retired-ranges", &DetailQuery { limit: Some(limit) }).await
+    }
+
     pub async fn get_overview(&self) -> Result<Overview, ClientError> {
         self.get("/v1/overview", &()).await
     }

@@ -4,8 +4,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use crate::{
-    DeadlineRequest, Inventory, NodeSelection, PolicyRequest, RenameRequest, RenumberRequest,
-    RollbackRequest, RotationRequest, TagRequest,
+    DeadlineRequest, Inventory, NodeSelection, PolicyRequest, ReleaseRangeRequest, RenameRequest,
+    RenumberRequest, RollbackRequest, RotationRequest, TagRequest,
 };
 
 /// A write. Each one can be submitted or previewed.
@@ -14,6 +14,7 @@ pub enum Operation {
     ApplyPolicy(PolicyRequest),
     RollBackPolicy(RollbackRequest),
     Renumber(RenumberRequest),
+    ReleaseRange(ReleaseRangeRequest),
     RotateKeys(RotationRequest),
     AbortChange(u64),
     AdvanceRenumber(u64, NodeSelection),
@@ -38,6 +39,7 @@ impl Operation {
             Self::ApplyPolicy(body) => ("/v1/policy".into(), to_json(body)),
             Self::RollBackPolicy(body) => ("/v1/policy/rollback".into(), to_json(body)),
             Self::Renumber(body) => ("/v1/renumber".into(), to_json(body)),
+            Self::ReleaseRange(body) => ("/v1/retired-ranges/release".into(), to_json(body)),
             Self::RotateKeys(body) => ("/v1/keys/rotate".into(), to_json(body)),
             Self::AbortChange(id) => (format!("/v1/changes/{id}/abort"), Vec::new()),
             Self::AdvanceRenumber(id, body) => (format!("/v1/changes/{id}/advance"), to_json(body)),

@@ -140,7 +140,8 @@ pub enum ControllerMessage {
         #[serde(with = "crate::encoding::added")]
         is_optional: bool,
     },
-    /// The ranges of the mesh. It precedes the update that gives the node an address in a new one.
+    /// The ranges of the mesh, retired ones included until they are released. It precedes the update
+    /// that gives the node an address in a new one.
     Ranges(Arc<[Ipv4Net]>),
     QueryUsage(Arc<UsageQuery>),
     /// The terms of the next grant have changed. A node whose lease has other terms renews it.

@@ -248,6 +248,8 @@ pub enum Action {
         id: ChangeId,
         selection: NodeSelection,
     },
+    /// Lets nodes route a retired range to their other networks again (R27).
+    ReleaseRange(Ipv4Net),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ mod policies;
 mod policy_history;
 mod preparation;
 mod progress;
+mod ranges;
 mod renames;
 mod renumbers;
 mod reports;
@@ -50,6 +51,7 @@ use crate::peering::Prepeering;
 use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::requests::RequestCache;
+use crate::retired_ranges::RetiredRanges;
 use crate::revocation::Revocations;
 use crate::rotation::Rotations;
 use crate::rule_change::RuleChanges;
@@ -88,6 +90,8 @@ pub struct Mesh {
     pub(crate) deadlines: Deadlines,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) address_reports: AddressReports,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) retired_ranges: RetiredRanges,
 }
 
 impl Mesh {

@@ -35,6 +35,9 @@ enum Command {
     Policy(commands::policy::Arguments),
     /// Move the mesh to a new address range, or some nodes to new addresses
     Renumber(commands::renumber::Arguments),
+    /// List and release the ranges that renumbers have retired
+    #[command(subcommand)]
+    Range(commands::range::Arguments),
     /// Rotate node keys
     #[command(subcommand)]
     Key(commands::key::Arguments),
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
         Command::Overview => commands::overview::run(&options),
         Command::Policy(arguments) => commands::policy::run(arguments, &options),
         Command::Renumber(arguments) => commands::renumber::run(arguments, &options),
+        Command::Range(arguments) => commands::range::run(arguments, &options),
         Command::Key(arguments) => commands::key::run(arguments, &options),
         Command::Change(arguments) => commands::change::run(arguments, &options),
         Command::Node(arguments) => commands::node::run(arguments, &options),

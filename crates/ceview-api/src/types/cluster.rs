@@ -18,6 +18,9 @@ pub struct Overview {
     /// The new range during a renumber.
     #[schema(value_type = Option<String>)]
     pub range: Option<Ipv4Net>,
+    /// Without their `attempts`.
+    #[serde(default)]
+    pub retired_ranges: Vec<crate::RetiredRange>,
     pub epoch: u64,
     pub generation: u64,
     pub policy_id: u64,

@@ -10,6 +10,7 @@ mod event;
 mod node;
 mod policy;
 mod preview;
+mod range;
 mod token;
 mod usage;
 
@@ -19,6 +20,7 @@ pub use event::*;
 pub use node::*;
 pub use policy::*;
 pub use preview::*;
+pub use range::*;
 use serde::{Deserialize, Serialize};
 pub use token::*;
 pub use usage::*;

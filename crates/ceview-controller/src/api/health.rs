@@ -48,6 +48,7 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         version: env!("CARGO_PKG_VERSION").into(),
         unix_ms: mesh.to_unix_ms(mesh.now()),
         range: mesh.get_range(),
+        retired_ranges: super::ranges::describe_ranges(mesh, 0),
         epoch: mesh.head().epoch,
         generation: mesh.head().generation.0,
         policy_id: policy_id.0,

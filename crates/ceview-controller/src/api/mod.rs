@@ -26,6 +26,7 @@ mod policy_usage;
 mod policy_versions;
 mod preview;
 mod progress;
+mod ranges;
 mod reader;
 mod request_metrics;
 mod scopes;
@@ -70,6 +71,7 @@ fn build_router(api: Api) -> Router {
         .merge(policy_queries::build_routes())
         .merge(policy_usage::build_routes())
         .merge(policy_versions::build_routes())
+        .merge(ranges::build_routes())
         .merge(settings::build_routes())
         .merge(tokens::build_routes())
         .merge(transitions::build_routes());

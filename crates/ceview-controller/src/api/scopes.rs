@@ -21,7 +21,10 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         | Action::ConfirmDown(_)
         | Action::Revoke(_)
         | Action::Remove(_) => &[Nodes],
-        Action::Renumber(_) | Action::Advance { .. } | Action::ApproveRetire(_) => &[Renumber],
+        Action::Renumber(_)
+        | Action::ReleaseRange(_)
+        | Action::Advance { .. }
+        | Action::ApproveRetire(_) => &[Renumber],
         Action::RotateKeys { .. } => &[Keys],
         Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind
         {

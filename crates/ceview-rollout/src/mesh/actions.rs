@@ -118,6 +118,10 @@ impl Mesh {
                 self.approve_retire(*id)?;
                 (Some(*id), format!("approve retiring the old addresses of change {id}"))
             }
+            &Action::ReleaseRange(range) => {
+                self.release_range(range, observer)?;
+                (None, format!("release the retired range {range}"))
+            }
             Action::ApproveCutOff(id) => {
                 self.changes.approve_cut_off(*id)?;
                 (Some(*id), format!("approve the cut-offs at the deadline of change {id}"))

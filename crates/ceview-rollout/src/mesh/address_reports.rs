@@ -5,11 +5,9 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::{AddressReport, ChangeId, Listener, NodeId};
-use ipnet::Ipv4Net;
 
 use crate::address_reports::HeldAddress;
 use crate::node_map::iter_ids;
-use crate::renumber::Renumber;
 use crate::{AddressPlan, Collision, Mesh, Notice, Observer, OldAddressEntry, Refusal, ReplicaId};
 
 impl Mesh {
@@ -52,22 +50,6 @@ impl Mesh {
                 renumber.list_old_address_entries(node, &self.address_reports, &self.common),
             )
         }))
-    }
-
-    /// Returns the range of the mesh, or both ranges of an open renumber.
-    pub(super) fn list_ranges(&self) -> Arc<[Ipv4Net]> {
-        match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
-            Some(plan) if !plan.is_within_range() => [plan.old_range, plan.new_range].into(),
-            _ => self.get_range().into_iter().collect(),
-        }
-    }
-
-    /// Gives the nodes with a kernel interface the ranges of the renumber that is starting.
-    pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
-        let ranges = self.list_ranges();
-        for (node_id, _) in self.address_reports.iter_kernel_nodes() {
-            observer.notify(node_id, Notice::Ranges(ranges.clone()));
-        }
     }
 
     /// Gives a new renumber the listeners that nodes reported before it (R25). Call it once the

@@ -165,6 +165,10 @@ impl AdmissionRequest {
         } else {
             output.messages.push(ControllerMessage::Snapshot(Box::new(mesh.build_view(node.id()))));
         }
+        if mesh.addresses.iter_retired_plans().next().is_some() {
+            // The node has kept the range of an address that its view had, which may be released.
+            output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
+        }
         output.messages.push(ControllerMessage::Endpoints { version, peers });
         if self.hello.cluster_version < mesh.cluster.version {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));

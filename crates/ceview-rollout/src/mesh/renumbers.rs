@@ -171,7 +171,7 @@ impl Mesh {
 
     pub(super) fn advance_renumber(&mut self, observer: &mut dyn Observer) {
         let Some(renumber) = &mut self.renumber else { return };
-        let (id, mut is_enforced) = (renumber.id(), false);
+        let (id, mut is_enforced, mut has_retired) = (renumber.id(), false, false);
         if renumber.get_unretired_plan().is_some() {
             if let Some((draft, switched)) = renumber.draft_switch_wave(&self.common) {
                 let wave = self.common.publish(draft, observer);
@@ -183,9 +183,13 @@ impl Mesh {
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
                 let retire = self.common.publish(draft, observer);
                 self.address_reports.record_retirement(retire);
+                has_retired = true;
             }
         }
         let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);
+        if has_retired {
+            self.retire_old_range(observer);
+        }
         if is_enforced {
             self.mark_enforced(id);
         }

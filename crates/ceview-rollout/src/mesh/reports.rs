@@ -81,6 +81,7 @@ impl Mesh {
                 Report::RequestPeering(target) => match self.resolve_peer_target(node_id, target) {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
                     Err(reason) => {
+                        self.record_refused_target(node_id, target);
                         let target = target.clone();
                         observer.notify(node_id, Notice::PeeringRefused { target, reason });
                     }

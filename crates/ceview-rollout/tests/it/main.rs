@@ -11,6 +11,7 @@ mod policy_store;
 mod renumber;
 mod renumber_holds;
 mod replay;
+mod retired_ranges;
 mod revocation;
 mod rotation;
 mod rule_change;

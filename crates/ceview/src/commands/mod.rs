@@ -14,6 +14,7 @@ pub mod node;
 pub mod overview;
 pub mod ping;
 pub mod policy;
+pub mod range;
 pub mod renumber;
 pub mod settings;
 pub mod status;

@@ -19,8 +19,13 @@ fn render(overview: &Overview) -> String {
         counts.map(|(state, &count)| format!("{} {state}", format_count(count))).collect();
     let describe_if_any =
         |count, remark| (count > 0).then(|| format!("{} {remark}", format_quantity(count, "node")));
+    let retired = Vec::from_iter(overview.retired_ranges.iter().map(super::range::render_summary));
     let fields = format_fields([
         ("range", Some(format_list(overview.range))),
+        (
+            "retired",
+            (!retired.is_empty()).then(|| format!("{} (`ceview range list`)", retired.join("; "))),
+        ),
         ("nodes", Some(if counts.is_empty() { "none".into() } else { counts.join(", ") })),
         (
             "lagging",

@@ -74,6 +74,15 @@ fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     );
     assert_eq!(cluster.get_json("change approve-retire 2 --wait complete")["state"], "complete");
     assert_eq!(cluster.get_json("node show server")["addresses"], json!(["100.64.1.5"]));
+
+    assert!(exchange_echo(&TcpStream::connect(forward).unwrap()).is_err());
+    wait_until("the attempt is reported", || cluster.get_json("range list")[0]["node_count"] == 1);
+    assert_contains(&cluster.succeed("range list"), &["scanner  10.10.1.5"]);
+    assert_contains(&cluster.succeed("overview"), &["10.10.0.0/16 by change 2, dialed by 1 node"]);
+    cluster.refuse("range release 10.10.1.0/24", 1, "the retired ranges are 10.10.0.0/16");
+    cluster.succeed("range release 10.10.0.0/16 --dry-run");
+    cluster.succeed("range release 10.10.0.0/16");
+    assert_eq!(cluster.get_json("range list"), json!([]));
 }
 
 #[test]

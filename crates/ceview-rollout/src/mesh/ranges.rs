@@ -1,0 +1,77 @@
+//! Tells the nodes which ranges belong to the mesh, and releases retired ones (R27).
+
+use std::sync::Arc;
+
+use ceview_model::NodeId;
+use ceview_model::control::PeerTarget;
+use ipnet::Ipv4Net;
+
+use crate::renumber::Renumber;
+use crate::{Mesh, Notice, Observer, Refusal, RetiredRange};
+
+impl Mesh {
+    pub fn get_retired_ranges(&self) -> &[RetiredRange] {
+        self.retired_ranges.as_slice()
+    }
+
+    /// Returns the ranges that a kernel interface routes: those in use, and the retired ones.
+    pub(super) fn list_ranges(&self) -> Arc<[Ipv4Net]> {
+        let mut ranges = self.list_active_ranges();
+        for retired in self.get_retired_ranges() {
+            if !ranges.contains(&retired.range) {
+                ranges.push(retired.range);
+            }
+        }
+        ranges.into()
+    }
+
+    /// Returns the range of the mesh, or both ranges of an open renumber.
+    fn list_active_ranges(&self) -> Vec<Ipv4Net> {
+        match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
+            Some(plan) if !plan.is_within_range() => vec![plan.old_range, plan.new_range],
+            _ => Vec::from_iter(self.get_range()),
+        }
+    }
+
+    /// Gives the ranges to the nodes with a kernel interface. The others get them when they connect.
+    pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
+        let ranges = self.list_ranges();
+        for (node_id, _) in self.address_reports.iter_kernel_nodes() {
+            observer.notify(node_id, Notice::Ranges(ranges.clone()));
+        }
+    }
+
+    /// Follows the step that retires the old addresses of the open renumber.
+    pub(super) fn retire_old_range(&mut self, observer: &mut dyn Observer) {
+        if !self.common.version.releases_range_at_retirement()
+            && let Some((id, plan)) = self.addresses.iter_retired_plans().last()
+        {
+            self.retired_ranges.record_retirement(id, plan);
+            self.announce_ranges(observer);
+        }
+    }
+
+    /// A node asks for a peering with every address that belongs to no peer, so a refused request is
+    /// its report of an attempt.
+    pub(super) fn record_refused_target(&mut self, node_id: NodeId, target: &PeerTarget) {
+        if let &PeerTarget::Address(address) = target
+            && !self.list_active_ranges().iter().any(|range| range.contains(&address))
+        {
+            self.retired_ranges.record_attempt(node_id, address, self.common.now());
+        }
+    }
+
+    pub(super) fn release_range(
+        &mut self,
+        range: Ipv4Net,
+        observer: &mut dyn Observer,
+    ) -> Result<(), Refusal> {
+        if self.list_active_ranges().contains(&range) {
+            return Err(Refusal::conflict(format!("{range} is in use"))
+                .with_help("a range can be released once a renumber has retired it"));
+        }
+        self.retired_ranges.release_range(range)?;
+        self.announce_ranges(observer);
+        Ok(())
+    }
+}
