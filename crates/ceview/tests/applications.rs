@@ -222,6 +222,42 @@ fn two_names_of_a_udp_association_never_share_a_flow() {
 }
 
 #[test]
+fn udp_association_reaches_the_new_owner_of_an_address_unless_its_flow_went_on() {
+    let cluster = Cluster::start(1);
+    cluster.apply_policy(&build_policy(&["udp:7"]), "complete");
+    let token = cluster.run_ok(&["token", "create", "--tag", "tag:server", "--reusable"]);
+    let [former, next] = ["former", "next"].map(|name| {
+        let service = UdpSocket::bind("127.0.0.1:0").unwrap();
+        service.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        let expose = format!("--expose=udp:7={}", service.local_addr().unwrap());
+        let agent = cluster.spawn_agent(name, &[&expose, "--token", token.trim()]);
+        agent.wait_until_forwarding();
+        (service, agent)
+    });
+    let socks = allocate_address();
+    let _client = cluster.start_agent("client", &[&format!("--socks5={socks}")]);
+    let [paused, continuous] =
+        [(); 2].map(|()| request_socks(socks, SOCKS_UDP_ASSOCIATE, "0.0.0.0", 0).unwrap());
+    let [paused_socket, continuous_socket] = [paused.1, continuous.1].map(connect_udp);
+    let address = get_address(&cluster, "former").to_string();
+    let assert_reaches = |socket: &UdpSocket, host: &str, service: &UdpSocket| {
+        socket.send(&[&[0; 3][..], &encode_socks_address(host, 7), b"pallet"].concat()).unwrap();
+        let (_, source) = service.recv_from(&mut [0; 8]).unwrap();
+        service.send_to(b"reply", source).unwrap();
+        assert_eq!(socket.recv(&mut [0; 64]).unwrap(), 15, "host={host}");
+    };
+    assert_reaches(&paused_socket, "next", &next.0);
+    for socket in [&paused_socket, &continuous_socket] {
+        assert_reaches(socket, &address, &former.0);
+    }
+    cluster.submit_change(&["renumber", "--node", "former=10.10.9.9"], "complete");
+    assert_reaches(&continuous_socket, &address, &former.0);
+    cluster.submit_change(&["renumber", "--node", &format!("next={address}")], "complete");
+    assert_reaches(&continuous_socket, &address, &former.0);
+    assert_reaches(&paused_socket, &address, &next.0);
+}
+
+#[test]
 fn revoked_connection_stops_in_both_directions() {
     let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
     let allowed = connect_through_socks(mesh.socks, "server", 7).unwrap();

@@ -17,6 +17,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use client::Client;
+use ipnet::Ipv4Net;
 use nat_support::run_script;
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 use serde_json::{Value, json};
@@ -34,14 +35,16 @@ enum Stage {
     Start,
     AdvanceNorth,
     AdvanceSouth,
+    RevertSouth,
     ReconfigureDatabase,
     AdvanceAll,
 }
 
-const STAGES: [Stage; 5] = [
+const STAGES: [Stage; 6] = [
     Stage::Start,
     Stage::AdvanceNorth,
     Stage::AdvanceSouth,
+    Stage::RevertSouth,
     Stage::ReconfigureDatabase,
     Stage::AdvanceAll,
 ];
@@ -86,12 +89,20 @@ impl Operator<'_> {
                 ("listeners", 1)
             }
             Stage::AdvanceSouth => {
+                let preview = self.testbed.run_json("change advance 2 --tag south --dry-run");
+                assert_eq!(preview["address_map"]["moves"].as_array().unwrap().len(), 2);
                 self.testbed.run_json("change advance 2 --tag south");
                 ("listeners", 3)
             }
+            Stage::RevertSouth => {
+                self.testbed.run_json("change revert 2 --tag south");
+                // A restart on the old address alone does not end the database's hold.
+                self.restart_database(&[OLD_RANGE]);
+                ("listeners", 1)
+            }
             Stage::ReconfigureDatabase => {
-                self.restart_database();
-                ("stage", 4)
+                self.restart_database(&[OLD_RANGE, NEW_RANGE]);
+                ("stage", 2)
             }
             Stage::AdvanceAll => {
                 self.testbed.run_json("change advance 2 --all");
@@ -106,20 +117,21 @@ impl Operator<'_> {
         assert_eq!(self.count_switched_nodes(), expected_switched_count, "stage={stage:?}");
     }
 
-    fn restart_database(&mut self) {
+    /// The database then listens on its node's addresses in `ranges`, and accepts clients from them.
+    fn restart_database(&mut self, ranges: &[&str]) {
         let mut clients = self.clients.each_ref().map(|client| client.lock().unwrap());
         clients.iter_mut().for_each(|client| client.close_database_session());
         let addresses = self.testbed.cluster.get_node("north-server")["addresses"].take();
-        let addresses: Vec<Ipv4Addr> = serde_json::from_value(addresses).unwrap();
+        let mut addresses: Vec<Ipv4Addr> = serde_json::from_value(addresses).unwrap();
+        addresses
+            .retain(|it| ranges.iter().any(|range| range.parse::<Ipv4Net>().unwrap().contains(it)));
         self.database = None;
-        self.database = Some(self.services.start_database(
-            self.database_host,
-            &addresses,
-            &[OLD_RANGE, NEW_RANGE],
-        ));
+        // The agent scans the listeners once a second.
+        std::thread::sleep(Duration::from_secs(2));
+        self.database = Some(self.services.start_database(self.database_host, &addresses, ranges));
     }
 
-    fn retire_old_range(&self) {
+    fn retire_old_range(&mut self) {
         for (kind, service) in
             [("new_flow", "tcp:1883"), ("open_flow", "tcp:22"), ("open_flow", "udp:514")]
         {
@@ -129,7 +141,11 @@ impl Operator<'_> {
         }
         self.clients.iter().for_each(|it| it.lock().unwrap().broker_host = "east-server".into());
         assert_eq!(self.list_old_address_uses("unreported"), [Value::Null; 0]);
-        self.testbed.run_json("change approve-retire 2 --wait complete");
+        let refusal = self.testbed.run_refused("change approve-retire 2 --max-ended 0");
+        assert!(refusal.contains("to east-server tcp:1883"), "refusal={refusal}");
+        self.testbed.run_json("change approve-retire 2 --max-ended 20 --wait complete");
+        self.wait_for_rounds(3);
+        self.restart_database(&[NEW_RANGE]);
     }
 
     fn list_old_address_uses(&self, kind: &str) -> Vec<Value> {

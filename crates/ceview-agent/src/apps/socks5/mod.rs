@@ -3,12 +3,15 @@
 pub(super) mod wire;
 
 use std::io;
-use std::net::{SocketAddr, SocketAddrV4};
-use std::sync::{Arc, OnceLock};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use ceview_model::NodeId;
+use foldhash::HashMap;
+use futures::future::OptionFuture;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
@@ -60,8 +63,14 @@ async fn serve_association(
     };
     wire::write_reply(&mut control, ReplyCode::Succeeded, relay.local_addr()?).await?;
     let expected_client = SocketAddr::new(control.peer_addr()?.ip(), client_port);
-    let association =
-        Arc::new(Association { relay, mesh, sockets, expected_client, client: OnceLock::new() });
+    let association = Arc::new(Association {
+        relay,
+        mesh,
+        first_owners: Mutex::default(),
+        sockets,
+        expected_client,
+        client: OnceLock::new(),
+    });
     tokio::select! {
         () = association.relay_requests() => Ok(()),
         result = association.relay_replies() => result,
@@ -73,6 +82,8 @@ struct Association {
     relay: UdpSocket,
     /// For the targets that are addresses.
     mesh: ceview_stack::UdpSocket,
+    /// The node that had each of those addresses when `mesh` first sent to it.
+    first_owners: Mutex<HashMap<Ipv4Addr, NodeId>>,
     sockets: Sockets,
     /// Only the authenticated host may use the relay. Port 0 stands for any port.
     expected_client: SocketAddr,
@@ -129,12 +140,10 @@ impl Association {
         target: HostPort,
         mut payloads: Payloads,
     ) -> io::Result<()> {
-        // An address goes straight to the data plane, which keeps a flow to a retired one.
         if let Ok(address) = target.host.parse() {
-            while let Ok(Some(payload)) = timeout(SESSION_IDLE_TIMEOUT, payloads.recv()).await {
-                send_datagram(&self.mesh, &payload, SocketAddrV4::new(address, target.port)).await;
-            }
-            return Ok(());
+            return self
+                .run_address_session(SocketAddrV4::new(address, target.port), payloads)
+                .await;
         }
         // A name has its own source port. On a shared one, it would join the flow of an earlier
         // owner of its address, and a flow keeps its peer (R24).
@@ -149,6 +158,46 @@ impl Association {
                 () = sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
             }
         }
+    }
+
+    /// Datagrams that go on while their address is retired are a flow, which keeps its peer (R16).
+    /// Those that paused until it had another owner get a new source port, and so reach that node.
+    async fn run_address_session(
+        &self,
+        target: SocketAddrV4,
+        mut payloads: Payloads,
+    ) -> io::Result<()> {
+        let address = *target.ip();
+        let mut previous_owner = self.lock_first_owners().get(&address).copied();
+        if previous_owner.is_none() {
+            // The owner is known only after the peering. The data plane reports a refusal itself.
+            let _ = self.sockets.resolve(&address.to_string()).await;
+        }
+        let mut own_socket = None;
+        loop {
+            let reply = OptionFuture::from(own_socket.as_ref().map(|it| self.relay_reply(it)));
+            let payload = tokio::select! {
+                Some(payload) = payloads.recv() => payload,
+                Some(result) = reply => {
+                    result?;
+                    continue;
+                }
+                () = sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
+            };
+            let owner = self.sockets.find_owner(address).await;
+            if let Some(owner) = owner {
+                self.lock_first_owners().entry(address).or_insert(owner);
+                if previous_owner.is_some_and(|it| it != owner) {
+                    own_socket = Some(self.sockets.bind_udp(0)?);
+                }
+            }
+            previous_owner = owner;
+            send_datagram(own_socket.as_ref().unwrap_or(&self.mesh), &payload, target).await;
+        }
+    }
+
+    fn lock_first_owners(&self) -> MutexGuard<'_, HashMap<Ipv4Addr, NodeId>> {
+        self.first_owners.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
