@@ -19,7 +19,10 @@ pub struct Preview {
     pub impact: Option<crate::Impact>,
     /// A unified diff from the newest saved policy. For a renumber, the rewritten literals.
     pub text_diff: Option<String>,
+    /// For an advance or a revert, only the nodes that it moves.
     pub address_map: Option<AddressMap>,
+    /// Set for approve-retire: what still uses the old addresses.
+    pub old_address_uses: Option<Vec<crate::OldAddressUse>>,
     /// What has addresses of a renumber's new range and keeps working. Any other collision is refused.
     #[serde(default)]
     pub collisions: Vec<Collision>,

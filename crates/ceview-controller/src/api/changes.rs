@@ -29,7 +29,6 @@ pub fn build_routes() -> Routes {
         .routes(routes!(get_change))
         .routes(routes!(wait_for_change))
         .routes(routes!(abort_change))
-        .routes(routes!(approve_retire))
         .routes(routes!(approve_cut_off))
         .routes(routes!(set_deadline))
 }
@@ -100,13 +99,6 @@ async fn wait_for_change(
     responses((status = OK, body = Outcome)))]
 async fn abort_change(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
     submission.submit_bodiless(Action::Abort(id)).await
-}
-
-/// Let a renumber with `manual_retire` retire its old addresses
-#[utoipa::path(post, path = "/v1/changes/{id}/approve-retire", tag = "changes", params(("id" = u64, Path), WriteQuery),
-    responses((status = OK, body = Outcome)))]
-async fn approve_retire(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
-    submission.submit_bodiless(Action::ApproveRetire(id)).await
 }
 
 /// Let a change's deadline cut off more than 100 nodes and more than half the fleet

@@ -29,6 +29,7 @@ mod progress;
 mod ranges;
 mod reader;
 mod request_metrics;
+mod retirement;
 mod scopes;
 mod settings;
 mod submission;

@@ -24,6 +24,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         Action::Renumber(_)
         | Action::ReleaseRange(_)
         | Action::Advance { .. }
+        | Action::Revert { .. }
         | Action::ApproveRetire(_) => &[Renumber],
         Action::RotateKeys { .. } => &[Keys],
         Action::Abort(id) | Action::SetDeadline { id, .. } => match mesh.get_change(*id).ok()?.kind

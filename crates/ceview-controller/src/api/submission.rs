@@ -141,12 +141,17 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         self.body.parse()
     }
 
-    /// Submits the action of a route without a body. An option in a body must not go unnoticed.
-    pub async fn submit_bodiless(self, action: Action) -> JsonResult<Outcome> {
+    /// For a route without a body. An option in a body must not go unnoticed.
+    pub fn ensure_no_body(&self) -> Result<(), ApiError> {
         if !matches!(self.body.as_bytes().trim_ascii(), b"" | b"{}" | b"null") {
             return Err(ApiError::invalid("this route takes no body")
                 .with_help("dry_run is a query parameter"));
         }
+        Ok(())
+    }
+
+    pub async fn submit_bodiless(self, action: Action) -> JsonResult<Outcome> {
+        self.ensure_no_body()?;
         self.submit_action(action).await
     }
 
@@ -221,7 +226,13 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let (result, reader) = self.prepare_copy(prepare.clone()).await?;
         let change = match result {
             Ok((Request { action: Action::ApplyPolicy(change), .. }, _)) => change,
-            Ok(_) => return Err(ApiError::invalid("max_ended applies only to rule changes")),
+            // Its `prepare` checks the limit.
+            Ok((Request { action: Action::ApproveRetire(_), .. }, _)) => return Ok(None),
+            Ok(_) => {
+                return Err(ApiError::invalid(
+                    "max_ended applies only to rule changes and approve-retire",
+                ));
+            }
             Err(refusal) => return Ok(Some(refusal)),
         };
         let impact = measure_impact(&self.api, reader.mesh.clone(), change).await?;

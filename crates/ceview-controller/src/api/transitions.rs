@@ -1,10 +1,10 @@
 //! Starts renumbers and key rotations, and reports on a renumber's addresses.
 
 use ceview_api::{
-    AddressMap, NodeSelection, OldAddressKind, OldAddressUse, Outcome, Page, PageQuery, ReadQuery,
-    RenumberRequest, RotationRequest, WriteQuery,
+    AddressMap, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery, RenumberRequest,
+    RotationRequest, WriteQuery,
 };
-use ceview_model::{ChangeId, Service};
+use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
@@ -12,14 +12,16 @@ use super::context::{JsonResult, Routes};
 use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page};
-use super::progress::get_known_node;
 use super::reader::Reader;
+use super::retirement::{self, describe_entry};
 use super::submission::{BulkSubmission, Submission};
 
 pub fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(start_renumber))
         .routes(routes!(advance_renumber))
+        .routes(routes!(revert_renumber))
+        .routes(routes!(retirement::approve_retire))
         .routes(routes!(rotate_keys))
         .routes(routes!(get_address_map))
         .routes(routes!(list_old_address_uses))
@@ -51,6 +53,14 @@ async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
 async fn advance_renumber(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
     let selection = convert_selection(submission.parse_body()?);
     submission.submit_action(Action::Advance { id, selection }).await
+}
+
+/// Take nodes of a renumber back to their old addresses. Selecting one node also overrides its listeners
+#[utoipa::path(post, path = "/v1/changes/{id}/revert", tag = "changes", params(("id" = u64, Path), WriteQuery), request_body = NodeSelection,
+    responses((status = OK, body = Outcome)))]
+async fn revert_renumber(Path(id): Path<ChangeId>, submission: Submission) -> JsonResult<Outcome> {
+    let selection = convert_selection(submission.parse_body()?);
+    submission.submit_action(Action::Revert { id, selection }).await
 }
 
 /// Rotate the WireGuard and identity keys of some or all nodes
@@ -102,25 +112,5 @@ fn convert_selection(selection: NodeSelection) -> rollout::NodeSelection {
         NodeSelection::All => rollout::NodeSelection::All,
         NodeSelection::Tag(tag) => rollout::NodeSelection::Tag(qualify_tag(&tag)),
         NodeSelection::Node(name) => rollout::NodeSelection::Node(name.into()),
-    }
-}
-
-fn describe_entry(mesh: &Mesh, entry: rollout::OldAddressEntry) -> OldAddressUse {
-    let (kind, reason) = match entry.kind {
-        rollout::OldAddressKind::OpenFlow => (OldAddressKind::OpenFlow, None),
-        rollout::OldAddressKind::NewFlow => (OldAddressKind::NewFlow, None),
-        rollout::OldAddressKind::Listener => (OldAddressKind::Listener, None),
-        rollout::OldAddressKind::Unreported(reason) => (OldAddressKind::Unreported, Some(reason)),
-    };
-    let [source, destination] = entry.ends.map(|end| get_known_node(mesh, end).name().to_string());
-    let service = entry.service.map(|(protocol, port)| Service::format_port(protocol, port));
-    OldAddressUse {
-        kind,
-        source,
-        destination,
-        old_address: entry.address,
-        service: service.unwrap_or_default(),
-        reason: reason.map(|reason| reason.to_string()),
-        last_reported_unix_ms: entry.reported_at.map_or(0, |time| mesh.to_unix_ms(time)),
     }
 }

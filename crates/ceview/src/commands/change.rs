@@ -59,6 +59,14 @@ pub enum Arguments {
         #[command(flatten)]
         submit: SubmitArguments,
     },
+    /// Move nodes of a renumber back to their old addresses; --node also overrides that node's listeners
+    Revert {
+        id: u64,
+        #[command(flatten)]
+        selection: Selection,
+        #[command(flatten)]
+        submit: SubmitArguments,
+    },
     /// Let a renumber with --staged or --manual-retire retire its old addresses
     ApproveRetire {
         id: u64,
@@ -109,6 +117,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }),
         Arguments::Advance { id, selection, submit } => {
             submit_change(options, &Operation::AdvanceRenumber(id, selection.into()), submit)
+        }
+        Arguments::Revert { id, selection, submit } => {
+            submit_change(options, &Operation::RevertRenumber(id, selection.into()), submit)
         }
         Arguments::ApproveRetire { id, submit } => {
             submit_change(options, &Operation::ApproveRetire(id), submit)

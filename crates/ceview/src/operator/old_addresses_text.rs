@@ -12,7 +12,7 @@ const MAX_NAME_COUNT: usize = 10;
 
 pub fn render_old_address_uses(uses: &[OldAddressUse]) -> String {
     if uses.is_empty() {
-        return "Every node has reported, and none uses an old address.".into();
+        return "Every node has reported, and none uses an old address.\n".into();
     }
     let select_kind = |kind| Vec::from_iter(uses.iter().filter(|it| it.kind == kind));
     let render_section =

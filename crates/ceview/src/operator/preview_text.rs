@@ -6,6 +6,7 @@ use super::change_text::{join_sections, render_open_flows, render_stragglers};
 use super::format::{
     format_count, format_list, format_omitted, format_quantity, format_table, indent,
 };
+use super::old_addresses_text::render_old_address_uses;
 use super::usage_text::render_impact;
 
 /// `--json` prints the longer lists.
@@ -31,6 +32,7 @@ pub fn render_preview(preview: &Preview) -> String {
         preview.flows.as_ref().map(render_flow_diff).unwrap_or_default(),
         preview.impact.as_ref().map(render_impact).unwrap_or_default(),
         preview.address_map.as_ref().map(render_address_map).unwrap_or_default(),
+        preview.old_address_uses.as_deref().map(render_old_address_uses).unwrap_or_default(),
         render_collisions(&preview.collisions),
         preview
             .hold

@@ -1,0 +1,96 @@
+//! Says what the retirement of a renumber's old addresses would break, and limits that (R26).
+
+use std::time::Duration;
+
+use ceview_api::{OldAddressKind, OldAddressUse, Outcome, WriteQuery};
+use ceview_model::{ChangeId, Service};
+use ceview_rollout::{self as rollout, Action, Mesh, OldAddressEntry, Refusal, format_examples};
+
+use super::context::JsonResult;
+use super::extract::Path;
+use super::progress::get_known_node;
+use super::submission::{Proposal, Submission};
+
+/// A new flow to an old address counts as a use for this long.
+const RECENT_USE_PERIOD: Duration = Duration::from_secs(24 * 3600);
+
+/// Let a renumber with `staged` or `manual_retire` retire its old addresses
+#[utoipa::path(post, path = "/v1/changes/{id}/approve-retire", tag = "changes", params(("id" = u64, Path), WriteQuery),
+    responses((status = OK, body = Outcome)))]
+pub async fn approve_retire(
+    Path(id): Path<ChangeId>,
+    submission: Submission,
+) -> JsonResult<Outcome> {
+    submission.ensure_no_body()?;
+    let WriteQuery { max_ended, dry_run, .. } = submission.get_writer().query;
+    let prepare = move |mesh: &Mesh| {
+        let is_recent = |entry: &OldAddressEntry| {
+            entry.kind != rollout::OldAddressKind::NewFlow
+                || entry.reported_at.is_none_or(|time| mesh.now() < time + RECENT_USE_PERIOD)
+        };
+        let entries = Vec::from_iter(iter_entries(mesh, id).filter(is_recent));
+        let summary = summarize_entries(mesh, &entries);
+        if let Some(max_count) = max_ended.filter(|&it| entries.len() as u64 > it) {
+            let message =
+                format!("retiring exceeds the limit of {max_count}: {}", summary.join("; "));
+            let help = format!("`ceview change old-addresses {id}` lists them");
+            return Err(Refusal::conflict(message).with_help(help));
+        }
+        // A preview has the whole list.
+        let warnings = if dry_run { Vec::new() } else { summary };
+        Ok(Proposal { action: Action::ApproveRetire(id), warnings })
+    };
+    submission.submit(prepare).await
+}
+
+/// Lists nothing for a change that has no old addresses to retire.
+pub fn list_old_address_uses(mesh: &Mesh, id: ChangeId) -> Vec<OldAddressUse> {
+    iter_entries(mesh, id).map(|entry| describe_entry(mesh, entry)).collect()
+}
+
+fn iter_entries(mesh: &Mesh, id: ChangeId) -> impl Iterator<Item = OldAddressEntry> {
+    mesh.iter_old_address_entries(id).into_iter().flatten().flat_map(|(_, entries)| entries)
+}
+
+/// Returns one sentence for each kind of entry, the most harmful first.
+fn summarize_entries(mesh: &Mesh, entries: &[OldAddressEntry]) -> Vec<String> {
+    let uses = Vec::from_iter(entries.iter().map(|&entry| describe_entry(mesh, entry)));
+    let summarize_kind = |(kind, subject)| {
+        let uses = Vec::from_iter(uses.iter().filter(|it| it.kind == kind));
+        let examples =
+            uses.iter().map(|OldAddressUse { source, destination, service, .. }| match kind {
+                OldAddressKind::Unreported => source.clone(),
+                OldAddressKind::Listener => format!("{source} {service}"),
+                _ => format!("{source} to {destination} {service}"),
+            });
+        let examples = format_examples(examples, ", ");
+        (!uses.is_empty()).then(|| format!("{subject} ({}): {examples}", uses.len()))
+    };
+    let kinds = [
+        (OldAddressKind::Listener, "services that listen only on an old address"),
+        (OldAddressKind::NewFlow, "clients that dial an old address, which will fail"),
+        (OldAddressKind::OpenFlow, "open flows that cannot reconnect to their old address"),
+        (OldAddressKind::Unreported, "nodes that have not reported"),
+    ];
+    kinds.into_iter().filter_map(summarize_kind).collect()
+}
+
+pub fn describe_entry(mesh: &Mesh, entry: rollout::OldAddressEntry) -> OldAddressUse {
+    let (kind, reason) = match entry.kind {
+        rollout::OldAddressKind::OpenFlow => (OldAddressKind::OpenFlow, None),
+        rollout::OldAddressKind::NewFlow => (OldAddressKind::NewFlow, None),
+        rollout::OldAddressKind::Listener => (OldAddressKind::Listener, None),
+        rollout::OldAddressKind::Unreported(reason) => (OldAddressKind::Unreported, Some(reason)),
+    };
+    let [source, destination] = entry.ends.map(|end| get_known_node(mesh, end).name().to_string());
+    let service = entry.service.map(|(protocol, port)| Service::format_port(protocol, port));
+    OldAddressUse {
+        kind,
+        source,
+        destination,
+        old_address: entry.address,
+        service: service.unwrap_or_default(),
+        reason: reason.map(|reason| reason.to_string()),
+        last_reported_unix_ms: entry.reported_at.map_or(0, |time| mesh.to_unix_ms(time)),
+    }
+}
