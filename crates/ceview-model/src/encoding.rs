@@ -16,7 +16,7 @@ mod previous_release;
 use serde::{Deserialize, Serialize};
 
 /// The newtype name by which [`added`] marks a field. Other formats, such as JSON, ignore it.
-const ADDED_FIELD: &str = "ceview::added";
+const ADDED_FIELD: &str = "CeviewAddedField";
 const END_OF_STRUCT: u8 = 0;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -60,6 +60,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_prompt_keeps_the_bytes_of_release_0_2_0() {
+        let key = IdentityKey([7; 32]);
+        for (subject_index, bytes) in [(Some(4), [4, 0]), (None, [255, 255])] {
+            let time = [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0];
+            let body = [&[0x90, 0, 0, 0][..], &time, &[3, 0], &bytes].concat();
+            let expected = [&body[..], blake3::keyed_hash(&key.0, &body).as_bytes()].concat();
+            assert_eq!(
+                Prompt { time: (1, 2), sender_index: 3, subject_index }.encode(key),
+                expected
+            );
+        }
+    }
+
+    #[test]
     fn only_an_unchanged_prompt_for_the_same_key_decodes() {
         let (prompt, key) = (
             Prompt { time: (3, 4000), sender_index: 2, subject_index: Some(1) },

@@ -23,6 +23,8 @@ mod shared_state;
 mod shedding;
 mod time;
 mod tunnel;
+#[cfg(test)]
+mod wire_samples;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
 pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch};

@@ -22,6 +22,8 @@ mod planning;
 pub mod recovery;
 mod replica;
 mod requests;
+#[cfg(test)]
+mod sample_tests;
 mod server;
 pub(crate) mod snapshot;
 mod startup;

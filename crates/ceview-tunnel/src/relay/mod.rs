@@ -5,7 +5,7 @@
 //! public key, so the relay needs no registration beyond the replicated state.
 
 mod client;
-mod frame;
+pub(crate) mod frame;
 mod server;
 
 use std::net::SocketAddr;

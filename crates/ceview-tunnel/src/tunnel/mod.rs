@@ -6,7 +6,7 @@
 
 mod handshake;
 mod key_choice;
-mod message;
+pub(crate) mod message;
 mod path_mtu;
 mod reachability;
 mod receive;

@@ -1,0 +1,123 @@
+//! Pins every field and variant of the wire and stored messages by a sample of the release that
+//! introduced it.
+//!
+//! A line of `tests/samples/messages-RELEASE.tsv` has a type, the fields and variants that the line
+//! is the first to cover, the bytes, and the value as text. `CEVIEW_WRITE_SAMPLES=1` writes the file
+//! of this release. In a released file only names may change.
+
+mod generator;
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::path::Path;
+
+use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::encoding::Encoding;
+use ceview_node::{Checkpoint, Header, LogRecord};
+use ceview_rollout::{Command, Mesh};
+use openraft::raft::AppendEntriesRequest;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::generator::Generator;
+use super::messages::{AppendResponse, Greeting, Request, Response};
+use super::snapshot::ClusterState;
+use super::types::TypeConfig;
+
+const RELEASES: [&str; 2] = ["0.2.0", env!("CARGO_PKG_VERSION")];
+const SEED_COUNT: u64 = 1000;
+
+/// A type that is encoded by itself.
+struct Format {
+    name: &'static str,
+    /// Returns the bytes of the generated value.
+    generate: fn(&mut Generator) -> Vec<u8>,
+    /// Returns the text of the value that the bytes decode to.
+    describe: fn(&[u8]) -> String,
+}
+
+impl Format {
+    fn new<T: Serialize + DeserializeOwned>(name: &'static str) -> Self {
+        Self {
+            name,
+            generate: |generator| Encoding::V2.encode(&T::deserialize(generator).unwrap()),
+            describe: |bytes| match Encoding::V2.decode::<T>(bytes) {
+                Ok(value) => ron::to_string(&value).unwrap(),
+                Err(error) => error.to_string(),
+            },
+        }
+    }
+}
+
+fn list_formats() -> [Format; 13] {
+    [
+        Format::new::<NodeMessage>("NodeMessage"),
+        Format::new::<ControllerMessage>("ControllerMessage"),
+        Format::new::<Header>("Header"),
+        Format::new::<Checkpoint>("Checkpoint"),
+        Format::new::<LogRecord>("LogRecord"),
+        Format::new::<Command>("Command"),
+        Format::new::<Greeting>("Greeting"),
+        Format::new::<Request>("PeerRequest"),
+        Format::new::<Response>("PeerResponse"),
+        Format::new::<AppendEntriesRequest<TypeConfig>>("AppendRequest"),
+        Format::new::<AppendResponse>("AppendResponse"),
+        Format::new::<ClusterState>("ClusterState"),
+        Format::new::<Mesh>("Mesh"),
+    ]
+}
+
+/// Returns lines for what `covered` lacks, and adds that to it.
+fn generate_missing_samples(covered: &mut BTreeSet<String>) -> String {
+    let mut lines = String::new();
+    for Format { name, generate, describe } in list_formats() {
+        for seed in 0..SEED_COUNT {
+            let mut generator = Generator::new(seed);
+            let bytes = generate(&mut generator);
+            let visited = generator.visited.into_iter();
+            let missing = Vec::from_iter(visited.filter(|it| covered.insert(it.clone())));
+            if !missing.is_empty() {
+                let (missing, text) = (missing.join(" "), describe(&bytes));
+                writeln!(lines, "{name}\t{missing}\t{}\t{text}", hex::encode(bytes)).unwrap();
+            }
+        }
+    }
+    lines
+}
+
+/// Returns the first word of `expected` that `actual` lacks. `actual` may also have later fields.
+fn find_missing_word<'a>(expected: &'a str, actual: &str) -> Option<&'a str> {
+    let is_separator = |it: char| "()[]{},:".contains(it);
+    let mut actual_words = actual.split(is_separator);
+    let mut words = expected.split(is_separator).filter(|word| !word.is_empty());
+    words.find(|word| !actual_words.any(|actual| actual == *word))
+}
+
+#[test]
+fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
+    let (formats, mut covered) = (list_formats(), BTreeSet::new());
+    for release in RELEASES {
+        let name = format!("tests/samples/messages-{release}.tsv");
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(name);
+        if release == env!("CARGO_PKG_VERSION")
+            && std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some()
+        {
+            std::fs::write(&path, generate_missing_samples(&mut covered.clone())).unwrap();
+        }
+        for line in std::fs::read_to_string(&path).unwrap().lines() {
+            let [name, labels, bytes, expected] = Vec::from_iter(line.split('\t'))[..] else {
+                panic!("line={line:?} does not have 4 columns")
+            };
+            let format = formats.iter().find(|format| format.name == name).unwrap();
+            let actual = (format.describe)(&hex::decode(bytes).unwrap());
+            if let Some(word) = find_missing_word(expected, &actual) {
+                panic!("a {name} of {release} lost {word:?}\nexpected={expected}\nactual={actual}");
+            }
+            covered.extend(labels.split(' ').map(String::from));
+        }
+    }
+    let sampled = covered.clone();
+    generate_missing_samples(&mut covered);
+    let missing = &covered - &sampled;
+    assert!(missing.is_empty(), "no sample has {missing:?}; run with CEVIEW_WRITE_SAMPLES=1");
+}
