@@ -14,6 +14,7 @@ use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
 
 use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
+use crate::raft::migration::{migrate_snapshot, needs_migration};
 use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
 use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
 use crate::raft::types::{LogId, Member, Membership, StoredMembership};
@@ -40,7 +41,11 @@ impl SavedState {
     pub const BACKUP_PREFIX: &[u8] = crate::raft::snapshot::MAGIC_WITHOUT_VERSION;
 
     pub fn decode(backup: &[u8]) -> Result<Self> {
-        decode_snapshot(backup).map(|(cluster, mesh)| Self { cluster, mesh })
+        let (cluster, mesh) = match decode_snapshot(backup) {
+            Err(error) if needs_migration(&error) => migrate_snapshot(backup, [])?,
+            decoded => decoded?,
+        };
+        Ok(Self { cluster, mesh })
     }
 
     /// Reads a backup file, or the data directory of a stopped controller. From a directory it also
@@ -50,7 +55,7 @@ impl SavedState {
             let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
             return Self::decode(&bytes).with_context(|| format!("cannot restore {path:?}"));
         }
-        let storage = Storage::open(path)?;
+        let storage = Storage::open_for_restore(path)?;
         storage.apply_through(storage.log.entries.back().map(|entry| entry.log_id))?;
         let (cluster, mesh) = storage.machine.clone_state();
         Ok(Self { cluster, mesh })

@@ -6,7 +6,8 @@
 //! `tests/it/replay.rs` compares the two.
 //!
 //! - **A changed behavior** gets a predicate on [`FormatVersion`] here, named for what version 3
-//!   does. Call it as `common.version.predicate()`, and compare versions nowhere else.
+//!   does. It holds for `self <= Self::V3`, which includes the migration of version 2. Call it as
+//!   `common.version.predicate()`, and compare versions nowhere else.
 //! - **A new field of the state** is an `added` field that keeps its default at version 3, because a
 //!   replica can have its state from 0.2.0. [`Mesh::convert_to_version_4`] fills it.
 //! - **A new request, report or field of either** is a last variant or an `added` field, and needs no
@@ -27,7 +28,7 @@ use crate::{Action, Command, FormatVersion, Mesh, Node, Notice, Observer, Refusa
 impl FormatVersion {
     /// Controllers of release 0.2.0 may read the log.
     fn has_restricted_log(self) -> bool {
-        self == Self::V3
+        self <= Self::V3
     }
 
     /// A listener holds a renumber only while the latest report of its node shows it.
@@ -42,7 +43,7 @@ impl FormatVersion {
 
     /// A node acknowledges only what it has stored.
     pub(crate) fn lacks_early_acks(self) -> bool {
-        self == Self::V3
+        self <= Self::V3
     }
 
     /// A retired range returns to the machines' own routes at once. The upgrade does not take those

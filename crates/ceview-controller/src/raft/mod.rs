@@ -15,6 +15,7 @@ pub(crate) mod log_file;
 mod log_store;
 mod maintenance;
 mod messages;
+pub(crate) mod migration;
 mod network;
 mod peer_connections;
 mod planning;

@@ -174,7 +174,7 @@ impl StateMachine {
     }
 }
 
-fn apply_to_cluster(cluster: &mut ClusterState, entry: LogEntry) {
+pub fn apply_to_cluster(cluster: &mut ClusterState, entry: LogEntry) {
     cluster.last_applied = Some(entry.log_id);
     match entry.payload {
         EntryPayload::Membership(membership) => {

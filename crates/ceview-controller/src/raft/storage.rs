@@ -4,10 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use ceview_rollout::Mesh;
 use openraft::LogIdOptionExt;
 
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::snapshot::{SnapshotFile, decode_snapshot, split_snapshot};
+use super::migration::{migrate_snapshot, needs_migration, store_migration};
+use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, get_proposer_vote};
 use crate::state::SharedState;
@@ -45,14 +47,29 @@ impl Storage {
     }
 
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_with(directory, store_migration)
+    }
+
+    /// Leaves a directory of release 0.1.0 unchanged. Its state is then only fit for a restore.
+    pub fn open_for_restore(directory: &Path) -> Result<Self> {
+        Self::open_with(directory, |_, _, _| Ok(()))
+    }
+
+    fn open_with(
+        directory: &Path,
+        finish_migration: fn(&Path, &ClusterState, &mut Mesh) -> Result<()>,
+    ) -> Result<Self> {
         let path = directory.join(LOG_FILE_NAME);
         let (log_file, identity, log) =
             LogFile::open(&path).with_context(|| format!("cannot open {path:?}"))?;
         let path = directory.join(SNAPSHOT_FILE_NAME);
-        let (cluster, mesh) = std::fs::read(&path)
-            .map_err(anyhow::Error::from)
-            .and_then(|bytes| decode_snapshot(&bytes))
-            .with_context(|| format!("cannot read {path:?}"))?;
+        let describe_error = || format!("cannot read {path:?}");
+        let bytes = std::fs::read(&path).with_context(describe_error)?;
+        let decoded = decode_snapshot(&bytes);
+        let is_migrated = decoded.as_ref().is_err_and(needs_migration);
+        let decoded = if is_migrated { migrate_snapshot(&bytes, &log.entries) } else { decoded };
+        let (cluster, mut mesh) = decoded.with_context(describe_error)?;
+        drop(bytes);
         ensure!(
             cluster.cluster_id == identity.cluster_id,
             "{path:?} belongs to another cluster than the log"
@@ -61,6 +78,11 @@ impl Storage {
             cluster.last_applied >= log.last_purged,
             "{path:?} is older than the start of the log"
         );
+
+        if is_migrated {
+            finish_migration(&path, &cluster, &mut mesh)
+                .with_context(|| format!("cannot migrate {path:?}"))?;
+        }
 
         let state = Arc::new(SharedState::default());
         state.replace(mesh);

@@ -27,6 +27,11 @@ pub enum DecodeError {
          0.2.0, as CHANGELOG.md describes"
     )]
     NeedsMigration,
+    #[error(
+        "the log has an entry that release 0.1.0 may have accepted, and this release refuses ({0}); \
+         start or restore this directory with release 0.2.0 first"
+    )]
+    AmbiguousLog(String),
     #[error("mesh state is corrupt: {0}")]
     Corrupt(String),
 }

@@ -1,19 +1,22 @@
 //! Migrates a state of version 2, that of release 0.1.0, and the log entries that follow it.
 //!
-//! This release lacks the behavior of that version, so the entries give other generations than the
-//! nodes have. The migration keeps what was saved, and then starts a recovery epoch.
+//! This release lacks the behavior of that version, so the entries can give other generations than
+//! the nodes have, and a recovery epoch has to follow. That difference can also refuse a request or
+//! a key that 0.1.0 accepted. The log has no results to compare, so the migration fails at any such
+//! refusal rather than lose data.
 
 mod layout;
 mod policies;
 
 use std::sync::Arc;
 
-use ceview_model::NodeId;
 use ceview_model::encoding::Encoding;
 
 use self::layout::MeshV2;
 use crate::membership::Membership;
-use crate::{Action, Command, DecodeError, Entry, FormatVersion, Mesh, Report, Request};
+use crate::{
+    Action, Command, DecodeError, Entry, FormatVersion, Mesh, RefusalKind, Reply, Report, Request,
+};
 
 impl FormatVersion {
     /// The entry is from release 0.1.0, which accepted it without the checks of later releases.
@@ -35,44 +38,44 @@ impl Mesh {
         for change in mesh.changes.iter_open() {
             mesh.deadlines.restart(change.id, mesh.common.settings.offline_deadline);
         }
-        entries.into_iter().for_each(|entry| mesh.replay_entry(entry));
+        entries.into_iter().try_for_each(|entry| mesh.replay_entry(entry))?;
         mesh.upgrade_to_version_3();
         Ok(mesh)
     }
 
-    fn replay_entry(&mut self, Entry { stamp, mut command }: Entry) {
-        match &mut command {
-            Command::Reports { reports, .. } => reports
-                .iter_mut()
-                .for_each(|(node_id, report)| self.rebase_report(*node_id, report)),
-            Command::Operate(request) => self.rebase_request(request),
-            _ => {}
+    fn replay_entry(&mut self, mut entry: Entry) -> Result<(), DecodeError> {
+        if let Command::Operate(request) = &mut entry.command {
+            self.adapt_request(request);
         }
-        self.apply(&Entry { stamp, command }, &mut ());
+        let reply = self.apply(&entry, &mut ());
         if self.common.version.is_migrating() {
             self.tokens.forget_imports();
         }
+        let loss = match (&entry.command, reply) {
+            (Command::Operate(request), Reply::Operated(Err(refusal)))
+                if !matches!(request.action, Action::Refuse(_)) =>
+            {
+                (refusal.kind == RefusalKind::Conflict).then_some(refusal.message)
+            }
+            (Command::Reports { reports, .. }, _) => {
+                reports.iter().find_map(|(node_id, report)| {
+                    let (request, keys) = match report {
+                        Report::OfferKeys { request, keys } => (*request, **keys),
+                        Report::Resync(resync) => resync.offer?,
+                        _ => return None,
+                    };
+                    let is_known = self.rotations.keys().find_owner(&keys.identity).is_some();
+                    (!is_known).then(|| {
+                        format!("node_id={node_id} has unknown keys for generation={request}")
+                    })
+                })
+            }
+            _ => None,
+        };
+        loss.map_or(Ok(()), |cause| Err(DecodeError::AmbiguousLog(cause)))
     }
 
-    /// Replaces the generations in `report` by the corresponding ones of this history.
-    fn rebase_report(&self, node_id: NodeId, report: &mut Report) {
-        let keys = self.rotations.keys();
-        let key_request =
-            self.get_node(node_id).and_then(|_| keys.get_phase(node_id).get_request());
-        match report {
-            Report::Ack { generation, .. } | Report::ConfirmKeys { generation, .. } => {
-                *generation = self.head().generation.min(*generation);
-            }
-            Report::OfferKeys { request, .. } => *request = key_request.unwrap_or(*request),
-            Report::Resync(resync) => {
-                resync.offer =
-                    resync.offer.map(|(request, keys)| (key_request.unwrap_or(request), keys));
-            }
-            _ => {}
-        }
-    }
-
-    fn rebase_request(&mut self, request: &mut Request) {
+    fn adapt_request(&mut self, request: &mut Request) {
         match &request.action {
             Action::UpgradeToVersion3 => self.upgrade_to_version_3(),
             // Release 0.1.0 refused to rotate a node twice at once.

@@ -84,9 +84,14 @@ fn the_version_3_sample_opens_with_its_changes_in_progress() {
 
 /// Lists what operators and nodes have saved, as opposed to the progress of its rollout.
 fn list_saved_data(mesh: &Mesh) -> Vec<String> {
+    let queued = mesh.list_future_identities(&[]).unwrap();
     let nodes = mesh.iter_nodes().map(|node| {
         let newest_key = mesh.iter_identity_keys(node.id()).last();
-        format!("{:?} {:?} {newest_key:?}", node.record.identity, node.record.addresses.target())
+        format!(
+            "{:?} {:?} {newest_key:?}",
+            node.to_subject(&queued).identity,
+            node.record.addresses.target()
+        )
     });
     let changes = mesh.iter_changes().filter(|change| change.actor != "controller");
     let changes = changes.map(|change| format!("{} {}", change.description, change.is_aborting));
@@ -94,18 +99,25 @@ fn list_saved_data(mesh: &Mesh) -> Vec<String> {
     nodes.chain(changes).chain([others]).collect()
 }
 
-/// The sample holds logs that release 0.1.0 applied, each with the state before and after it.
+/// The sample holds logs that release 0.1.0 applied, each with the state before and after it. Many
+/// have conflicting requests and lost keys on purpose.
 #[test]
-fn a_migrated_version_2_log_keeps_what_release_0_1_0_saved() {
+fn a_version_2_log_keeps_what_release_0_1_0_saved_or_fails_to_migrate() {
     let logs: Vec<(Vec<u8>, Vec<Entry>, Vec<u8>)> =
         Encoding::V1.decode(&read_sample("replay-v2.bin")).unwrap();
-    assert!(!logs.is_empty());
+    let mut migrated_count = 0;
     for (index, (initial, entries, expected)) in logs.into_iter().enumerate() {
-        let mesh = Mesh::migrate_version_2(&initial, entries).unwrap();
-        mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
         let expected = Mesh::migrate_version_2(&expected, []).unwrap();
+        expected.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
+        let mesh = match Mesh::migrate_version_2(&initial, entries) {
+            Err(DecodeError::AmbiguousLog(_)) => continue,
+            result => result.unwrap(),
+        };
+        mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
         assert_eq!(list_saved_data(&mesh), list_saved_data(&expected), "log={index}");
+        migrated_count += 1;
     }
+    assert!(migrated_count >= 52, "migrated_count={migrated_count}");
 }
 
 #[test]
