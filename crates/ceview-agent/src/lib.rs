@@ -22,6 +22,7 @@ mod packet_port;
 pub mod platform;
 mod process;
 mod quota;
+mod readiness;
 mod restart_backoff;
 mod routes;
 mod scheduler;

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::apps::{self, AppArgs};
 use crate::enrollment::{TokenFile, select_stored_nodes};
 use crate::local::{Server, Services};
+use crate::readiness::{notify_ready, notify_when_bindable};
 use crate::restart_backoff::RestartBackoff;
 use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 
@@ -82,6 +83,7 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     let delay = backoff.as_ref().map_or(Duration::ZERO, |it| it.get_delay(SystemTime::now()));
     if !delay.is_zero() {
         tracing::warn!(?delay, "the last runs with this name and token were refused; waiting");
+        notify_ready();
         tokio::select! {
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
@@ -108,6 +110,12 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         }
         _ => None,
     };
+    match nodes.as_slice() {
+        [node] if options.apps.tun.is_some() => {
+            drop(tokio::spawn(notify_when_bindable(node.clone())))
+        }
+        _ => notify_ready(),
+    }
     let services = Arc::new(Services { nodes, apps });
     let mut exits: FuturesUnordered<_> =
         services.nodes.iter().map(NodeHandle::wait_until_stopped).collect();

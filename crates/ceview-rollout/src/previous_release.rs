@@ -49,7 +49,7 @@ impl FormatVersion {
     /// A retired range returns to the machines' own routes at once. The upgrade does not take those
     /// ranges back, because other networks may use them by then.
     pub(crate) fn releases_range_at_retirement(self) -> bool {
-        self == Self::V3
+        self <= Self::V3
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
+use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_model::{Addresses, ViewChange};
 use ceview_node::{ClientEvent, Now};
 use smol_str::format_smolstr;
@@ -18,6 +19,14 @@ impl NodeTask {
             }
             ClientEvent::SnapshotApplied(_) | ClientEvent::RangesChanged => {
                 self.update_interface(None, now)
+            }
+            &ClientEvent::PeeringRefused {
+                target: PeerTarget::Address(address),
+                reason: PeeringRefusal::AddressRetired,
+            } => {
+                if self.interface.as_mut().is_some_and(|it| it.record_retired_address(address)) {
+                    self.update_interface(None, now)
+                }
             }
             _ => {}
         }

@@ -257,6 +257,11 @@ impl Agent {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 
+    /// Sets an environment variable for the next restart.
+    pub fn set_variable(&mut self, name: &str, value: &Path) {
+        self.command.env(name, value);
+    }
+
     /// Restarts the agent with a hard limit of `file_count` open files.
     pub fn restart_with_file_limit(&mut self, file_count: u64) {
         let limit = Rlimit { current: Some(file_count), maximum: Some(file_count) };

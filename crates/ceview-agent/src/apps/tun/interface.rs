@@ -8,9 +8,10 @@ use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use anyhow::Context;
+use ceview_model::control::PeerTarget;
 use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
 use ceview_node::Node;
-use resolv_conf::ScopedIp;
+use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
 use super::firewall::Firewall;
@@ -18,17 +19,12 @@ use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
 use super::nftables::Table;
 use super::plan::Configuration;
+use super::probes::list_masqueraded_connections;
+use super::resolvers::{RetiredResolvers, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
 use super::sockets::{abort_connections, list_bindings};
 use crate::log_limit::log_limited;
-
-/// systemd-resolved and NetworkManager list their upstream servers in files of their own.
-const RESOLVER_PATHS: [&str; 3] = [
-    "/etc/resolv.conf",
-    "/run/systemd/resolve/resolv.conf",
-    "/run/NetworkManager/no-stub-resolv.conf",
-];
 
 pub struct Interface {
     name: String,
@@ -41,14 +37,24 @@ pub struct Interface {
     /// What the kernel has, or `None` if that has to be read again.
     installed: Option<Configuration>,
     dependencies: BTreeSet<Dependency>,
+    retired_resolvers: RetiredResolvers,
     links: LinkRoles,
     /// The addresses in the ingress filters, or `None` if those have to be read again.
     filtered_addresses: Option<BTreeSet<Ipv4Addr>>,
     old_flows: Vec<FlowSummary>,
+    /// The addresses that containers' connections used at the start. A retired one stays until
+    /// `is_probed`, because deleting it would leave those connections without a reset.
+    masqueraded_addresses: BTreeSet<Ipv4Addr>,
+    is_probed: CancellationToken,
 }
 
 impl Interface {
-    pub(super) fn new(name: &str, index: u32, wireguard_port: u16) -> anyhow::Result<Self> {
+    pub(super) fn new(
+        name: &str,
+        index: u32,
+        wireguard_port: u16,
+        is_probed: CancellationToken,
+    ) -> anyhow::Result<Self> {
         let mut interface = Self {
             name: name.into(),
             index,
@@ -62,6 +68,11 @@ impl Interface {
             links: LinkRoles::default(),
             filtered_addresses: None,
             old_flows: Vec::new(),
+            retired_resolvers: RetiredResolvers::default(),
+            masqueraded_addresses: list_masqueraded_connections()
+                .map(|it| *it.local.ip())
+                .collect(),
+            is_probed,
         };
         // An agent on a kernel without policy routing or nftables fails here, and not later.
         interface.read_kernel_state()?;
@@ -76,6 +87,11 @@ impl Interface {
     /// Returns false until an update has succeeded.
     pub fn is_current(&self) -> bool {
         self.installed.is_some()
+    }
+
+    /// Takes a controller's answer that `address` is retired. Returns whether an update is due.
+    pub fn record_retired_address(&mut self, address: Ipv4Addr) -> bool {
+        self.retired_resolvers.mark_former_node(address)
     }
 
     pub fn has_old_flows(&self) -> bool {
@@ -109,14 +125,21 @@ impl Interface {
             Some(installed) => installed,
             None => self.read_kernel_state()?,
         };
-        let expected = Configuration::plan(
-            view.local.addresses,
-            node.client().get_ranges(),
+        let (own, ranges) = (view.local.addresses, node.client().get_ranges());
+        let resolvers = self.retired_resolvers.update_resolvers(own, ranges, &self.dependencies);
+        let exempt = self.dependencies.iter().filter(|it| self.retired_resolvers.is_exempt(it));
+        let mut expected = Configuration::plan(
+            own,
+            ranges,
             view.peers.values().flat_map(|peer| peer.record.addresses.iter()),
             &self.old_flows,
-            &self.dependencies,
+            &exempt.copied().collect(),
         );
         let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
+        if !self.is_probed.is_cancelled() {
+            let held = self.masqueraded_addresses.intersection(&installed.addresses);
+            expected.addresses.extend(held.filter(|&&address| find_peer(address).is_none()));
+        }
         let collisions =
             Collisions::find_all(&view.local, &expected.addresses, &self.dependencies, find_peer);
         self.protect_addresses(
@@ -128,6 +151,7 @@ impl Interface {
         result.context("cannot edit addresses and routes")?;
         self.protect_addresses(&expected.addresses, &expected, &collisions)?;
         node.set_address_collision(collisions.error);
+        resolvers.into_iter().for_each(|it| node.request_peering(PeerTarget::Address(it)));
         if !installed.addresses.is_subset(&expected.addresses)
             || !installed.fallbacks.is_subset(&expected.fallbacks)
         {
@@ -204,13 +228,4 @@ fn abort_or_warn(is_dead: impl Fn(Ipv4Addr, Ipv4Addr) -> bool) {
     if let Err(error) = abort_connections(is_dead) {
         tracing::warn!(%error, "cannot abort the connections on a removed address");
     }
-}
-
-fn list_resolvers() -> impl Iterator<Item = Ipv4Addr> {
-    let files = RESOLVER_PATHS.into_iter().flat_map(std::fs::read);
-    let servers = files.flat_map(|it| resolv_conf::Config::parse_with_errors(&it).0.nameservers);
-    servers.filter_map(|server| match server {
-        ScopedIp::V4(address) => Some(address),
-        ScopedIp::V6(..) => None,
-    })
 }

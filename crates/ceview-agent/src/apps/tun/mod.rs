@@ -12,6 +12,8 @@ mod netlink;
 mod nftables;
 mod packets;
 mod plan;
+mod probes;
+mod resolvers;
 mod routing;
 mod rules;
 mod sockets;
@@ -26,6 +28,7 @@ use anyhow::Context;
 use nix::sys::socket::SockProtocol;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tun_rs::DeviceBuilder;
 
@@ -59,7 +62,9 @@ pub(super) async fn start_interface(
     let device = builder.offload(true).build_async().with_context(|| {
         format!("cannot create --tun {name:?}, which needs CAP_NET_ADMIN and /dev/net/tun")
     })?;
-    let interface = Interface::new(name, device.if_index()?, node.listen_address().port())
+    let (index, is_probed) = (device.if_index()?, CancellationToken::new());
+    let routing = routing::Routing::new(name, index);
+    let interface = Interface::new(name, index, node.listen_address().port(), is_probed.clone())
         .context("--tun needs Linux 4.17 or later, with policy routing and nftables")?;
     // Any user can attach to a persistent interface that has no owner.
     device.user(rustix::process::geteuid().as_raw().cast_signed())?;
@@ -71,7 +76,8 @@ pub(super) async fn start_interface(
         let reader = tokio::spawn(packets::read_packets(device.clone(), sender));
         let error = tokio::select! {
             Ok(Err(error)) = AbortOnDropHandle::new(reader) => error,
-            () = packets::write_packets(device, receiver) => return,
+            () = packets::write_packets(device.clone(), receiver) => return,
+            () = probes::probe_after_outages(&node, &device, routing, is_probed) => return,
             Err(error) = maintain_interface(&node) => error,
         };
         node.stop_with_error(crate::AgentError::Interface(error.to_string())).await;

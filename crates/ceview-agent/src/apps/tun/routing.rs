@@ -23,6 +23,7 @@ use super::plan::{Configuration, Target};
 /// The metric of a route that applies when the kernel has deleted the one into the interface.
 const FALLBACK_METRIC: u32 = 1;
 
+#[derive(Clone, Copy)]
 pub struct Routing {
     interface_index: u32,
     table: u32,

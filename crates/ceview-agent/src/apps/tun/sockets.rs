@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 
 use ceview_model::{Binding, Listener, TCP, UDP};
 use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6};
@@ -28,6 +28,25 @@ pub fn list_bindings() -> io::Result<BTreeSet<Binding>> {
         }
     }
     Ok(bindings)
+}
+
+/// The ends of a TCP connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Connection {
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+}
+
+/// Lists the TCP connections on which data can still arrive.
+pub fn list_receiving_connections() -> io::Result<Vec<Connection>> {
+    let states = StateFlags::ESTABLISHED | StateFlags::FIN_WAIT1 | StateFlags::FIN_WAIT2;
+    let to_connection = |(InetRequest { socket_id: id, .. }, _)| {
+        Some(Connection {
+            local: SocketAddrV4::new(to_ipv4(id.source_address)?, id.source_port),
+            remote: SocketAddrV4::new(to_ipv4(id.destination_address)?, id.destination_port),
+        })
+    };
+    Ok(list_sockets(TCP, states)?.into_iter().filter_map(to_connection).collect())
 }
 
 /// Aborts the connections whose `(local, remote)` addresses satisfy `is_dead`. Their programs would

@@ -1,0 +1,147 @@
+//! Makes each TCP connection through the interface resume or fail once the node forwards again.
+//!
+//! After a restart the filter has no flows, and drops the server's segments until the client sends
+//! one. After a cut-off the peers have reset their ends. A client that only receives would hang in
+//! both cases. So the agent gives the kernel a SYN-ACK for each connection, which it answers with an
+//! ACK and otherwise ignores (RFC 5961). That ACK opens the flow, or the filter or the peer resets it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{IpAddr, SocketAddrV4};
+use std::time::Duration;
+
+use etherparse::PacketBuilder;
+use netlink_packet_core::DefaultNla;
+use netlink_packet_netfilter::conntrack::{
+    ConntrackAttribute, ConntrackMessage, IPTuple, ProtoInfo, ProtoInfoTCP, ProtoTuple, Status,
+    Tuple,
+};
+use netlink_packet_netfilter::{
+    NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
+};
+use netlink_sys::protocols::NETLINK_NETFILTER;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tun_rs::{AsyncDevice, VIRTIO_NET_HDR_LEN};
+
+use super::netlink::dump_objects;
+use super::routing::Routing;
+use super::sockets::{Connection, list_receiving_connections};
+use crate::NodeHandle;
+
+/// The pause after each round. Later rounds repeat an ACK that was lost, or that came before the peer
+/// knew of the resync.
+const ROUND_INTERVALS: [Duration; 3] =
+    [Duration::from_secs(2), Duration::from_secs(12), Duration::ZERO];
+/// Before Linux 6.0, a machine sends as few as 500 such ACKs a second.
+const PROBES_PER_BATCH: usize = 40;
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
+const TIME_TO_LIVE: u8 = 64;
+
+// From linux/netfilter/nfnetlink_conntrack.h and nf_conntrack_tcp.h.
+const CTA_STATUS_MASK: u16 = 26;
+/// `ESTABLISHED`, and `FIN_WAIT` and `CLOSE_WAIT`, in which one direction is still open.
+const RECEIVING_STATES: [u8; 3] = [3, 4, 5];
+
+/// Returns when the node has stopped. `is_probed` is cancelled after the first round.
+pub async fn probe_after_outages(
+    node: &NodeHandle,
+    device: &AsyncDevice,
+    routing: Routing,
+    is_probed: CancellationToken,
+) {
+    let mut state = node.watch_state();
+    while state.wait_for(|state| state.forwarding.is_ok()).await.is_ok() {
+        let run_rounds = async {
+            for interval in ROUND_INTERVALS {
+                if let Err(error) = probe_connections(device, routing).await {
+                    tracing::warn!(%error, "cannot probe the open TCP connections");
+                }
+                sleep(interval).await;
+                is_probed.cancel();
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            _ = state.wait_for(|state| state.forwarding.is_err()) => {}
+            () = run_rounds => {}
+        }
+    }
+}
+
+async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result<()> {
+    let connections = tokio::task::spawn_blocking(move || list_connections(routing)).await??;
+    for batch in connections.chunks(PROBES_PER_BATCH) {
+        for &connection in batch {
+            device.send(&build_probe(connection)).await?;
+        }
+        sleep(BATCH_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn list_connections(routing: Routing) -> io::Result<Vec<Connection>> {
+    let installed = routing.read_state()?.installed;
+    let mut connections = BTreeSet::from_iter(list_receiving_connections()?);
+    connections.extend(list_masqueraded_connections());
+    connections.retain(|Connection { local, remote }| {
+        installed.addresses.contains(local.ip())
+            && !installed.addresses.contains(remote.ip())
+            && installed.is_routed(*remote.ip())
+    });
+    Ok(Vec::from_iter(connections))
+}
+
+/// Lists the connections of containers. A kernel without conntrack has none.
+pub fn list_masqueraded_connections() -> impl Iterator<Item = Connection> {
+    let mask = DefaultNla::new(CTA_STATUS_MASK, Status::SrcNat.bits().to_be_bytes().into());
+    let filter =
+        vec![ConntrackAttribute::CtaStatus(Status::SrcNat), ConntrackAttribute::Other(mask)];
+    let header = NetfilterHeader::new(NetfilterProtoFamily::IPv4, 0, 0);
+    let request = NetfilterMessage::new(header, ConntrackMessage::Get(filter));
+    let entries = dump_objects::<NetfilterMessage>(NETLINK_NETFILTER, request).unwrap_or_default();
+    entries.into_iter().filter_map(|message| match message.inner {
+        NetfilterMessageInner::Conntrack(ConntrackMessage::New(entry)) => parse_entry(&entry),
+        _ => None,
+    })
+}
+
+fn parse_entry(entry: &[ConntrackAttribute]) -> Option<Connection> {
+    let is_receiving = |info: &ProtoInfo| {
+        matches!(info, ProtoInfo::TCP(fields)
+            if RECEIVING_STATES.iter().any(|&it| fields.contains(&ProtoInfoTCP::State(it))))
+    };
+    let (mut connection, mut is_open) = (None, false);
+    for attribute in entry {
+        match attribute {
+            ConntrackAttribute::CtaTupleReply(tuple) => connection = parse_reply_tuple(tuple),
+            ConntrackAttribute::CtaProtoInfo(infos) => is_open = infos.iter().any(is_receiving),
+            _ => {}
+        }
+    }
+    connection.filter(|_| is_open)
+}
+
+fn parse_reply_tuple(tuple: &[Tuple]) -> Option<Connection> {
+    use {IPTuple::*, ProtoTuple::*};
+    let [Tuple::Ip(addresses), Tuple::Proto(ports), ..] = tuple else { return None };
+    match (&addresses[..], &ports[..]) {
+        (
+            &[SourceAddress(IpAddr::V4(remote)), DestinationAddress(IpAddr::V4(local))],
+            &[_, SourcePort(remote_port), DestinationPort(local_port)],
+        ) => Some(Connection {
+            local: SocketAddrV4::new(local, local_port),
+            remote: SocketAddrV4::new(remote, remote_port),
+        }),
+        _ => None,
+    }
+}
+
+/// Unlike a keepalive, a SYN-ACK passes conntrack without valid sequence numbers.
+fn build_probe(Connection { local, remote }: Connection) -> Vec<u8> {
+    let mut bytes = vec![0; VIRTIO_NET_HDR_LEN];
+    let builder = PacketBuilder::ipv4(remote.ip().octets(), local.ip().octets(), TIME_TO_LIVE);
+    let builder = builder.tcp(remote.port(), local.port(), 0, 0).syn().ack(0);
+    builder.write(&mut bytes, &[]).expect("a vector takes any write");
+    bytes
+}

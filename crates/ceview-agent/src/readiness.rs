@@ -1,0 +1,29 @@
+//! Tells systemd when the services that depend on the agent can start.
+
+use std::time::Duration;
+
+use sd_notify::NotifyState;
+
+use crate::NodeHandle;
+
+/// A node that cannot enroll must not delay the boot for longer.
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Does nothing unless systemd has asked for the notification.
+pub(crate) fn notify_ready() {
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot notify systemd through NOTIFY_SOCKET");
+    }
+}
+
+/// Notifies once the kernel interface of `node` has its addresses. An enrolled node reads them from
+/// its disk, and so needs no controller.
+pub(crate) async fn notify_when_bindable(node: NodeHandle) {
+    let wait_for_addresses = async {
+        let _ = node.watch_state().wait_for(|state| state.addresses.is_some()).await;
+        // The task publishes an address in the same turn in which it configures the interface.
+        node.read_node(|_| ()).await
+    };
+    let _ = tokio::time::timeout(ADDRESS_TIMEOUT, wait_for_addresses).await;
+    notify_ready();
+}

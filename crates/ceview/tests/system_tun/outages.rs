@@ -1,0 +1,100 @@
+//! A connection that only receives resumes or fails after a restart or a cut-off.
+
+use std::io::{ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
+
+use crate::app_support::{connect_tcp, read_array};
+use crate::nat_support::{Namespace, run_script};
+use crate::support::wait_until;
+use crate::tun_support::{Host, Testbed};
+use crate::{add_container, start_pair};
+
+const ONE_WAY_POLICY: &str = r#"{"grants": [{"src": ["client"], "dst": ["server"], "ip": ["*"]}]}"#;
+
+/// The client's end and the server's end.
+type Subscription = (TcpStream, TcpStream);
+
+/// Returns a connection from the client, which has a stateful firewall, and one from its container.
+fn start_subscriptions() -> (Testbed, Host, Host, [Subscription; 2]) {
+    let (testbed, client, server) = start_pair();
+    testbed.cluster.apply_policy(ONE_WAY_POLICY, "complete");
+    let container = add_container(&client);
+    client.run_script(
+        "nft 'add table ip host
+              add chain ip host prerouting { type filter hook prerouting priority 0; }
+              add rule ip host prerouting ct state invalid drop'",
+    );
+    let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:1883")).unwrap();
+    let subscribe = |namespace: &Namespace| {
+        let stream = namespace.run(|| connect_tcp(([10, 10, 0, 2], 1883)));
+        (stream, listener.accept().unwrap().0)
+    };
+    let subscriptions = [&client.namespace, &container].map(subscribe);
+    // The container's socket keeps its namespace alive.
+    (testbed, client, server, subscriptions)
+}
+
+#[track_caller]
+fn assert_failed(subscriptions: &[Subscription]) {
+    for (index, (stream, _)) in subscriptions.iter().enumerate() {
+        let kind = read_array::<1>(stream).unwrap_err().kind();
+        let is_failed = matches!(kind, ErrorKind::ConnectionReset | ErrorKind::ConnectionAborted);
+        assert!(is_failed, "index={index} kind={kind}");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_allowed_connection_resumes_after_a_restart() {
+    let (_testbed, mut client, _server, mut subscriptions) = start_subscriptions();
+    client.namespace.run(|| client.agent.restart());
+    for (stream, server_stream) in &mut subscriptions {
+        server_stream.write_all(b"1").unwrap();
+        assert_eq!(read_array(stream).unwrap(), *b"1");
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_that_was_revoked_meanwhile_fails_after_a_restart() {
+    let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+    client.agent.kill();
+    testbed.cluster.apply_policy(&ONE_WAY_POLICY.replace('*', "tcp:7"), "saved");
+    client.namespace.run(|| client.agent.restart());
+    assert_failed(&subscriptions);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_on_retired_addresses_fails_after_a_restart() {
+    let (testbed, mut client, _server, subscriptions) = start_subscriptions();
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    client.namespace.run(|| client.agent.restart());
+    assert_failed(&subscriptions);
+    wait_until(|| client.run_script("ip address show ceview0"), |it| !it.contains(" 10.10.0.1 "));
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_fails_after_a_cut_off() {
+    for is_renumbered in [false, true] {
+        let (testbed, _client, server, subscriptions) = start_subscriptions();
+        if is_renumbered {
+            testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+        }
+        run_script(
+            "nft 'add table ip outage
+                    add chain ip outage input { type filter hook input priority 0; }
+                    add rule ip outage input iifname port1 drop'",
+        );
+        testbed.run_json("node confirm-down client");
+        // The server resets its end, and then deletes a retired address.
+        read_array::<1>(&subscriptions[0].1).unwrap_err();
+        wait_until(
+            || server.run_script("ip -4 address show ceview0"),
+            |it| it.matches("inet").count() == 1,
+        );
+        run_script("nft delete table ip outage");
+        assert_failed(&subscriptions);
+    }
+}

@@ -1,0 +1,66 @@
+//! A retired range stays unreachable, and attempts are reported, until it is released.
+
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use serde_json::json;
+
+use crate::nat_support::run_script;
+use crate::support::wait_until;
+use crate::{is_leaked, start_pair, wait_for_echo};
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_retired_range_is_unreachable_until_it_is_released() {
+    let (mut testbed, mut client, mut server) = start_pair();
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    let newcomer = testbed.add_host("newcomer", "node");
+    assert!(!is_leaked(&newcomer, "10.10.9.9"));
+    client.agent.kill();
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    client.namespace.run(|| client.agent.restart());
+    client.agent.wait_until_forwarding();
+    assert!(!is_leaked(&client, "10.10.0.2"));
+
+    let ranges = wait_until(|| testbed.run_json("range list"), |it| it[0]["node_count"] == 2);
+    let attempt = &ranges[0]["attempts"][0];
+    assert_eq!((&attempt["node"], &attempt["address"]), (&json!("client"), &json!("10.10.0.2")));
+    wait_until(|| client.agent.read_log(), |log| log.contains("address retired"));
+
+    server.agent.kill();
+    testbed.run_json("range release 10.10.0.0/16");
+    server.namespace.run(|| server.agent.restart());
+    for host in [&client, &server, &newcomer] {
+        wait_until(|| is_leaked(host, "10.10.9.9"), |&is_leaked| is_leaked);
+        assert!(!is_leaked(host, "100.64.9.9"));
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_node_that_missed_the_retirement_and_the_release_follows_both() {
+    let (testbed, mut client, _server) = start_pair();
+    client.agent.kill();
+    testbed.run_json("node confirm-down client");
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    testbed.run_json("range release 10.10.0.0/16");
+    client.namespace.run(|| client.agent.restart());
+    wait_for_echo(&client.namespace, "100.64.0.2:7");
+    wait_until(|| is_leaked(&client, "10.10.9.9"), |&is_leaked| is_leaked);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn a_resolver_in_a_retired_range_is_reachable_unless_it_was_a_node() {
+    let (testbed, mut client, _server) = start_pair();
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    let path = testbed.cluster.get_path("resolv.conf");
+    std::fs::write(&path, "nameserver 10.10.0.2\nnameserver 10.10.9.53\n").unwrap();
+    client.namespace.run(|| {
+        // SAFETY: a new mount namespace changes no file descriptor table.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        run_script(&format!("mount --make-rprivate /; mount --bind {path:?} /etc/resolv.conf"));
+        client.agent.restart();
+    });
+    let list_leaks = || ["10.10.0.2", "10.10.9.53"].map(|address| is_leaked(&client, address));
+    wait_until(list_leaks, |&leaks| leaks == [false, true]);
+}
