@@ -67,11 +67,16 @@ impl Change<'_> {
         self.get_last_state() == Some(ChangeState::Aborted)
     }
 
-    /// Returns the earliest time at which the change may cut a node off (R18).
+    /// Returns the earliest time at which the change may cut a node off (R18). Only a deadline that
+    /// an operator gave or left at its default does, and not while the change waits for approval.
     pub fn get_deadline(&self, default: Duration) -> Timestamp {
+        if self.id == Restore::CHANGE_ID {
+            return Timestamp::MAX;
+        }
         let duration = self.get_deadline_duration(default);
         let first = self.requested_at + duration;
-        self.abort.filter(|abort| abort.1 < first).map_or(first, |abort| abort.0 + duration)
+        let restarted = self.abort.filter(|abort| abort.1 < first).map(|abort| abort.0 + duration);
+        restarted.unwrap_or(first).max(self.approved_at)
     }
 
     /// Returns the latest possible deadline of a change that had started by `start`.

@@ -9,7 +9,9 @@ use crate::changes::Change;
 use crate::faults::Fault;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
-use crate::{ChangeKind, ChangeState, FaultKind, NodeEvent, NodeIndex, NodeState, Timestamp};
+use crate::{
+    Action, ChangeKind, ChangeState, FaultKind, NodeEvent, NodeIndex, NodeState, Timestamp,
+};
 
 /// A healthy node asks for a renewal while two thirds of its lease remain, and has it by this share.
 const MIN_LEASE_SHARE: f32 = 0.5;
@@ -56,11 +58,18 @@ fn can_be_late(context: &Context, change: &Change, node: NodeIndex, fault: &Faul
                 .find(|node| node.faults.is_empty())
                 .is_some_and(is_retiring)
     };
+    let is_gating = |change: &Change| {
+        context.gating_nodes.get(&change.id).is_some_and(|nodes| nodes.binary_search(&node).is_ok())
+    };
+    // An explicit deadline also covers the flows that earlier open rule changes removed (R9).
+    let keeps_earlier_flow = || {
+        let deadline = change.get_deadline(context.history.run.offline_deadline);
+        let mut earlier = context.versions.rule_changes.iter().take_while(|it| it.id < change.id);
+        matches!(change.action, Action::ApplyPolicy { deadline: Some(_), .. })
+            && earlier.any(|it| is_gating(it) && it.find_end().is_none_or(|end| end > deadline))
+    };
     fault.kind != FaultKind::ControllerMajority
-        && context
-            .gating_nodes
-            .get(&change.id)
-            .is_some_and(|nodes| nodes.binary_search(&node).is_ok())
+        && (is_gating(change) || keeps_earlier_flow())
         && !has_only_retire_steps()
 }
 

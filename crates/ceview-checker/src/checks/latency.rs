@@ -9,7 +9,7 @@ use super::Context;
 use super::completion::find_effect_time;
 use crate::changes::Change;
 use crate::report::to_millis;
-use crate::{ChangeReport, ChangeState, FaultKind, NodeIndex, Timestamp};
+use crate::{ChangeKind, ChangeReport, ChangeState, FaultKind, NodeIndex, Timestamp};
 
 /// `closed_pairs` are the tunnels that lose traffic, each by the ends that can enforce that.
 pub(super) fn measure_change(
@@ -54,7 +54,9 @@ fn list_latencies(context: &Context, change: &Change, audience: &[NodeIndex]) ->
             Some(advances) => advances.get(&node).map(|times| times.0),
         };
         let Some(started_at) = started_at else { continue };
-        let Some(live_until) = find_end_of_liveness(context, node, started_at) else { continue };
+        let Some(live_until) = find_end_of_liveness(context, change, node, started_at) else {
+            continue;
+        };
         match find_effect_time(context, node, change) {
             Some(time) if time <= live_until => latencies.push(time.since(started_at)),
             _ if change.is_aborted() => {}
@@ -75,7 +77,7 @@ fn find_closing_time(
 ) -> Option<Timestamp> {
     let get_times = |node| {
         let effect_at = find_effect_time(context, node, change).unwrap_or(Timestamp::MAX);
-        (effect_at, find_end_of_liveness(context, node, change.due_at))
+        (effect_at, find_end_of_liveness(context, change, node, change.due_at))
     };
     let times = pairs.iter().filter_map(|ends| {
         let [first, second] = ends.map(get_times);
@@ -85,11 +87,20 @@ fn find_closing_time(
 }
 
 /// Returns when `node` next has a fault or is revoked, or else the end of the run. Returns `None` if
-/// it is not live at `time`. A failure of the controllers is no fault of a node.
-fn find_end_of_liveness(context: &Context, node: NodeIndex, time: Timestamp) -> Option<Timestamp> {
+/// it is not live at `time`. A failure of the controllers is no fault of a node, and only a key
+/// needs the node's disk (R4).
+fn find_end_of_liveness(
+    context: &Context,
+    change: &Change,
+    node: NodeIndex,
+    time: Timestamp,
+) -> Option<Timestamp> {
     let history = context.history;
-    let faults = history.iter_faults(node).filter(|fault| {
-        fault.blocks_control() && fault.kind != FaultKind::ControllerMajority && fault.end >= time
+    let faults = history.iter_faults(node).filter(|fault| match fault.kind {
+        _ if fault.end < time => false,
+        FaultKind::ControllerMajority => false,
+        FaultKind::DiskFailure => change.get_kind() == ChangeKind::KeyRotation,
+        _ => fault.blocks_control(),
     });
     let end = faults
         .map(|fault| fault.start)

@@ -11,11 +11,12 @@ fn get_figures(change: &ChangeReport) -> (u64, Option<f64>, Option<f64>) {
 }
 
 #[test]
-fn node_counts_after_its_return_and_through_a_lost_majority() {
-    let test_cases: [(_, &[NodeIndex], _); 3] = [
+fn node_counts_after_its_return_and_with_a_lost_majority_or_a_full_disk() {
+    let test_cases: [(_, &[NodeIndex], _); 4] = [
         (FaultKind::ControlPartition, &[SCANNER, SERVER], 9_000..9_990),
         (FaultKind::ControllerMajority, &[], 9_000..9_990),
         (FaultKind::ControllerMajority, &[], 9_000..10_005),
+        (FaultKind::DiskFailure, &[SERVER], 9_000..11_000),
     ];
     for (kind, nodes, ms) in test_cases {
         let mut fixture = Fixture::new();

@@ -1,5 +1,7 @@
 //! Generations, acknowledgements, retirement and cut-off.
 
+use std::time::Duration;
+
 use ceview_checker::*;
 
 use crate::fixture::*;
@@ -126,6 +128,59 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
     create_cut_off(40_500, 40_600).assert_fails(Promise::P4, "did not resync");
 }
 
+/// The server and the gateway are away from 36 s to 45 s, and the gateway is cut off at 40.5 s.
+fn create_late_cut_off() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.add_fault(FaultKind::ControlPartition, &[SERVER, GATEWAY], 36_000..45_000);
+    add_cut_off_report(&mut fixture, 40_500);
+    add_resync(fixture)
+}
+
+fn has_early_cut_off(fixture: Fixture) -> bool {
+    fixture.check().to_string().contains("before any deadline")
+}
+
+#[test]
+fn renumber_cuts_off_no_node_while_it_waits_for_approval() {
+    for (approved_ms, is_early) in [(39_000, false), (41_000, true)] {
+        let mut fixture = create_late_cut_off();
+        let (range, deadline) = ("172.16.0.0/16".parse().unwrap(), Some(Duration::from_secs(1)));
+        let renumber = Action::Renumber { range, explicit_addresses: vec![], deadline };
+        fixture.add(37_000, Event::NeedsApproval { request: 5 });
+        fixture.add_request(5, 37_000, renumber);
+        fixture.add_read(5, 37_100, ChangeState::Enforced, None);
+        fixture.add_request(9, approved_ms, Action::ApproveRetire(5));
+        assert_eq!(has_early_cut_off(fixture), is_early, "approved_ms={approved_ms}");
+    }
+}
+
+#[test]
+fn automatic_rotation_cuts_off_no_node() {
+    let mut fixture = create_late_cut_off();
+    let Event::Run(run) = &mut fixture.events[0].1 else { unreachable!() };
+    run.has_automatic_rotation = true;
+    let (kind, state) = (ChangeKind::KeyRotation, ChangeState::Enforced);
+    let changes = vec![ObservedChange { id: 5, kind, state, generation: None, is_enforced: true }];
+    let read_started_at = to_timestamp(37_000);
+    fixture.add(37_001, Event::Observed { read_started_at, changes, is_full_list: false });
+    assert!(has_early_cut_off(fixture));
+}
+
+#[test]
+fn explicit_deadline_covers_the_flows_of_an_earlier_open_removal() {
+    for (network, is_early) in [("100.64.3.0/24", false), ("100.64.2.0/24", true)] {
+        let mut fixture = create_late_cut_off();
+        for (id, deadline) in [(5, None), (6, Some(Duration::from_secs(1)))] {
+            let (policy, ms) = (Some(create_policy(80, network)), 37_000 + 100 * id as i64);
+            let action =
+                Action::ApplyPolicy { policy, retags: vec![], is_overlapping: true, deadline };
+            fixture.add_request(id, ms, action);
+            fixture.add_read(id, ms + 50, ChangeState::Enforced, Some(id + 5));
+        }
+        assert_eq!(has_early_cut_off(fixture), is_early, "network={network}");
+    }
+}
+
 #[test]
 fn second_fault_of_a_node_that_is_cut_off_strands_no_peer() {
     let mut fixture = add_resync(create_cut_off(40_500, 40_600));
@@ -176,7 +231,7 @@ fn lease_lasts_half_its_duration_into_a_fault() {
     let create_fixture = |cut_off_ms| {
         let mut fixture = Fixture::new();
         let Event::Run(run) = &mut fixture.events[0].1 else { unreachable!() };
-        run.offline_deadline = std::time::Duration::from_secs(12);
+        run.offline_deadline = Duration::from_secs(12);
         fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 36_000..45_000);
         add_cut_off_report(&mut fixture, cut_off_ms);
         add_resync(fixture)
@@ -347,7 +402,7 @@ fn overdue_change_waits_for_step_timeout_and_still_reaches_live_nodes() {
 #[test]
 fn node_past_its_lease_is_cut_off_and_stops_its_traffic() {
     let mut fixture = Fixture::new();
-    let max_lease = std::time::Duration::from_secs(5);
+    let max_lease = Duration::from_secs(5);
     fixture.add(0, Event::Timing(MeshTiming { max_lease, ..MeshTiming::default() }.into()));
     fixture.add_fault(FaultKind::ControlPartition, &[GATEWAY], 36_000..END_MS);
     fixture

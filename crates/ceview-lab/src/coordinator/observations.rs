@@ -15,6 +15,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Listing a larger fleet this often would disturb the measurements, so it is sampled.
 const MAX_LISTED_NODE_COUNT: usize = 300;
 const SAMPLED_NODE_COUNT: usize = 5;
+/// The actor of a change that no operator requested.
+const CLUSTER_ACTOR: &str = "ceview";
 
 /// Enrolling with a replacement token revokes the old identity, which is a change without a request.
 #[derive(Default)]
@@ -113,6 +115,10 @@ impl Coordinator {
         let started_at = Timestamp::now();
         let mut changes = client.list_changes(&ChangeFilter::default(), usize::MAX).await?;
         self.revocations.lock().remove_replacements(&mut changes);
+        // After a fault, a node can resync with a superseded key, which the cluster then rotates.
+        if self.plan.scenario.faults.iter().any(|fault| fault.nodes.is_some()) {
+            changes.retain(|it| it.kind != ChangeKind::KeyRotation || it.actor != CLUSTER_ACTOR);
+        }
         self.record_changes(started_at, &changes, true);
         self.list_nodes().await.map(drop)
     }
