@@ -4,6 +4,7 @@ mod bulk;
 mod commands;
 mod control_events;
 mod crypto;
+mod inbox;
 mod interface;
 mod packets;
 mod receive;
@@ -25,6 +26,7 @@ use tokio::time::Sleep;
 use self::bulk::BulkDetector;
 use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
+use self::inbox::Inbox;
 use self::packets::DriverDrops;
 use self::receive::ReceiveState;
 use self::send_queues::SendQueues;
@@ -97,6 +99,7 @@ pub struct NodeTask {
     /// Started by the first bulk transfer.
     send_queues: Option<Box<SendQueues>>,
     control: ControlSockets,
+    inbox: Inbox,
     commands: mpsc::Receiver<Command>,
     port: Option<mpsc::Sender<PortEvent>>,
     state: watch::Sender<NodeState>,
@@ -140,6 +143,7 @@ impl NodeTask {
             receive: ReceiveState::default(),
             outbound_bulk: BulkDetector::default(),
             send_queues: None,
+            inbox: Inbox::default(),
             commands,
             port: None,
             state,
@@ -190,6 +194,9 @@ impl NodeTask {
             }
             if Source::Control.is_in(events) || is_timer_due {
                 self.poll_control(turn, Source::Control.is_in(events));
+            }
+            if Source::Transitions.is_in(events) {
+                self.drain_inbox(turn);
             }
             if Source::Jobs.is_in(events) {
                 self.take_decrypted_batches(turn);

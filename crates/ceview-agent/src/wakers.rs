@@ -20,6 +20,7 @@ pub enum Source {
     Renewals,
     Responses,
     Connections,
+    Transitions,
     Background,
 }
 
@@ -40,6 +41,7 @@ impl Source {
             Self::Renewals => WorkClass::Renewals,
             Self::Responses => WorkClass::Responses,
             Self::Connections => WorkClass::Connections,
+            Self::Transitions => WorkClass::Transitions,
             Self::Background => WorkClass::Background,
         }
     }

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{NodeId, NodeView, Prompt, ViewChange, WireguardKey};
+use ceview_model::{NodeId, NodeView, Prompt, ViewChange};
 use ceview_tunnel::{
     ComputedHandshakes, Config, Context, DataPlane, DecryptedBatch, Entropy, Event, HandshakeBatch,
     HandshakeClass, Output, PrivateKey,
@@ -55,7 +55,7 @@ pub struct Node {
     wall_clock: (Instant, Duration),
     suspend_detector: SuspendDetector,
     /// The keys and the forwarding state that the data plane was last given.
-    installed_keys: Vec<WireguardKey>,
+    installed_keys: Vec<PrivateKey>,
     is_forwarding: bool,
     /// The view comes from the disk, and the node has not forwarded since.
     has_restarted: bool,
@@ -274,14 +274,19 @@ impl Node {
     /// reports. Only `FlowRefused` and `CutOffNotice` are left in `output.events`.
     pub fn reconcile(&mut self, now: Now, output: &mut Output) {
         let public_keys = self.client.keys().iter().map(|pair| pair.wireguard_key);
-        if self.data_plane.is_some() && !public_keys.clone().eq(self.installed_keys.iter().copied())
-        {
-            self.installed_keys = public_keys.collect();
-            let secrets = self.client.keys().iter().map(|pair| pair.secrets.wireguard);
-            let keys: Vec<_> = secrets.map(PrivateKey::from_bytes).collect();
+        let installed_keys = self.installed_keys.iter().map(PrivateKey::public_key);
+        if self.data_plane.is_some() && !public_keys.eq(installed_keys) {
+            // Expanding a key takes a scalar multiplication, so a key that stays is reused.
+            let get_private_key = |pair: &KeyPair| {
+                let mut installed_keys = self.installed_keys.iter();
+                let installed = installed_keys.find(|key| key.public_key() == pair.wireguard_key);
+                installed.cloned().unwrap_or_else(|| PrivateKey::from_bytes(pair.secrets.wireguard))
+            };
+            let keys: Vec<_> = self.client.keys().iter().map(get_private_key).collect();
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_private_keys(context, &keys)
             });
+            self.installed_keys = keys;
         }
         self.update_forwarding(now, output);
         self.refresh_relays(now, output);

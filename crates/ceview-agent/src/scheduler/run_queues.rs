@@ -6,30 +6,33 @@ use std::time::{Duration, Instant};
 /// Each class has its own queue, and an earlier class has priority over a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
-    /// Messages from the controller.
+    /// Messages from the controller. Those that belong to `Transitions` are only read.
     Updates,
     /// Datagrams, application requests and timers.
     Packets,
-    /// Finished disk writes, which nodes then acknowledge.
+    /// Finished disk writes, which nodes then report.
     Acks,
     /// Initiations that replace a session before it expires.
     Renewals,
-    /// Public-key arithmetic that another node or a controller waits for.
+    /// Handshake steps that another node waits for.
     Responses,
     /// Initiations that packets wait for.
     Connections,
+    /// The steps of a rotation or renumber, and the generation of keys.
+    Transitions,
     /// Initiations that move tunnels to new keys.
     Background,
 }
 
 impl WorkClass {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Updates,
         Self::Packets,
         Self::Acks,
         Self::Renewals,
         Self::Responses,
         Self::Connections,
+        Self::Transitions,
         Self::Background,
     ];
 
@@ -47,6 +50,7 @@ impl WorkClass {
             Self::Renewals => (0.05, SHORT_BURST),
             Self::Responses => (0.15, SHORT_BURST),
             Self::Connections => (0.01, SHORT_BURST),
+            Self::Transitions => (0.05, SHORT_BURST),
             Self::Background => (0.003, SHORT_BURST),
         }
     }
@@ -169,6 +173,58 @@ mod tests {
                 assert!((0.9..1.1).contains(&ratio), "class={class:?} ratio={ratio}");
             }
         }
+    }
+
+    /// Runs one worker with 1,500 nodes, whose packets take 68% of its time, through four messages of
+    /// a transition for each node. `step_class` applies them. Returns the longest delay of a packet,
+    /// and the delay of a rule change for one node that arrives right after them.
+    fn measure_transition(step_class: WorkClass) -> (Duration, Duration) {
+        const NODE_COUNT: usize = 1500;
+        const PACKET_INTERVAL: Duration = Duration::from_micros(38);
+        // The mean CPU times of the turns in `freight.toml`.
+        let [packet_time, read_time, step_time] = [26, 4 * 15, 4 * 30].map(Duration::from_micros);
+        let start = Instant::now() + Duration::from_secs(1);
+        let mut queues = RunQueues::new(1, Instant::now());
+        for _ in 0..NODE_COUNT {
+            if step_class == WorkClass::Updates {
+                queues.push_back(step_class, read_time + step_time, start);
+            } else {
+                queues.push_back(WorkClass::Updates, read_time, start);
+                queues.push_back(step_class, step_time, start);
+            }
+            // The node's disk write, and the answers to its peers' handshakes.
+            queues.push_back(WorkClass::Acks, Duration::from_micros(200), start);
+            queues.push_back(WorkClass::Responses, Duration::from_micros(500), start);
+        }
+        queues.push_back(WorkClass::Updates, Duration::ZERO, start);
+        let (mut now, mut next_packet_at) = (start, start);
+        let (mut max_packet_delay, mut rule_delay) = (Duration::ZERO, Duration::MAX);
+        while now < start + Duration::from_secs(2) {
+            while next_packet_at <= now {
+                queues.push_back(WorkClass::Packets, packet_time, next_packet_at);
+                next_packet_at += PACKET_INTERVAL;
+            }
+            let (turn, entry) = queues.pop_next(now).expect("the work outlasts the run");
+            match turn.class {
+                WorkClass::Packets => {
+                    max_packet_delay = max_packet_delay.max(now - entry.queued_at)
+                }
+                WorkClass::Updates if entry.item.is_zero() => rule_delay = now - start,
+                _ => {}
+            }
+            now += entry.item;
+            queues.record_turn(turn, now);
+        }
+        (max_packet_delay, rule_delay)
+    }
+
+    #[test]
+    fn steps_in_their_own_class_delay_packets_and_rule_changes_less_than_half_as_long() {
+        let [shared, separate] =
+            [WorkClass::Updates, WorkClass::Transitions].map(measure_transition);
+        let is_halved = separate.0 < shared.0 / 2 && separate.1 < shared.1 / 2;
+        println!("shared={shared:?} separate={separate:?}");
+        assert!(is_halved, "shared={shared:?} separate={separate:?}");
     }
 
     #[test]

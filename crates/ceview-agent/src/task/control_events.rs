@@ -5,6 +5,7 @@ use std::time::Duration;
 use ceview_model::control::NodeMessage;
 use ceview_node::{ClientEvent, LinkAction, LinkExit, Now};
 
+use super::inbox::Inbox;
 use super::{NodeTask, TurnContext};
 use crate::AgentError;
 use crate::control::ControlEvent;
@@ -31,6 +32,19 @@ impl NodeTask {
             self.run_link_actions();
         }
         self.wakers.mark_ready(Source::Control);
+    }
+
+    pub(super) fn drain_inbox(&mut self, turn: &mut TurnContext<'_>) {
+        while let Some(message) = self.inbox.pop_message() {
+            let now = turn.now;
+            self.flush_send_queues();
+            if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
+                self.handle_client_event(event, now);
+            }
+            // The next message may change the rules under which these packets passed.
+            self.flush_output(turn);
+            self.run_link_actions();
+        }
     }
 
     pub(super) fn run_link_actions(&mut self) {
@@ -109,12 +123,12 @@ impl NodeTask {
         let now = turn.now;
         match event {
             ControlEvent::Message(message) => {
-                self.flush_send_queues();
-                if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
-                    self.handle_client_event(event, now);
+                if self.inbox.push_message(message) && self.node.client().is_established() {
+                    self.node.handle_receive_progress(now);
+                    self.wakers.mark_ready(Source::Transitions);
+                } else {
+                    self.drain_inbox(turn);
                 }
-                // The next message may change the rules under which these packets passed.
-                self.flush_output(turn);
             }
             ControlEvent::Disconnected(cause) => self.node.handle_disconnect(&cause, now),
             ControlEvent::Dialed(dialed) => {
@@ -179,6 +193,7 @@ impl NodeTask {
     }
 
     fn mark_disconnected(&mut self) {
+        self.inbox = Inbox::default();
         if std::mem::take(&mut self.is_connected) {
             self.notify_observer(NodeEvent::Disconnected);
         }

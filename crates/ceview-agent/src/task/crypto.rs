@@ -32,7 +32,7 @@ impl NodeTask {
     /// Asks for a turn for each class of arithmetic that can start now.
     pub(super) fn schedule_crypto(&self) {
         if self.node.client().get_key_request().is_some() {
-            self.wakers.mark_ready(Source::Responses);
+            self.wakers.mark_ready(Source::Transitions);
         }
         for (class, source) in SOURCES {
             if self.can_start_batch(class) {
@@ -43,7 +43,7 @@ impl NodeTask {
 
     /// Takes the finished batches, and starts new ones for the sources in `events`.
     pub(super) fn poll_crypto(&mut self, turn: &mut TurnContext<'_>, events: Events) {
-        if Source::Responses.is_in(events)
+        if Source::Transitions.is_in(events)
             && let Some(request) = self.node.client().get_key_request()
         {
             self.node.add_keys(generate_keys(request));
