@@ -27,7 +27,6 @@ from .fleet import (
     NODES,
     ONE_WAY_PORT,
     PORTS,
-    PREVIOUS_RELEASE_NODE,
     STABLE_PAIRS,
     STABLE_PORT,
     TUN_NODES,
@@ -261,9 +260,7 @@ class Traffic:
             address = self._random.choice(addresses[destination])
             flow = Flow(source, destination, STABLE_PORT, "tcp")
             open_port, open_address = self._connections.get(flow, (0, address))
-            # Release 0.1.0 cannot tell two such connections apart.
-            is_reused = open_address != address and destination != PREVIOUS_RELEASE_NODE
-            source_port = open_port if is_reused else 0
+            source_port = open_port if open_address != address else 0
             start, responder, error = get_time(), None, ""
             try:
                 async with AsyncExitStack() as stack:
