@@ -57,6 +57,8 @@ export interface ChangeDetail extends Change {
   open_flow_count: number;
   cut_off_nodes: string[];
   cut_off_count: number;
+  old_keys: { node: string; peer: string | null }[];
+  old_key_count: number;
 }
 
 export interface Step {

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod enforcement;
+mod responsiveness;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-pub(crate) use self::deadlines::Deadlines;
+pub(crate) use self::deadlines::{Deadlines, NO_DEADLINE};
 pub(crate) use self::enforcement::Enforcements;
 use crate::common::Common;
 use crate::invariant::ensure;
@@ -57,7 +58,7 @@ pub struct Change {
     pub description: String,
     /// The generation that started the change.
     pub generation: Option<Generation>,
-    /// How many nodes that generation affected, offline ones included.
+    /// How many nodes that generation affected or a rotation selected, offline ones included.
     pub audience_count: u64,
     pub deadline: ClusterTime,
     /// The change is being undone, and ends as `Aborted`.
@@ -76,6 +77,13 @@ pub struct Change {
     /// The names of the nodes that the deadline has cut off.
     #[serde(with = "ceview_model::encoding::added")]
     pub cut_off_nodes: BTreeSet<SmolStr>,
+}
+
+impl Change {
+    /// An automatic rotation has none, until an operator sets one (R18).
+    pub fn has_deadline(&self) -> bool {
+        self.deadline < ClusterTime::default() + NO_DEADLINE
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -167,6 +175,10 @@ impl ChangeLog {
         change.audience_count = common.generations.get_pending(generation).len();
         change.started_unix_ms = Some(common.clock.unix_ms());
         change.state = ChangeState::Running;
+    }
+
+    pub fn set_audience_count(&mut self, id: ChangeId, count: u64) {
+        self.get_mut(id).audience_count = count;
     }
 
     /// Returns whether the state advanced. That of a complete change does not.

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
-pub(crate) use self::relations::{Relations, ServiceSets, SetIds};
+pub(crate) use self::relations::{MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
 use crate::membership::Members;
 use crate::node_map::iter_ids;
 

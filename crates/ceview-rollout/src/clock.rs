@@ -1,6 +1,6 @@
 //! The replicated clock, which can run slow but never fast (R5).
 
-use std::ops::Add;
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,21 @@ const MAX_STEP_MS: u64 = 1000;
 /// Milliseconds on the replicated clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterTime(pub u64);
+
+impl ClusterTime {
+    /// Returns zero if `earlier` is later.
+    pub(crate) fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Sub<Duration> for ClusterTime {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
 
 impl Add<Duration> for ClusterTime {
     type Output = Self;

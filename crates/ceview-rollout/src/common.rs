@@ -38,6 +38,12 @@ impl Common {
             {
                 observer.notify(*node_id, Notice::LeaseTerms(terms));
             }
+            if let Operation::SetKeys(node_id, keys) = operation
+                && !self.version.omits_old_keys()
+                && !self.members[*node_id].record.keys.iter().all(|key| keys.contains(key))
+            {
+                self.members.record_dropped_key(*node_id, self.generations.get_next_generation());
+            }
             self.members.edit_record(operation);
         }
         self.generations.append(draft, &self.members, self.clock.now(), observer)
@@ -52,6 +58,13 @@ impl Common {
     /// Returns whether every reachable node that `generation` affects has acknowledged it.
     pub fn is_enforced(&self, generation: Generation) -> bool {
         self.generations.get_pending(generation).is_disjoint(self.members.reachable())
+    }
+
+    /// Returns since when `node` has been offline or has left a generation unacknowledged.
+    pub fn get_silence_start(&self, node: &Node) -> Option<ClusterTime> {
+        let oldest = self.generations.iter_unacked(node).next();
+        let emitted_at = oldest.and_then(|generation| self.generations.get_emitted_at(generation));
+        emitted_at.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
     }
 
     /// Returns whether a change with `deadline` need not wait any longer for acknowledgements of the

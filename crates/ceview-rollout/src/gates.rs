@@ -35,6 +35,10 @@ pub enum Gate {
     LeaseGeneration,
     /// A deadline does not count the time that a node's controller is silent (R18).
     ControllerFailover,
+    /// A deadline cuts off nobody while a renumber waits for the operator or its drain (R18).
+    SuspendedDeadline,
+    /// A rotation names a node whose old key a peer may still accept (R12).
+    UnawarePeer,
     /// A node that resyncs with fresh keys keeps its old one for peers that missed its cut-off (R12).
     ResyncAcked,
     /// A rotation stays open for the nodes that have to finish an earlier one first (R6).
@@ -50,7 +54,7 @@ pub enum Gate {
 }
 
 impl Gate {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 24] = [
         Self::RemovedFlows,
         Self::PreviousRuleChange,
         Self::DroppedPeering,
@@ -67,6 +71,8 @@ impl Gate {
         Self::LeaseOutlivesCutOff,
         Self::LeaseGeneration,
         Self::ControllerFailover,
+        Self::SuspendedDeadline,
+        Self::UnawarePeer,
         Self::ResyncAcked,
         Self::QueuedRotation,
         Self::RevokedEnds,

@@ -51,7 +51,7 @@ pub use mesh::{
 };
 pub use observer::{Notice, Observer};
 pub use policy_store::{PolicyVersion, VersionEntry, VersionState};
-pub use progress::{Hold, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
+pub use progress::{Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
 pub use retired_ranges::RetiredRange;

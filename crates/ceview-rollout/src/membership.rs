@@ -21,6 +21,7 @@ use smol_str::SmolStr;
 use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
+pub(crate) use self::presence::MAX_REPORT_INTERVAL;
 use self::presence::ReplicaPresence;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
@@ -246,6 +247,10 @@ impl Members {
             self.set_presence(node_id, None, now, observer);
             self.start_incarnation(node_id, snapshot_generation, now, settings, observer);
         }
+    }
+
+    pub fn record_dropped_key(&mut self, node_id: NodeId, generation: Generation) {
+        self.nodes[node_id].key_dropped_in = generation;
     }
 
     pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {

@@ -14,6 +14,7 @@ mod enrollment;
 mod format;
 mod instances;
 mod invariants;
+mod open_flows;
 mod peerings;
 mod policies;
 mod policy_history;
@@ -42,6 +43,7 @@ pub use self::admission::{Admission, AdmissionRequest};
 pub use self::enrollment::validate_tag_count;
 pub use self::format::{DecodeError, FormatVersion};
 pub use self::policy_history::PolicySnapshot;
+pub(crate) use self::rotations::AUTOMATIC_ACTOR;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
 use crate::change::{ChangeLog, Deadlines, Enforcements};
@@ -61,7 +63,7 @@ use crate::{
 };
 
 /// How often the work that is proportional to the node count runs.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -137,6 +139,7 @@ impl Mesh {
             self.expire_leases(observer);
             self.enforce_deadlines(observer);
             self.rotate_expired_keys(observer);
+            self.rotations.forget_refused_keys(&self.common);
             let active = self.common.members.iter().filter(|node| node.is_active());
             let oldest = active.map(|node| node.get_stored().max(node.snapshot_generation)).min();
             self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));

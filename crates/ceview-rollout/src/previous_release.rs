@@ -17,15 +17,33 @@
 //!   must not set a new field by themselves at version 3. If nodes have to repeat what was dropped,
 //!   send their sessions [`crate::Notice::StateUpgraded`] in the conversion.
 
+mod lateness;
+
 use ceview_model::Capability;
 use ceview_model::encoding::{Encoding, encode_for_previous_release};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::lateness::LatenessByNode;
 use crate::{Action, Command, FormatVersion, Mesh, Node, Notice, Observer, Refusal};
 
 /// Each predicate names one way in which version 3 behaves differently.
 impl FormatVersion {
+    /// Deadlines follow [`lateness`], and an automatic rotation has one.
+    pub(crate) fn counts_lateness_for_each_change(self) -> bool {
+        self <= Self::V3
+    }
+
+    /// Each rule change has its own list of open flows.
+    pub(crate) fn stores_flows_in_each_change(self) -> bool {
+        self <= Self::V3
+    }
+
+    /// A rotation does not track old keys, and its audience is that of its first generation.
+    pub(crate) fn omits_old_keys(self) -> bool {
+        self <= Self::V3
+    }
+
     /// Controllers of release 0.2.0 may read the log.
     fn has_restricted_log(self) -> bool {
         self <= Self::V3
@@ -82,6 +100,9 @@ impl Mesh {
         for node_id in self.common.members.list_ids(is_upgraded) {
             observer.notify(node_id, Notice::StateUpgraded);
         }
+        self.convert_deadlines();
+        self.rule_changes.share_flows_of_version_3(&self.common);
+        self.rotations.track_old_keys_of_version_3();
     }
 }
 

@@ -15,8 +15,10 @@ pub struct Progress {
     pub hold: Option<Hold>,
     /// The nodes that the change waits for, each with its oldest pending response, in ID order.
     pub pending_responses: Vec<PendingResponse>,
-    /// What a rule change removed and can still flow (R8).
+    /// What a rule change or revocation denies and can still flow, whichever change removed it (R9).
     pub open_flows: Vec<OpenFlow>,
+    /// The nodes of a rotation whose old key still gives access (R12).
+    pub old_keys: Vec<OldKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +62,7 @@ pub struct PendingResponse {
     pub node_id: NodeId,
     pub kind: ResponseKind,
     pub since: ClusterTime,
-    /// When the grace period started, or `None` if this response cannot get the node cut off (R18).
+    /// Since when the node is to blame, or `None` if this response cannot get it cut off (R18).
     pub late_since: Option<ClusterTime>,
 }
 
@@ -81,5 +83,21 @@ impl PendingResponse {
 pub struct OpenFlow {
     pub source: NodeId,
     pub destination: NodeId,
+    /// Empty if `source` is revoked, and so has whatever access the view of `destination` gives it.
     pub services: Arc<[Service]>,
+}
+
+impl OpenFlow {
+    /// A revoked node is assumed to be hostile, so only `destination` can close such a flow.
+    pub fn is_from_revoked_node(&self) -> bool {
+        self.services.is_empty()
+    }
+}
+
+/// A key from before a rotation that still gives access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OldKey {
+    pub owner: NodeId,
+    /// A peer that may still accept the key, or `None` if the controllers do.
+    pub peer: Option<NodeId>,
 }

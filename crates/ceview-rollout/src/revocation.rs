@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::common::Common;
 use crate::invariant::ensure;
-use crate::{InvariantError, PendingResponse, ResponseKind};
+use crate::{InvariantError, OpenFlow, PendingResponse, ResponseKind};
 
 /// The node of each open revocation, and the generation that dropped its peerings.
 pub(crate) type OpenRevocations = BTreeMap<ChangeId, (NodeId, Generation)>;
@@ -95,6 +95,28 @@ impl Revocations {
         peers.map(|peer| PendingResponse::new(peer, ResponseKind::Ack, since)).collect()
     }
 
+    /// Lists the access that remains for the nodes that were revoked up to `generation`.
+    pub fn list_flows_until(&self, generation: Generation, common: &Common) -> Vec<OpenFlow> {
+        let earlier = self.open.iter().filter(|(_, (_, started))| *started <= generation);
+        earlier.flat_map(|(&id, _)| self.iter_flows(id, common)).collect()
+    }
+
+    /// Lists the access that remains for the node of revocation `id`, and that between it and
+    /// nodes that were revoked earlier, for which only their revocations wait.
+    pub fn list_flows_of(&self, id: ChangeId, common: &Common) -> Vec<OpenFlow> {
+        let earlier = self.revoked_peers.range(..(id, NodeId(0)));
+        let earlier = earlier.map(|(id, peer)| build_flow(self.open[id].0, *peer));
+        let own = self.open.contains_key(&id).then(|| self.iter_flows(id, common));
+        own.into_iter().flatten().chain(earlier).collect()
+    }
+
+    fn iter_flows(&self, id: ChangeId, common: &Common) -> impl Iterator<Item = OpenFlow> {
+        let (revoked, _) = self.open[&id];
+        let peers = common.peerings.get(revoked).keys().copied();
+        let peers = peers.filter(move |&peer| may_accept_revoked(peer, revoked, common));
+        peers.chain(self.iter_revoked_peers(id)).map(move |peer| build_flow(revoked, peer))
+    }
+
     pub fn check_invariants(&self, common: &Common) -> Result<(), InvariantError> {
         let revoked = self.open.iter().map(|(&id, &(node_id, _))| (id, node_id));
         for (id, node_id) in revoked.chain(self.revoked_peers.iter().copied()) {
@@ -104,6 +126,10 @@ impl Revocations {
         }
         Ok(())
     }
+}
+
+fn build_flow(revoked: NodeId, peer: NodeId) -> OpenFlow {
+    OpenFlow { source: revoked, destination: peer, services: [].into() }
 }
 
 fn may_accept_revoked(peer: NodeId, revoked: NodeId, common: &Common) -> bool {

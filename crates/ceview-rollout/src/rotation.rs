@@ -3,6 +3,7 @@
 //! Each node moves through the steps by itself. Nodes that are ready at the same time share a wave.
 
 mod keys;
+mod old_keys;
 mod progress;
 mod resync;
 mod waves;
@@ -15,6 +16,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keys::{KeyIndex, KeyPhase, KeySwitch, KeyTable, MissedRotation, NodeKeys};
+use self::old_keys::OldKeyOwners;
 pub(crate) use self::resync::Readmission;
 use crate::clock::WaveTimer;
 use crate::common::Common;
@@ -116,11 +118,13 @@ pub(crate) struct Rotations {
     open: BTreeMap<ChangeId, Rotation>,
     /// The nodes in [`KeyPhase::Resynced`].
     resynced: RoaringBitmap,
+    #[serde(with = "ceview_model::encoding::added")]
+    old_key_owners: OldKeyOwners,
 }
 
 impl Rotations {
     pub fn from_parts(keys: KeyTable, open: BTreeMap<ChangeId, Rotation>) -> Self {
-        Self { keys, open, resynced: RoaringBitmap::new() }
+        Self { keys, open, ..Self::default() }
     }
 
     pub fn keys(&self) -> &KeyTable {
@@ -205,9 +209,8 @@ impl Rotations {
         if self.open[&id].is_owed {
             let message =
                 format!("change {id} replaces keys that an earlier rotation has superseded");
-            return Err(Refusal::conflict(message).with_help(format!(
-                "`ceview change set-deadline {id} DURATION` gives their peers more time"
-            )));
+            return Err(Refusal::conflict(message)
+                .with_help(format!("`ceview change show {id}` says what it waits for")));
         }
         let skipped: Vec<_> = iter_ids(&self.open[&id].generating).collect();
         if std::mem::take(&mut self.get_rotation_mut(id).queued).is_empty() && skipped.is_empty() {

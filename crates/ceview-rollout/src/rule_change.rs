@@ -2,20 +2,23 @@
 
 mod drafts;
 
+mod flow_index;
 mod open_flows;
 mod rule_edits;
+mod silent_pairs;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, Identity, NodeId, RuleSet, Subject};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::drafts::draft_readdressed_rules;
 use self::drafts::{changes_relations, draft_retags, draft_rule_edits};
+pub(crate) use self::flow_index::OpenFlowIndex;
 use self::rule_edits::draft_reclassified_rules;
 pub(crate) use self::rule_edits::list_holders;
+use self::silent_pairs::SilentPairs;
 use crate::common::Common;
 use crate::generations::Draft;
 use crate::invariant::ensure;
@@ -45,7 +48,8 @@ enum Exposure {
         #[serde(with = "ceview_model::encoding::added")]
         rules: Option<Arc<RuleSet>>,
     },
-    /// A superset of the open flows, which shrinks from its end.
+    /// Empty from version 4, where the search puts the flows into [`SilentPairs`]. Before that, a
+    /// superset of the open flows, which shrinks from its end.
     Flows(Arc<Vec<OpenFlow>>),
 }
 
@@ -57,18 +61,14 @@ impl RuleChange {
             Exposure::Flows(_) => None,
         }
     }
-
-    /// Returns whether nothing that this change removed can flow (R8).
-    pub fn are_flows_closed(&self) -> bool {
-        Gate::RemovedFlows
-            .is_open(matches!(&self.exposure, Exposure::Flows(flows) if flows.is_empty()))
-    }
 }
 
 /// The rule changes that have started and are not complete, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RuleChanges {
     open: Vec<RuleChange>,
+    #[serde(with = "ceview_model::encoding::added")]
+    silent_pairs: SilentPairs,
 }
 
 impl RuleChanges {
@@ -76,8 +76,16 @@ impl RuleChanges {
         self.open.iter()
     }
 
-    fn find(&self, id: ChangeId) -> Option<&RuleChange> {
-        self.iter().find(|change| change.id == id)
+    /// Counts the changes before the oldest one of which a removed flow can pass (R8).
+    pub fn count_closed(&self) -> usize {
+        let oldest_removal = self.silent_pairs.find_oldest_removal();
+        let is_closed = |change: &&RuleChange| {
+            Gate::RemovedFlows.is_open(
+                matches!(&change.exposure, Exposure::Flows(flows) if flows.is_empty())
+                    && oldest_removal.is_none_or(|oldest| change.generation < oldest),
+            )
+        };
+        self.iter().take_while(is_closed).count()
     }
 
     /// Opens the change that replaces `previous_rules` with `rules`, and returns its generation.
@@ -123,24 +131,32 @@ impl RuleChanges {
         self.open.remove(0);
     }
 
+    /// Lists the ends of the flows that keep change `id` open, and the reachable nodes that have
+    /// not acknowledged it. `covers_earlier` extends its deadline to the flows of earlier changes.
     pub fn list_pending_responses(
         &self,
         id: ChangeId,
+        flows: &OpenFlowIndex,
+        covers_earlier: bool,
         common: &Common,
-        rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
-        let Some(change) = self.find(id) else { return Vec::new() };
-        let flows = self.list_open_flows(id, common, rules, is_included);
-        let ends: RoaringBitmap =
-            flows.iter().flat_map(|it| [it.source.0, it.destination.0]).collect();
-        let reachable =
-            common.generations.get_pending(change.generation) & common.members.reachable();
-        let build_response = |node_id: NodeId| {
-            let response = PendingResponse::new(node_id, ResponseKind::Ack, change.started_at);
-            if ends.contains(node_id.0) { response } else { response.exempt_from_deadline() }
+        let Ok(index) = self.open.binary_search_by_key(&id, |change| change.id) else {
+            return Vec::new();
         };
-        iter_ids(&(reachable | &ends)).filter(|&id| is_included(id)).map(build_response).collect()
+        let RuleChange { generation, started_at, .. } = self.open[index];
+        let covered_ends = flows.list_ends(generation, covers_earlier);
+        let reachable = common.generations.get_pending(generation) & common.members.reachable();
+        let build_response = |node_id: NodeId| {
+            let response = PendingResponse::new(node_id, ResponseKind::Ack, started_at);
+            if covered_ends.contains(node_id.0) {
+                response
+            } else {
+                response.exempt_from_deadline()
+            }
+        };
+        let awaited = reachable | flows.list_ends(generation, true);
+        iter_ids(&awaited).filter(|&id| is_included(id)).map(build_response).collect()
     }
 
     pub fn check_invariants(&self) -> Result<(), InvariantError> {

@@ -31,7 +31,7 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::AddressAccepted | Gate::AddressesSwitched | Gate::AddressWavesAcked => {
                 ("addresses", "share no addresses")
             }
-            Gate::EarlierInstance => ("rules-clone", "P2"),
+            Gate::EarlierInstance => ("rules-clone", "R9"),
             Gate::FirstInstance => ("rules-clone", "R28"),
             Gate::LostHistory => ("rules-restore", "R21"),
             Gate::Stage => ("addresses-staged", "R26"),
@@ -41,6 +41,8 @@ fn removing_any_gate_breaks_a_promise() {
             Gate::OwnerConfirmed | Gate::PeersConfirmed => ("keys", "share no keys"),
             Gate::ResyncAcked => ("keys-resync", "share no keys"),
             Gate::QueuedRotation => ("keys-superseded", "a key from before"),
+            Gate::SuspendedDeadline => ("addresses-approval-deadline", "waits for the operator"),
+            Gate::UnawarePeer => ("keys-deadline", "R12"),
             Gate::ControllerFailover => ("addresses-silent-controller", "R18"),
         };
         let configuration = configurations.iter().find(|it| it.name == name).unwrap();

@@ -57,11 +57,12 @@ pub struct Change {
     /// acknowledged it or is offline.
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
-    /// An estimate, which time without a controller majority postpones. Null once the change has ended.
+    /// An estimate, which time without a controller majority postpones. Null once the change has
+    /// ended, and for an automatic rotation until an operator sets one.
     pub deadline_unix_ms: Option<u64>,
 }
 
-/// A change and what it waits for. Only `cut_off_nodes` stays once it has ended.
+/// A change and what it waits for. Once it has ended, it has no steps, hold or stragglers.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ChangeDetail {
     #[serde(flatten)]
@@ -70,7 +71,8 @@ pub struct ChangeDetail {
     /// What the change waits for besides nodes.
     pub hold: Option<Hold>,
     pub stragglers: Stragglers,
-    /// What a rule change removed and can still flow, cut to the request's `limit`.
+    /// What a rule change or revocation denies and can still flow, whichever change first removed
+    /// it. Cut to the request's `limit`.
     pub open_flows: Vec<OpenFlow>,
     pub open_flow_count: u64,
     /// The nodes that the deadline has cut off, cut to the request's `limit`.
@@ -78,6 +80,20 @@ pub struct ChangeDetail {
     pub cut_off_nodes: Vec<String>,
     #[serde(default)]
     pub cut_off_count: u64,
+    /// The nodes of a rotation whose old key still gives access, cut to the request's `limit`.
+    #[serde(default)]
+    pub old_keys: Vec<OldKey>,
+    #[serde(default)]
+    pub old_key_count: u64,
+}
+
+/// A key from before a rotation that still gives access.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OldKey {
+    pub node: String,
+    /// A peer that accepts the key until it returns or its lease ends. Null if the controllers
+    /// accept it: the node has not finished the rotation, and a copy of its disk can take its place.
+    pub peer: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -145,14 +161,15 @@ pub struct Straggler {
     pub error: Option<String>,
 }
 
-/// Removed traffic between two leased nodes of which neither has acknowledged the removal.
+/// Removed traffic between two leased nodes of which neither has acknowledged the removal, or from
+/// a revoked node to a peer that has not acknowledged the revocation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OpenFlow {
     pub source: String,
     pub destination: String,
-    /// Up to 16 port ranges.
+    /// Up to 16 port ranges, or `*` for a revoked source: whatever the peer's view allows, both ways.
     pub services: Vec<String>,
-    /// The earlier of the two lease expiries.
+    /// The earlier of the two lease expiries. That of a revoked source does not count.
     pub until_unix_ms: u64,
 }
 

@@ -74,7 +74,8 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,
         ended_unix_ms: change.ended_unix_ms,
-        deadline_unix_ms: change.ended_unix_ms.is_none().then(|| mesh.to_unix_ms(change.deadline)),
+        deadline_unix_ms: (change.ended_unix_ms.is_none() && change.has_deadline())
+            .then(|| mesh.to_unix_ms(change.deadline)),
     }
 }
 

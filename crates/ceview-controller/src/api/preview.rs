@@ -128,8 +128,8 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
         |node_id, kind| PendingResponse { node_id, kind, since, late_since: Some(since) };
     if kind == ChangeKind::Policy {
         let open_flows = mesh.predict_open_flows(id, is_absent);
-        let ends: BTreeSet<_> =
-            open_flows.iter().flat_map(|flow| [flow.source, flow.destination]).collect();
+        let awaited = open_flows.iter().filter(|flow| !flow.is_from_revoked_node());
+        let ends: BTreeSet<_> = awaited.flat_map(|flow| [flow.source, flow.destination]).collect();
         let responses = ends.into_iter().map(|end| build_response(end, ResponseKind::Ack));
         return Progress {
             pending_responses: responses.collect(),
@@ -139,6 +139,7 @@ fn predict_stragglers(mesh: &Mesh, id: ChangeId, kind: ChangeKind) -> Progress {
     }
     let mut progress = mesh.get_progress(id);
     progress.pending_responses.retain(|response| is_absent(response.node_id));
+    progress.open_flows.retain(|flow| is_absent(flow.destination));
     // An old key is retired only once the owner's peers have confirmed the new one (R12).
     if kind == ChangeKind::KeyRotation {
         let is_rotating = |node_id: NodeId| mesh.get_rotation(node_id) == Some(id);

@@ -1,7 +1,7 @@
 //! Describes what an open change waits for, with names, times and the commands that resolve it.
 
 use ceview_api::{
-    Change, ChangeDetail, Hold, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
+    Change, ChangeDetail, Hold, HoldKind, NodeState, OldKey, OpenFlow, Step, Straggler, Stragglers,
 };
 use ceview_model::{ChangeId, NodeId, Service};
 use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, format_examples};
@@ -22,6 +22,10 @@ pub fn describe_progress(
         total_count: step.total_count,
     });
     let cut_off_nodes = || mesh.get_change(id).into_iter().flat_map(|it| &it.cut_off_nodes);
+    let get_name = |node_id| get_known_node(mesh, node_id).get_unique_name();
+    let old_keys = progress.old_keys.iter().take(limit);
+    let old_keys =
+        old_keys.map(|it| OldKey { node: get_name(it.owner), peer: it.peer.map(get_name) });
     ChangeDetail {
         change,
         steps: steps.collect(),
@@ -36,6 +40,8 @@ pub fn describe_progress(
         open_flow_count: progress.open_flows.len() as u64,
         cut_off_nodes: cut_off_nodes().take(limit).map(ToString::to_string).collect(),
         cut_off_count: cut_off_nodes().count() as u64,
+        old_keys: old_keys.collect(),
+        old_key_count: progress.old_keys.len() as u64,
     }
 }
 
@@ -164,10 +170,12 @@ fn describe_instance(
 fn describe_flow(mesh: &Mesh, id: ChangeId, flow: &rollout::OpenFlow) -> OpenFlow {
     let [source, destination] = [flow.source, flow.destination]
         .map(|end| describe_instance(mesh, id, get_known_node(mesh, end)));
-    OpenFlow {
-        source: source.0,
-        destination: destination.0,
-        services: flow.services.iter().map(ToString::to_string).collect(),
-        until_unix_ms: mesh.to_unix_ms(source.1.min(destination.1)),
-    }
+    let (services, until) = match flow.is_from_revoked_node() {
+        true => (vec!["*".into()], destination.1),
+        false => {
+            (flow.services.iter().map(ToString::to_string).collect(), source.1.min(destination.1))
+        }
+    };
+    let until_unix_ms = mesh.to_unix_ms(until);
+    OpenFlow { source: source.0, destination: destination.0, services, until_unix_ms }
 }

@@ -41,6 +41,8 @@ export function renderProgress(change, tagLimit) {
     renderRest(change.stragglers.nodes, change.stragglers.total_count),
     renderOpenFlows(change),
     renderRest(change.open_flows, change.open_flow_count),
+    renderOldKeys(change),
+    change.ended_unix_ms !== null && renderRest(change.old_keys, change.old_key_count),
     renderCutOffNodes(change),
     renderRest(change.cut_off_nodes, change.cut_off_count),
   ];
@@ -113,8 +115,22 @@ function renderOpenFlows({ open_flows, open_flow_count }) {
   ]);
   const summary = `${formatQuantity(open_flow_count, "removed flow")} can still pass`;
   return [
-    createElement("p.cause", [createElement("b", summary), ": neither end has acknowledged."]),
+    createElement("p.cause", [createElement("b", summary), ": the nodes lack the change."]),
     renderTable(["Source", "Destination", "Services", "Closes"], rows, ""),
+  ];
+}
+
+/** @param {ChangeDetail} change */
+function renderOldKeys({ old_keys, old_key_count, ended_unix_ms }) {
+  if (old_key_count === 0 || ended_unix_ms === null) return null;
+  const rows = old_keys.map(({ node, peer }) => [
+    renderNodeLink(node),
+    peer === null ? "the controllers" : renderNodeLink(peer),
+  ]);
+  const summary = `The old key of ${formatQuantity(old_key_count, "node")} still gives access`;
+  return [
+    createElement("p.cause", [createElement("b", summary), ". For a stolen key, revoke the node."]),
+    renderTable(["Node", "Accepted by"], rows, ""),
   ];
 }
 

@@ -1,4 +1,4 @@
-//! Decides when a deadline cuts a late node off (R18).
+//! Decides when a deadline cuts an unresponsive node off (R18).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,39 +9,38 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::ChangeLog;
+use super::responsiveness::Responsiveness;
 use crate::common::Common;
 use crate::invariant::ensure;
 use crate::node_map::iter_ids;
-use crate::{Change, ChangeKind, ClusterTime, InvariantError, PendingResponse};
+use crate::previous_release::LatenessByNode;
+use crate::{Change, ClusterTime, InvariantError, PendingResponse};
 
-/// Lateness that ended more than this many grace periods before the deadline does not count.
-const COUNTED_GRACE_PERIODS: u32 = 3;
-
-/// For how long one node has been late, over all steps of a change.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Lateness {
-    total: Duration,
-    counted_until: ClusterTime,
-}
+/// The duration of a deadline that never passes.
+pub(crate) const NO_DEADLINE: Duration = Duration::MAX;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Deadline {
     /// What the operator last asked for. An abort gets this much time again.
     duration: Duration,
-    lateness: Arc<BTreeMap<NodeId, Lateness>>,
+    /// Empty from version 4.
+    lateness: LatenessByNode,
     /// The nodes that were cut off or revoked before they acknowledged the change.
     departed: RoaringBitmap,
+    /// An operator gave `duration`, and did not leave it at its default.
+    #[serde(with = "ceview_model::encoding::added")]
+    is_explicit: bool,
+    /// The change waited for the operator or a drain until shortly before this time.
+    #[serde(with = "ceview_model::encoding::added")]
+    suspended_until: ClusterTime,
 }
 
-/// Has an entry for each open change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Deadlines {
+    /// Has an entry for each open change.
     by_change: BTreeMap<ChangeId, Deadline>,
-}
-
-/// Returns whether `change` asks a node for several responses in turn.
-fn has_several_steps(change: &Change) -> bool {
-    matches!(change.kind, ChangeKind::Renumber | ChangeKind::KeyRotation)
+    #[serde(with = "ceview_model::encoding::added")]
+    pub responsiveness: Responsiveness,
 }
 
 impl Deadlines {
@@ -55,69 +54,52 @@ impl Deadlines {
         self.by_change.remove(&id);
     }
 
-    pub fn get_duration(&self, id: ChangeId) -> Option<Duration> {
-        self.by_change.get(&id).map(|deadline| deadline.duration)
+    pub fn get_duration(&self, id: ChangeId) -> Duration {
+        self.by_change[&id].duration
     }
 
-    /// Returns whether the lateness of nodes counts for `change` yet.
-    pub fn is_near(change: &Change, common: &Common) -> bool {
-        let lead = if has_several_steps(change) {
-            COUNTED_GRACE_PERIODS * common.settings.grace
-        } else {
-            Duration::ZERO
-        };
-        common.now() + lead >= change.deadline
+    pub fn mark_explicit(&mut self, id: ChangeId, common: &Common) {
+        self.get_mut(id).is_explicit = !common.version.counts_lateness_for_each_change();
     }
 
-    /// Adds to the lateness of each node that has left one of `responses` open for `step_timeout`.
-    pub fn count_lateness(
-        &mut self,
-        change: &Change,
-        responses: &[PendingResponse],
-        common: &Common,
-    ) {
-        let deadline = self.by_change.get_mut(&change.id).filter(|_| has_several_steps(change));
-        let Some(Deadline { lateness, .. }) = deadline else { return };
-        for response in responses {
-            if let Some(since) = response.late_since
-                && common.now() >= since + common.settings.step_timeout
-            {
-                let Lateness { total, counted_until } =
-                    Arc::make_mut(lateness).entry(response.node_id).or_default();
-                let start = since.max(std::mem::replace(counted_until, common.now()));
-                *total += Duration::from_millis(common.now().0 - start.0);
-            }
-        }
+    pub fn is_explicit(&self, id: ChangeId) -> bool {
+        self.by_change[&id].is_explicit
     }
 
-    /// Returns when `change` cuts off the node that owes `response`, unless it answers.
-    pub fn get_cut_off_time(
-        &self,
-        change: &Change,
-        response: &PendingResponse,
-        common: &Common,
-    ) -> Option<ClusterTime> {
-        let node = common.members.get(response.node_id).filter(|node| node.is_active())?;
-        let (since, grace) = (response.late_since?, common.settings.grace);
-        let mut grace_end = since + grace;
-        // A response that is requested after the deadline's own grace period, for example while the
-        // change waits for an operator, gets a whole one.
-        if let Some(lateness) =
-            self.by_change.get(&change.id).and_then(|it| it.lateness.get(&node.id()))
-            && since <= change.deadline + grace
-        {
-            let used_up_at =
-                since.max(lateness.counted_until) + grace.saturating_sub(lateness.total);
-            grace_end = grace_end.min(used_up_at.max(since + common.settings.step_timeout));
-        }
-        let failover_end = common.members.get_failover_end(node, common.now());
-        Some(change.deadline.max(grace_end).max(failover_end + grace))
+    /// Keeps change `id` from cutting off any node before `time`.
+    pub fn suspend_until(&mut self, id: ChangeId, time: ClusterTime) {
+        self.get_mut(id).suspended_until = time;
+    }
+
+    /// Returns the deadline of `change` for `response`, or `None` if it has none. A response that
+    /// was requested during a suspension gets the whole duration: a node can be asked days after
+    /// the others, because a listener has moved or a peer has resynced.
+    pub fn get_deadline(&self, change: &Change, response: &PendingResponse) -> Option<ClusterTime> {
+        let Deadline { duration, suspended_until, .. } = self.by_change[&change.id];
+        response.late_since.filter(|_| change.has_deadline())?;
+        Some(match response.since < suspended_until {
+            true => change.deadline.max(suspended_until).max(response.since + duration),
+            false => change.deadline,
+        })
+    }
+
+    pub fn get_lateness(&self, id: ChangeId) -> &LatenessByNode {
+        &self.by_change[&id].lateness
+    }
+
+    pub fn get_lateness_mut(&mut self, id: ChangeId) -> &mut LatenessByNode {
+        &mut self.get_mut(id).lateness
+    }
+
+    fn get_mut(&mut self, id: ChangeId) -> &mut Deadline {
+        self.by_change.get_mut(&id).expect("an open change has a deadline")
     }
 
     /// Call before `node_id` is deactivated, which removes it from the audience of each generation.
     pub fn record_departure(&mut self, node_id: NodeId, changes: &ChangeLog, common: &Common) {
+        // The cut-off settles its unresponsive time, and must not be repeated after the resync.
+        self.responsiveness.remove(node_id);
         for (&id, deadline) in &mut self.by_change {
-            // The cut-off settles it, and must not be repeated after the resync.
             if deadline.lateness.contains_key(&node_id) {
                 Arc::make_mut(&mut deadline.lateness).remove(&node_id);
             }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Classifier;
 
 /// The most services that [`ServiceSets::list_removed`] returns, and the size of a small set.
-const MAX_LISTED_COUNT: usize = 16;
+pub(crate) const MAX_LISTED_COUNT: usize = 16;
 
 /// Indexes into [`ServiceSets`], sorted and unique.
 pub(crate) type SetIds = SmallVec<[u32; 4]>;

@@ -86,6 +86,9 @@ pub struct Node {
     /// The newest generation that is known to be on the node's disk, if it is before `acked`.
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) lagging_stored: Option<Generation>,
+    /// The newest generation that took a key out of `record` (R12).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) key_dropped_in: Generation,
 }
 
 impl Node {
@@ -110,6 +113,7 @@ impl Node {
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),
             failover_ends_at: ClusterTime::default(),
+            key_dropped_in: Generation(0),
         }
     }
 

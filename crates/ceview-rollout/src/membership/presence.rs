@@ -9,7 +9,7 @@ use super::Members;
 use crate::{ClusterTime, Gate, Node, Notice, Observer, ReplicaId};
 
 /// A replica that has not reported for this long may have failed.
-const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest heartbeat timeout, after which every node has left a silent controller.
 pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
 

@@ -129,6 +129,7 @@ impl Mesh {
             &Action::SetDeadline { id, deadline } => {
                 self.changes.find_open(id)?;
                 self.set_deadline(id, deadline);
+                self.deadlines.mark_explicit(id, &self.common);
                 let deadline = format_duration(deadline);
                 (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
             }

@@ -53,14 +53,19 @@ impl Mesh {
         description: String,
         deadline: Option<Duration>,
     ) -> ChangeId {
+        let is_explicit = deadline.is_some();
         let duration = deadline.unwrap_or(self.settings().offline_deadline);
         let deadline = self.now() + duration;
         let unix_ms = self.common.clock.unix_ms();
         let id = self.changes.insert(kind, actor, description.clone(), deadline, unix_ms);
         self.log_event(EventKind::Audit { actor: actor.clone() }, Some(id), description);
         self.deadlines.restart(id, duration);
+        if is_explicit {
+            self.deadlines.mark_explicit(id, &self.common);
+        }
         if let Some(evicted) = self.changes.evict_oldest() {
             self.enforcements.remove(evicted);
+            self.rotations.untrack_old_keys(evicted);
         }
         id
     }

@@ -137,6 +137,7 @@ impl Mesh {
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
         common.members.start_recovery(generation, now);
         self.rotations.start_recovery_epoch(generation);
+        self.deadlines.responsiveness = Default::default();
         for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
             self.restart_deadline(id);
         }

@@ -2,25 +2,38 @@
 
 use std::time::Duration;
 
-use ceview_model::{ChangeId, NodeId, Operation};
+use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 
-use crate::change::Deadlines;
+use super::SWEEP_INTERVAL;
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
+use crate::rule_change::OpenFlowIndex;
 use crate::{
-    Action, ChangeKind, ClusterTime, CutOffReason, EventKind, Mesh, Observer, PendingResponse,
-    format_duration,
+    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Observer,
+    PendingResponse, format_duration,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
 const MASS_CUT_OFF_COUNT: u64 = 100;
 
+/// A change with several steps is near its deadline for this many grace periods before it.
+const NEAR_GRACE_PERIODS: u32 = 3;
 /// A confirmation that has taken this long is probed near the deadline.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 /// With more unconfirmed nodes, the hubs are still working through their handshakes.
 const MAX_PROBE_COUNT: u64 = 4096;
+
+/// What the deadlines of all changes read, computed once a second.
+struct Sweep {
+    unresponsive: RoaringBitmap,
+    /// The nodes that have been unresponsive for `grace`.
+    past_grace: RoaringBitmap,
+    /// The unresponsive nodes with an earlier instance, which no cut-off stops (R28).
+    duplicated: Vec<NodeId>,
+    flows: OpenFlowIndex,
+}
 
 impl Mesh {
     /// Returns when and why the active node `node_id` is cut off if it stays silent.
@@ -64,42 +77,117 @@ impl Mesh {
         ))
     }
 
+    /// Returns when change `id` cuts off the node that owes `response`, unless it answers.
     pub(super) fn get_cut_off_time(
         &self,
         id: ChangeId,
         response: &PendingResponse,
     ) -> Option<ClusterTime> {
-        self.deadlines.get_cut_off_time(self.changes.get(id), response, &self.common)
+        if self.common.version.counts_lateness_for_each_change() {
+            return self.get_cut_off_time_by_lateness(id, response);
+        }
+        let node = self.get_node(response.node_id).filter(|node| node.is_active())?;
+        let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
+        let deadline = self.deadlines.get_deadline(change, response)?;
+        Some(deadline.max(self.deadlines.responsiveness.predict_grace_end(node, &self.common)))
     }
 
-    pub(super) fn set_deadline(&mut self, id: ChangeId, duration: Duration) {
+    pub(crate) fn set_deadline(&mut self, id: ChangeId, duration: Duration) {
         self.changes.set_deadline(id, self.now() + duration);
         self.deadlines.restart(id, duration);
     }
 
     /// Gives nodes the whole deadline of change `id` again, for a step that an operator started.
     pub(super) fn restart_deadline(&mut self, id: ChangeId) {
-        if let Some(duration) = self.deadlines.get_duration(id) {
-            self.set_deadline(id, duration);
-        }
+        self.set_deadline(id, self.deadlines.get_duration(id));
     }
 
     pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
-        let near =
-            self.iter_open_changes().filter(|change| Deadlines::is_near(change, &self.common));
-        for id in near.map(|change| change.id).collect::<Vec<_>>() {
-            let responses = self.list_pending_responses(id);
-            self.deadlines.count_lateness(self.changes.get(id), &responses, &self.common);
-            let is_due = |it: &&PendingResponse| {
-                self.get_cut_off_time(id, it).is_some_and(|time| self.now() >= time)
+        let counts_lateness = self.common.version.counts_lateness_for_each_change();
+        let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
+        let ids = Vec::from_iter(near.map(|change| change.id));
+        let sweep = (!counts_lateness).then(|| self.start_sweep());
+        for id in ids {
+            let (late_nodes, unresponsive_count) = match &sweep {
+                Some(sweep) => self.find_late_nodes(id, sweep),
+                None => (self.count_lateness(id), 0),
             };
-            let late_nodes = responses.iter().filter(is_due).map(|it| it.node_id.0).collect();
-            self.cut_off_late_nodes(id, &late_nodes, observer);
+            self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
             if self.changes.get(id).kind == ChangeKind::KeyRotation {
                 self.rotations.accept_one_sided_confirmations(id, &self.common);
                 self.probe_unconfirmed_nodes(id, observer);
             }
         }
+    }
+
+    fn is_deadline_near(&self, change: &Change) -> bool {
+        let lead = match change.kind {
+            ChangeKind::Renumber | ChangeKind::KeyRotation => {
+                NEAR_GRACE_PERIODS * self.settings().grace
+            }
+            ChangeKind::Policy | ChangeKind::Revocation => Duration::ZERO,
+        };
+        self.now() + lead >= change.deadline
+    }
+
+    /// Returns whether a cut-off would gain change `id` nothing, because it has to wait anyway.
+    fn is_deadline_suspended(&self, id: ChangeId) -> bool {
+        let renumber = self.renumber.as_ref().filter(|renumber| renumber.id() == id);
+        let is_waiting = renumber.is_some_and(|it| it.awaits_operator_or_drain(&self.common));
+        !Gate::SuspendedDeadline.is_open(!is_waiting)
+    }
+
+    fn start_sweep(&mut self) -> Sweep {
+        let (now, grace) = (self.now(), self.settings().grace);
+        self.deadlines.responsiveness.update(&self.common);
+        if let Some(id) = self.renumber.as_ref().map(|renumber| renumber.id())
+            && self.is_deadline_suspended(id)
+        {
+            self.deadlines.suspend_until(id, now + SWEEP_INTERVAL + grace);
+        }
+        let [unresponsive, past_grace] = [Duration::ZERO, grace].map(|duration| {
+            self.deadlines.responsiveness.list_unresponsive(duration, &self.common)
+        });
+        let has_earlier_instance =
+            |&id: &NodeId| self.common.members[id].get_earlier_lease_end(now).is_some();
+        let duplicated = iter_ids(&unresponsive).filter(has_earlier_instance).collect();
+        let overdue = self.rule_changes.iter().filter(|it| now >= self.changes.get(it.id).deadline);
+        let flows = match overdue.last().filter(|_| !past_grace.is_empty()) {
+            Some(newest) => self.index_open_flows(Generation(0)..=newest.generation, &|_| true),
+            None => OpenFlowIndex::default(),
+        };
+        Sweep { unresponsive, past_grace, duplicated, flows }
+    }
+
+    /// Returns the nodes that change `id` cuts off now, and how many it will if none answers.
+    fn find_late_nodes(&self, id: ChangeId, sweep: &Sweep) -> (RoaringBitmap, u64) {
+        let change = self.changes.get(id);
+        let is_overdue = self.now() >= change.deadline && !sweep.past_grace.is_empty();
+        let Some(generation) = change.generation.filter(|_| is_overdue) else {
+            return (RoaringBitmap::new(), 0);
+        };
+        let mut awaited = match change.kind {
+            // Thousands of these can wait for one site, so none builds its list of responses.
+            ChangeKind::Policy => {
+                let mut ends = sweep.flows.list_ends(generation, self.deadlines.is_explicit(id));
+                for node in sweep.duplicated.iter().map(|&node_id| &self.common.members[node_id]) {
+                    if self.find_earlier_instance_hold(id, node).is_some() {
+                        ends.remove(node.id().0);
+                    }
+                }
+                ends
+            }
+            _ => {
+                let is_due = |response: &&PendingResponse| {
+                    self.deadlines.get_deadline(change, response).is_some_and(|it| self.now() >= it)
+                };
+                let responses = self.list_responses_among(id, &sweep.flows, &|_| true);
+                responses.iter().filter(is_due).map(|response| response.node_id.0).collect()
+            }
+        };
+        // An earlier change may have cut a node off in this sweep.
+        awaited &= self.common.members.active();
+        (&awaited & &sweep.past_grace, awaited.intersection_len(&sweep.unresponsive))
     }
 
     /// A confirmation needs both ends of a tunnel, and a silent end counts as connected for its
@@ -119,14 +207,18 @@ impl Mesh {
         self.common.publish_unless_empty(draft, observer);
     }
 
+    /// The nodes of an outage become late one by one, so the hold counts all unresponsive ones.
     fn cut_off_late_nodes(
         &mut self,
         id: ChangeId,
         late_nodes: &RoaringBitmap,
+        unresponsive_count: u64,
         observer: &mut dyn Observer,
     ) {
-        let is_held = late_nodes.len() > MASS_CUT_OFF_COUNT
-            && late_nodes.len() * 2 > self.common.members.active().len()
+        let count = late_nodes.len().max(unresponsive_count);
+        let is_held = !late_nodes.is_empty()
+            && count > MASS_CUT_OFF_COUNT
+            && count * 2 > self.common.members.active().len()
             && !self.changes.get(id).is_cut_off_approved;
         let was_held = self.changes.set_cut_off_held(id, is_held);
         if !is_held {
@@ -135,7 +227,6 @@ impl Mesh {
             let names = node_ids.iter().map(|&node_id| self.common.members[node_id].name().clone());
             self.changes.record_cut_offs(id, names);
         } else if !was_held {
-            let count = late_nodes.len();
             let message = format!("the deadline of change {id} would cut off {count} nodes");
             self.log_event(EventKind::CutOffHeld, Some(id), message);
         }

@@ -1,20 +1,29 @@
 //! Collects the progress of an open change from the part that runs it.
 
-use ceview_model::{ChangeId, NodeId};
+use ceview_model::{ChangeId, Generation, NodeId};
 use roaring::RoaringBitmap;
 
 use crate::node_map::iter_ids;
+use crate::rule_change::OpenFlowIndex;
 use crate::{
     Change, ChangeKind, ChangeState, ClusterTime, Hold, Mesh, PendingResponse, Progress,
     ResponseKind, StepProgress,
 };
 
 impl Mesh {
-    /// Returns the progress of change `id`, which is empty unless the change is open.
+    /// Returns the progress of change `id`. Once that has ended, only the access that remains is set.
     pub fn get_progress(&self, id: ChangeId) -> Progress {
-        let Ok(change) = self.changes.find_open(id) else { return Progress::default() };
-        let mut progress =
-            Progress { pending_responses: self.list_pending_responses(id), ..Progress::default() };
+        let Ok(change) = self.changes.find(id) else { return Progress::default() };
+        let flows = self.index_flows_of(change, &|_| true);
+        let mut progress = Progress {
+            open_flows: self.list_open_flows(change, &flows),
+            old_keys: self.rotations.list_old_keys(id, &self.common),
+            ..Progress::default()
+        };
+        if change.state >= ChangeState::Complete {
+            return progress;
+        }
+        progress.pending_responses = self.list_responses_among(id, &flows, &|_| true);
         let enforce_step = || {
             let pending_count = self.deadlines.count_unacked(change, &self.common);
             let total_count = change.audience_count;
@@ -28,14 +37,17 @@ impl Mesh {
             ChangeKind::Policy => {
                 progress.steps = enforce_step();
                 let is_queued = change.state == ChangeState::Queued;
-                let mut earlier = self.rule_changes.iter().take_while(|it| it.id < id);
-                let cause = earlier.find(|it| !is_queued || !it.are_flows_closed());
+                let index = if is_queued { self.rule_changes.count_closed() } else { 0 };
+                let cause = self.rule_changes.iter().nth(index).filter(|it| it.id < id);
                 progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
-                progress.open_flows = self.predict_open_flows(id, |_| true);
             }
             ChangeKind::Renumber => {
                 progress.steps = self.get_open_renumber().list_steps(&self.common);
                 progress.hold = self.get_open_renumber().get_hold(&self.common);
+                // Only the approval lets the deadline cut off the nodes that are still missing.
+                if self.get_open_renumber().awaits_approval() && self.now() >= change.deadline {
+                    progress.hold.get_or_insert(Hold::RetireApproval);
+                }
             }
             ChangeKind::KeyRotation => {
                 progress.steps = self.rotations.list_steps(id);
@@ -77,11 +89,6 @@ impl Mesh {
         cut_off_at.map_or(node.cut_off_at, |at| at.min(node.cut_off_at))
     }
 
-    /// Lists what the open change `id` needs from nodes. A node can appear more than once.
-    pub(super) fn list_pending_responses(&self, id: ChangeId) -> Vec<PendingResponse> {
-        self.list_responses_among(id, &|_| true)
-    }
-
     /// Lists the open changes that wait for `node_id`.
     pub fn list_awaiting_changes(&self, node_id: NodeId) -> Vec<ChangeId> {
         if self.common.members.recovery().awaited().contains(node_id.0) {
@@ -106,24 +113,28 @@ impl Mesh {
             }
             generation => generation.is_some(),
         };
+        let flows = self.index_open_flows(Generation(0)..=self.head().generation, &is_included);
         let responses = self.iter_open_changes().filter(may_await).flat_map(|change| {
-            let responses = self.list_responses_among(change.id, &is_included);
+            let responses = self.list_responses_among(change.id, &flows, &is_included);
             responses.into_iter().filter(|it| it.node_id == node_id).map(|it| (change.id, it))
         });
         responses.collect()
     }
 
-    /// May omit the responses that concern a node which `is_included` rejects.
-    fn list_responses_among(
+    /// Lists what the open change `id` needs from nodes, of which one can appear more than once. May
+    /// omit the responses that concern a node which `is_included` rejects.
+    pub(crate) fn list_responses_among(
         &self,
         id: ChangeId,
+        flows: &OpenFlowIndex,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
         let mut responses = match self.changes.get(id).kind {
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
                 id,
+                flows,
+                self.deadlines.is_explicit(id),
                 &self.common,
-                &self.policies.current().rules,
                 is_included,
             ),
             ChangeKind::Renumber => self.get_open_renumber().list_pending_responses(&self.common),

@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use ceview_model::{ChangeId, NodeId};
+use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
+use crate::change::NO_DEADLINE;
 use crate::events::format_quantity;
 use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
+
+/// The actor of a rotation that no operator submitted.
+pub(crate) const AUTOMATIC_ACTOR: &str = "ceview";
 
 impl Mesh {
     /// Returns the open rotation that has yet to retire the keys of `node_id`.
@@ -52,13 +57,12 @@ impl Mesh {
                 self.common.members.list_ids(|node| is_older(node, lifetime - lifetime / 4));
             let description =
                 format!("rotate the keys of {} nodes at key_lifetime", node_ids.len());
-            let id = self.save_change(ChangeKind::KeyRotation, &"ceview".into(), description, None);
+            let id = self.save_automatic_rotation(description, None);
             self.start_rotation(id, node_ids, observer);
         }
     }
 
-    /// Rotates nodes that resynced with superseded keys. The rotation that they missed may be
-    /// complete already, so the peers that need those keys get only the grace period.
+    /// Rotates nodes that resynced with superseded keys, because offline peers need those.
     pub(super) fn start_owed_rotation(
         &mut self,
         node_ids: Vec<NodeId>,
@@ -69,21 +73,35 @@ impl Mesh {
                 "rotate the keys of {} after a resync",
                 format_quantity(node_ids.len(), "node")
             );
-            let id = self.save_change(
-                ChangeKind::KeyRotation,
-                &"ceview".into(),
-                description,
-                Some(Duration::ZERO),
-            );
+            let id = self.save_automatic_rotation(description, Some(Duration::ZERO));
             self.start_rotation(id, node_ids, observer);
             self.rotations.mark_owed(id);
         }
     }
 
+    /// No operator has agreed to a cut-off, so only leases end the wait for offline nodes (R18).
+    fn save_automatic_rotation(
+        &mut self,
+        description: String,
+        deadline_of_version_3: Option<Duration>,
+    ) -> ChangeId {
+        let deadline = match self.common.version.counts_lateness_for_each_change() {
+            true => deadline_of_version_3,
+            false => Some(NO_DEADLINE),
+        };
+        self.save_change(ChangeKind::KeyRotation, &AUTOMATIC_ACTOR.into(), description, deadline)
+    }
+
     fn start_rotation(&mut self, id: ChangeId, node_ids: Vec<NodeId>, observer: &mut dyn Observer) {
+        let owners: RoaringBitmap = node_ids.iter().map(|node_id| node_id.0).collect();
         let draft = self.rotations.draft_start(id, node_ids, &self.common);
         let request = self.common.publish(draft, observer);
         self.mark_started(id, request);
+        if !self.common.version.omits_old_keys() {
+            // The request omits the nodes that are cut off, or busy with an earlier rotation.
+            self.changes.set_audience_count(id, owners.len());
+            self.rotations.track_old_keys(id, owners);
+        }
     }
 
     pub(super) fn abort_rotation(
@@ -119,6 +137,9 @@ impl Mesh {
             }
             if self.common.members.recovery().is_finished() && self.rotations.remove_if_finished(id)
             {
+                if self.changes.get(id).is_aborting {
+                    self.rotations.untrack_old_keys(id);
+                }
                 self.mark_ended(id);
             }
         }

@@ -8,8 +8,7 @@ use ceview_model::{ChangeId, Identity, NodeId};
 use crate::events::format_quantity;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
-    ChangeKind, Gate, Mesh, Observer, OpenFlow, PolicyBasis, PolicyRequest, PolicyVersion, Refusal,
-    Request,
+    ChangeKind, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion, Refusal, Request,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -128,9 +127,9 @@ impl Mesh {
 
     fn may_start_rule_change(&self) -> bool {
         let are_flows_closed = || {
-            self.rule_changes.iter().all(|change| {
-                change.are_flows_closed() && self.common.members.recovery().is_finished()
-            })
+            let open_count = self.rule_changes.iter().count();
+            self.rule_changes.count_closed() == open_count
+                && (open_count == 0 || self.common.members.recovery().is_finished())
         };
         !self.policies.queue().is_empty()
             && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
@@ -149,9 +148,9 @@ impl Mesh {
         self.rule_changes.forget_closed_flows(&self.common);
         let (now, mut is_enforced) = (self.now(), true);
         let mut may_complete = self.common.members.recovery().is_finished();
-        let changes =
-            self.rule_changes.iter().map(|it| (it.id, it.started_at, it.are_flows_closed()));
-        for (id, started_at, are_flows_closed) in changes.collect::<Vec<_>>() {
+        let closed_count = self.rule_changes.count_closed();
+        let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
+        for (index, (id, started_at)) in changes.into_iter().enumerate() {
             if self.changes.get(id).enforced_unix_ms.is_none()
                 && self.enforcements.are_rules_enforced(
                     id,
@@ -166,7 +165,7 @@ impl Mesh {
             // R8 needs no ack from a node that has just gone silent, and so still counts as live.
             // A silent replica is different: its nodes are up, and about to move to another.
             let is_overdue = now >= started_at + self.settings().step_timeout;
-            may_complete &= are_flows_closed
+            may_complete &= index < closed_count
                 && (is_enforced || is_overdue && self.common.members.are_replicas_reporting(now));
             if may_complete {
                 self.rule_changes.remove_oldest();
@@ -187,17 +186,6 @@ impl Mesh {
         if affects_peerings {
             self.prepeering.request(self.now());
         }
-    }
-
-    /// Lists the flows that rule change `id` keeps open if every node acknowledges it, except
-    /// those that `is_absent` accepts.
-    pub fn predict_open_flows(
-        &self,
-        id: ChangeId,
-        is_absent: impl Fn(NodeId) -> bool,
-    ) -> Vec<OpenFlow> {
-        let rules = &self.policies.current().rules;
-        self.rule_changes.list_open_flows(id, &self.common, rules, &is_absent)
     }
 }
 

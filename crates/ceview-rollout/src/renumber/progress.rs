@@ -42,6 +42,15 @@ impl Renumber {
         responses
     }
 
+    pub fn awaits_approval(&self) -> bool {
+        self.awaits_approval
+    }
+
+    /// Returns whether the retirement would have to wait even if every node had answered (R18).
+    pub fn awaits_operator_or_drain(&self, common: &Common) -> bool {
+        self.awaits_approval || self.get_hold(common).is_some()
+    }
+
     pub fn get_hold(&self, common: &Common) -> Option<Hold> {
         self.get_unretired_plan()?;
         if let Some(hold) = self.holds.get_hold(common) {

@@ -11,13 +11,6 @@ use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Node, PendingResponse, ResponseKind, StepProgress};
 
-/// Returns since when `node` has been offline or has left a generation unacknowledged.
-fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
-    let oldest = common.generations.iter_unacked(node).next();
-    let unacked_since = oldest.and_then(|generation| common.generations.get_emitted_at(generation));
-    unacked_since.into_iter().chain(node.replica.is_none().then_some(node.offline_since)).min()
-}
-
 impl Rotations {
     /// Omits what the keys of nodes that `is_included` rejects wait for.
     pub fn list_pending_responses(
@@ -65,7 +58,7 @@ impl Rotations {
                 (&common.members[node_id], since.max(rotation.started_at));
             let late_since = match node.acked < generation {
                 true => Some(since),
-                false => get_silence_start(node, common).map(|start| start.max(since)),
+                false => common.get_silence_start(node).map(|start| start.max(since)),
             };
             PendingResponse { node_id, kind, since, late_since }
         };

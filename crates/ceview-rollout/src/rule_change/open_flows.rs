@@ -3,27 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{ChangeId, Generation, NodeId, RuleSet, Service, Subject};
+use ceview_model::{Generation, NodeId, RuleSet, Service, Subject};
 use foldhash::HashMap;
 
+use super::silent_pairs::is_pair_behind;
 use super::{Exposure, RuleChange, RuleChanges};
 use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
 use crate::common::Common;
-use crate::{Gate, Node, OpenFlow};
+use crate::{Node, OpenFlow};
 
 /// How long the search waits for live nodes, whose acks each shorten it.
 const SEARCH_DELAY: Duration = Duration::from_millis(500);
 /// Each change that waits for its search holds two rule sets.
 const MAX_UNSEARCHED_COUNT: usize = 4;
 
-/// One updated end closes a flow (R7), and so does an end that may not forward.
 fn is_flow_open(flow: &OpenFlow, generation: Generation, common: &Common) -> bool {
-    let ends = [flow.source, flow.destination];
-    // The peering of two revoked nodes is forgotten without an acknowledgement from either.
-    let are_both_revoked =
-        || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
-    ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
-        && (common.peerings.get(flow.source).contains_key(&flow.destination) || are_both_revoked())
+    is_pair_behind([flow.source, flow.destination], generation, common)
 }
 
 /// Returns whether `node` has not acknowledged `generation` only because it was empty for it.
@@ -64,13 +59,26 @@ impl RuleChanges {
                 if !is_due(&self.open[index]) {
                     return;
                 }
-                let flows = self.list_open_flows(self.open[index].id, common, rules, &|_| true);
+                let mut flows = self.list_unshared_flows(index, common, rules, &|_| true);
+                if !common.version.stores_flows_in_each_change() {
+                    let generation = self.open[index].generation;
+                    self.silent_pairs.insert(generation, &std::mem::take(&mut flows), common);
+                }
                 self.open[index].exposure = Exposure::Flows(Arc::new(flows));
             }
         }
     }
 
+    pub fn share_flows_of_version_3(&mut self, common: &Common) {
+        for RuleChange { exposure, generation, .. } in &mut self.open {
+            if let Exposure::Flows(flows) = exposure {
+                self.silent_pairs.insert(*generation, &std::mem::take(flows), common);
+            }
+        }
+    }
+
     pub fn forget_closed_flows(&mut self, common: &Common) {
+        self.silent_pairs.forget_closed(common);
         for RuleChange { exposure, generation, .. } in &mut self.open {
             let Exposure::Flows(flows) = exposure else { continue };
             while flows.last().is_some_and(|flow| !is_flow_open(flow, *generation, common)) {
@@ -79,18 +87,15 @@ impl RuleChanges {
         }
     }
 
-    /// Lists the peerings on which traffic that change `id` removed can still flow, among the nodes
+    /// Lists the open flows of the change at `index` that are not in `silent_pairs`, among the nodes
     /// that `is_included` accepts.
-    pub fn list_open_flows(
+    pub(super) fn list_unshared_flows(
         &self,
-        id: ChangeId,
+        index: usize,
         common: &Common,
         current_rules: &RuleSet,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<OpenFlow> {
-        let Ok(index) = self.open.binary_search_by_key(&id, |change| change.id) else {
-            return Vec::new();
-        };
         let generation = self.open[index].generation;
         match &self.open[index].exposure {
             Exposure::Flows(flows) => flows

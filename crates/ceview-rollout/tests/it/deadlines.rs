@@ -7,10 +7,28 @@ use crate::fleet::Fleet;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn start_renumber(fleet: &mut Fleet, deadline: Duration) -> ChangeId {
+fn make_renumber_request(deadline: Duration) -> RenumberRequest {
     let request = crate::renumber::make_request("100.64.0.0/10", &[]);
-    let request = RenumberRequest { is_retire_manual: true, deadline: Some(deadline), ..request };
+    RenumberRequest { deadline: Some(deadline), ..request }
+}
+
+fn start_renumber(fleet: &mut Fleet, deadline: Duration) -> ChangeId {
+    fleet.submit(Action::Renumber(make_renumber_request(deadline)))
+}
+
+fn start_manual_renumber(fleet: &mut Fleet, deadline: Duration) -> ChangeId {
+    let request = RenumberRequest { is_retire_manual: true, ..make_renumber_request(deadline) };
     fleet.submit(Action::Renumber(request))
+}
+
+/// Moves the frozen node `name` to a replica that reports for `duration` and then fails.
+fn fail_controller_after(fleet: &mut Fleet, name: &str, duration: Duration) {
+    let mut reports = vec![(fleet.get_id(name), Report::Online)];
+    for _ in 0..duration.as_millis() / 100 {
+        let reports = std::mem::take(&mut reports);
+        fleet.apply(Command::Reports { replica: ReplicaId(2), sequence: 1, reports });
+        fleet.run_for(SECOND / 10);
+    }
 }
 
 fn list_cut_off(fleet: &Fleet, id: ChangeId) -> Vec<&str> {
@@ -20,7 +38,7 @@ fn list_cut_off(fleet: &Fleet, id: ChangeId) -> Vec<&str> {
 #[test]
 fn a_missing_retire_ack_cuts_off_no_node_and_delays_completion_only_until_the_deadline() {
     let mut fleet = Fleet::new_site();
-    let id = start_renumber(&mut fleet, 30 * SECOND);
+    let id = start_manual_renumber(&mut fleet, 30 * SECOND);
     fleet.run_for(3 * SECOND);
     fleet.freeze("server-1");
     fleet.submit(Action::ApproveRetire(id));
@@ -34,7 +52,7 @@ fn a_missing_retire_ack_cuts_off_no_node_and_delays_completion_only_until_the_de
 #[test]
 fn an_abort_gets_a_fresh_deadline() {
     let mut fleet = Fleet::new_site();
-    let id = start_renumber(&mut fleet, 30 * SECOND);
+    let id = start_manual_renumber(&mut fleet, 30 * SECOND);
     fleet.run_for(29 * SECOND);
     fleet.take_offline("scanner-1");
     fleet.submit(Action::Abort(id));
@@ -54,6 +72,7 @@ fn a_node_gets_one_grace_period_for_all_steps_of_a_change() {
     let id = start_renumber(&mut fleet, 5 * SECOND);
     fleet.run_for(9 * SECOND);
     // The node acknowledges the accept step, and misses the switch.
+    fleet.report("scanner-1", Report::Online);
     fleet.report("scanner-1", Report::Ack { epoch: 0, generation: fleet.mesh.head().generation });
     fleet.run_for(3 * SECOND / 2);
     assert!(list_cut_off(&fleet, id).is_empty(), "each step gets step_timeout");
@@ -165,4 +184,135 @@ fn near_the_deadline_one_confirmation_suffices_once_the_other_end_has_the_switch
         assert_eq!(fleet.get_record("scanner-1").keys.iter().count(), 1, "name={name}");
         assert!(list_cut_off(&fleet, id).is_empty());
     }
+}
+
+#[test]
+fn a_controller_failure_excuses_only_a_node_that_was_responsive() {
+    for (failure_delay, expected) in [(SECOND, vec![]), (3 * SECOND, vec!["scanner-1"])] {
+        let mut fleet = Fleet::new_site();
+        fleet.freeze("scanner-1");
+        let id = start_renumber(&mut fleet, 5 * SECOND);
+        fail_controller_after(&mut fleet, "scanner-1", failure_delay);
+        fleet.run_for(11 * SECOND - failure_delay);
+        assert_eq!(list_cut_off(&fleet, id), expected, "failure_delay={failure_delay:?}");
+    }
+}
+
+#[test]
+fn a_node_is_cut_off_at_the_predicted_time_counted_from_when_it_became_unresponsive() {
+    for (offline_seconds, expected_seconds) in [(0, 10), (4, 6), (30, 2)] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        fleet.run_for(offline_seconds * SECOND);
+        let id = start_renumber(&mut fleet, 2 * SECOND);
+        let expected = (fleet.mesh.now() + expected_seconds * SECOND, CutOffReason::Deadline(id));
+        assert_eq!(fleet.mesh.predict_cut_off(fleet.get_id("scanner-1")), Some(expected));
+        fleet.run_for(expected_seconds * SECOND - SECOND / 10);
+        assert!(list_cut_off(&fleet, id).is_empty(), "offline_seconds={offline_seconds}");
+        fleet.run_for(SECOND);
+        assert_eq!(list_cut_off(&fleet, id), ["scanner-1"], "offline_seconds={offline_seconds}");
+    }
+}
+
+#[test]
+fn unresponsive_time_counts_until_the_node_has_been_responsive_for_a_grace_period() {
+    for (online_seconds, expected_seconds) in [(1, 2), (9, 2), (11, 10)] {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        fleet.run_for(30 * SECOND - SECOND / 10);
+        fleet.bring_online("scanner-1");
+        fleet.run_for(online_seconds * SECOND + SECOND / 10);
+        fleet.take_offline("scanner-1");
+        let id = start_renumber(&mut fleet, Duration::ZERO);
+        fleet.run_for(expected_seconds * SECOND - SECOND / 10);
+        assert!(list_cut_off(&fleet, id).is_empty(), "online_seconds={online_seconds}");
+        fleet.run_for(SECOND);
+        assert_eq!(list_cut_off(&fleet, id), ["scanner-1"], "online_seconds={online_seconds}");
+    }
+}
+
+#[test]
+fn a_straggler_is_cut_off_only_after_the_retirement_is_approved() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let id = start_manual_renumber(&mut fleet, 5 * SECOND);
+    fleet.run_for(60 * SECOND);
+    assert!(list_cut_off(&fleet, id).is_empty());
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::RetireApproval));
+    fleet.submit(Action::ApproveRetire(id));
+    fleet.run_for(14 * SECOND);
+    assert_eq!(
+        (fleet.get_state(id), list_cut_off(&fleet, id)),
+        (ChangeState::Complete, vec!["scanner-1"])
+    );
+}
+
+#[test]
+fn a_resync_during_an_approval_or_a_drain_gives_its_peers_the_whole_deadline() {
+    for (is_retire_manual, does_peer_return) in [(true, true), (true, false), (false, true)] {
+        let mut fleet = Fleet::new_site();
+        if !is_retire_manual {
+            fleet.edit_settings(|settings| settings.drain = 100 * SECOND);
+        }
+        fleet.take_offline("server-1");
+        let request = RenumberRequest { is_retire_manual, ..make_renumber_request(40 * SECOND) };
+        let id = fleet.submit(Action::Renumber(request));
+        fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
+        fleet.run_for(60 * SECOND);
+        fleet.take_offline("scanner-1");
+        fleet.resync("server-1");
+        fleet.run_for(15 * SECOND);
+        if is_retire_manual {
+            fleet.submit(Action::ApproveRetire(id));
+        }
+        fleet.run_for(24 * SECOND);
+        assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+        if does_peer_return {
+            fleet.bring_online("scanner-1");
+        }
+        fleet.run_for(101 * SECOND);
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+        assert_eq!(list_cut_off(&fleet, id).is_empty(), does_peer_return);
+    }
+}
+
+#[test]
+fn an_automatic_rotation_has_no_deadline_until_an_operator_sets_one() {
+    for is_upgraded in [false, true] {
+        let mut fleet = Fleet::new_site();
+        if is_upgraded {
+            fleet.mesh = fleet.mesh.to_version_3();
+        }
+        fleet.take_offline("scanner-1");
+        // The leases that the nodes already hold outlast this default deadline.
+        fleet.edit_settings(|settings| {
+            (settings.key_lifetime, settings.offline_deadline) = (Some(60 * SECOND), 20 * SECOND)
+        });
+        fleet.run_for(60 * SECOND);
+        fleet.operate(Action::UpgradeToVersion4).unwrap();
+        fleet.run_for(40 * SECOND);
+        let &Change { id, .. } = fleet.mesh.iter_open_changes().next().unwrap();
+        assert!(!fleet.mesh.get_change(id).unwrap().has_deadline());
+        assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+        fleet.submit(Action::SetDeadline { id, deadline: SECOND });
+        fleet.run_for(3 * SECOND);
+        assert_eq!(
+            (fleet.get_state(id), list_cut_off(&fleet, id)),
+            (ChangeState::Complete, vec!["scanner-1"])
+        );
+    }
+}
+
+#[test]
+fn an_outage_that_reaches_most_nodes_in_turn_cuts_off_none_without_approval() {
+    let names: Vec<_> = (0..104).map(|index| format!("gateway-{index}")).collect();
+    let mut fleet = Fleet::new(&names.iter().map(String::as_str).collect::<Vec<_>>());
+    for half in names.chunks(52) {
+        half.iter().for_each(|name| fleet.take_offline(name));
+        fleet.run_for(4 * SECOND);
+    }
+    let id = start_renumber(&mut fleet, SECOND);
+    fleet.run_for(10 * SECOND);
+    assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::CutOffApproval));
+    assert!(list_cut_off(&fleet, id).is_empty());
 }

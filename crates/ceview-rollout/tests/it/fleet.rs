@@ -159,6 +159,16 @@ impl Fleet {
         self.bring_online(name);
     }
 
+    /// Resyncs the cut-off node `name`, which has missed no rotation.
+    pub fn resync(&mut self, name: &str) {
+        let node = self.mesh.find_node(name).unwrap();
+        let held_keys = self.mesh.iter_identity_keys(node.id()).collect();
+        let resync = Resync { incarnation: node.incarnation, held_keys, ..Resync::default() };
+        self.freeze(name);
+        self.report(name, Report::Resync(Box::new(resync)));
+        self.load_snapshot(name);
+    }
+
     pub fn bring_online(&mut self, name: &str) {
         self.frozen.remove(&self.get_id(name));
         self.report(name, Report::Online);

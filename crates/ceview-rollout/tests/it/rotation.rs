@@ -141,6 +141,7 @@ fn a_second_rotation_replaces_the_keys_of_the_first_and_its_deadline_applies() {
         let selection = NodeSelection::Node("server-1".into());
         let second = rotate(&mut fleet, selection, Some(Duration::from_secs(20)));
         assert_eq!(fleet.get_state(second), ChangeState::Running);
+        assert_eq!(fleet.mesh.get_change(second).unwrap().audience_count, 1);
         assert_eq!(fleet.list_awaited(second), ["scanner-1"]);
         assert_eq!(fleet.mesh.get_progress(second).hold, Some(Hold::EarlierChange(first)));
         if returns {
@@ -192,15 +193,67 @@ fn a_node_that_was_cut_off_after_its_switch_resumes_with_both_keys() {
         let keys = fleet.get_record("server-1").keys;
         fleet.take_offline("server-1");
         fleet.operate(Action::ConfirmDown("server-1".into())).unwrap();
-        if is_superseded {
-            rotate(&mut fleet, NodeSelection::Node("server-1".into()), None);
-        }
+        let selection = NodeSelection::Node("server-1".into());
+        let later = is_superseded.then(|| rotate(&mut fleet, selection, None));
         resync_with_offer(&mut fleet, "server-1", keys);
         assert_eq!(fleet.get_view("server-1").local.keys, keys);
-        fleet.run_for(Duration::from_secs(15));
+        fleet.run_for(Duration::from_secs(60));
+        assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Offline);
+        assert!(later.is_none_or(|id| list_old_keys(&fleet, id) == [("server-1", None)]));
+
+        fleet.bring_online("scanner-1");
+        fleet.run_for(Duration::from_secs(2));
         let final_keys = fleet.get_view("server-1").local.keys;
         assert_eq!(final_keys.iter().any(|key| keys.contains(key)), !is_superseded);
-        assert_eq!(fleet.get_record("scanner-1").is_cut_off, is_superseded);
+        assert_eq!(fleet.mesh.iter_open_changes().count(), 0);
+        assert!(later.is_none_or(|id| list_old_keys(&fleet, id).is_empty()));
+    }
+}
+
+/// Lists each node whose old key gives access, with the peer that accepts it.
+fn list_old_keys(fleet: &Fleet, id: ChangeId) -> Vec<(&str, Option<&str>)> {
+    let get_name = |node_id| fleet.mesh.get_node(node_id).unwrap().name().as_str();
+    let old_keys = fleet.mesh.get_progress(id).old_keys.into_iter();
+    old_keys.map(|it| (get_name(it.owner), it.peer.map(get_name))).collect()
+}
+
+#[test]
+fn a_complete_rotation_names_a_node_that_was_cut_off_until_it_resyncs_or_is_revoked() {
+    for (is_upgraded, is_revoked) in [(false, false), (false, true), (true, false)] {
+        let mut fleet = Fleet::new_site();
+        if is_upgraded {
+            fleet.mesh = fleet.mesh.to_version_3();
+        }
+        let old_keys = fleet.get_record("scanner-1").keys;
+        fleet.take_offline("scanner-1");
+        let id = rotate(&mut fleet, NodeSelection::Tag("tag:scanner".into()), Some(Duration::ZERO));
+        fleet.operate(Action::UpgradeToVersion4).unwrap();
+        fleet.run_for(Duration::from_secs(15));
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+        assert_eq!(list_old_keys(&fleet, id), [("scanner-1", None)]);
+        match is_revoked {
+            true => _ = fleet.submit(Action::Revoke("scanner-1".into())),
+            false => resync_with_offer(&mut fleet, "scanner-1", old_keys),
+        }
+        assert_eq!(list_old_keys(&fleet, id), []);
+    }
+}
+
+#[test]
+fn a_complete_rotation_names_a_peer_that_accepts_the_old_key_until_it_returns_or_is_down() {
+    let remedies: [fn(&mut Fleet); 2] = [
+        |fleet| fleet.resync("scanner-1"),
+        |fleet| _ = fleet.operate(Action::ConfirmDown("scanner-1".into())).unwrap(),
+    ];
+    for remedy in remedies {
+        let mut fleet = Fleet::new_site();
+        fleet.take_offline("scanner-1");
+        let id = rotate(&mut fleet, NodeSelection::Node("server-1".into()), Some(Duration::ZERO));
+        fleet.run_for(Duration::from_secs(15));
+        assert_eq!(fleet.get_state(id), ChangeState::Complete);
+        assert_eq!(list_old_keys(&fleet, id), [("server-1", Some("scanner-1"))]);
+        remedy(&mut fleet);
+        assert_eq!(list_old_keys(&fleet, id), []);
     }
 }
 

@@ -219,7 +219,7 @@ fn a_serial_change_waits_and_keeps_later_ones_behind_it() {
 }
 
 #[test]
-fn each_overlapping_change_lists_the_flows_that_it_removed_itself() {
+fn each_overlapping_change_lists_the_flows_that_it_and_earlier_ones_removed() {
     let mut fleet = Fleet::new_site();
     fleet.freeze("server-1");
     fleet.freeze("scanner-1");
@@ -239,7 +239,7 @@ fn each_overlapping_change_lists_the_flows_that_it_removed_itself() {
                 flows.iter().flat_map(|flow| flow.services.iter().map(ToString::to_string)),
             )
         });
-        assert_eq!(services, ["tcp:22", "tcp:443", ""], "{phase}");
+        assert_eq!(services, ["tcp:22", "tcp:22tcp:443", "tcp:22tcp:443"], "{phase}");
         fleet.run_for(Duration::from_secs(1));
     }
 }

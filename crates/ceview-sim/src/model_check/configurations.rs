@@ -195,6 +195,8 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             budget!(peering_drops: 1, peering_requests: 1),
         ),
         new("rules-deadline", &close, budget!(ticks: 2)).with_deadline(),
+        new("rules-later-deadline", &[allow_ports(&[1]), allow_ports(&[1])], budget!(ticks: 2))
+            .with_deadline(),
         new("rules-lease", &close, budget!(ticks: 2)).with_short_leases(),
         new("rules-restart", &close, budget!(shutdowns: 1, disconnects: 1, delays: 1))
             .with_two_faulty_nodes()
@@ -291,6 +293,12 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             &renumber,
             budget!(ticks: 2, peering_drops: 1, peering_requests: 1),
         ),
+        new(
+            "addresses-approval-deadline",
+            &[StageRenumber(NEW_RANGE), Advance(None), ApproveRetire],
+            budget!(ticks: 3),
+        )
+        .with_deadline(),
         new("addresses-deadline", &renumber, budget!(ticks: 2)).with_deadline(),
     ]
 }

@@ -3,6 +3,7 @@
 //! It reads the states of changes and the membership of nodes from the mesh, since those are the
 //! product's claims. What the rules allow comes from [`crate::policy`].
 
+mod cut_offs;
 mod holds;
 mod instances;
 mod nodes;
@@ -16,6 +17,7 @@ use anyhow::{Result, ensure};
 use ceview_model::{ChangeId, Generation, NodeId};
 use ceview_rollout::{ChangeKind, ChangeState, Command, Entry, Mesh, Observer, Reply};
 
+use self::cut_offs::CutOffs;
 use self::holds::Holds;
 use self::instances::{Instances, Restore};
 pub(crate) use self::nodes::{RunningNode, check_projection, is_member};
@@ -66,6 +68,7 @@ pub(crate) struct Oracle {
     outcomes: BTreeMap<u128, Option<ChangeId>>,
     last_change: ChangeId,
     exposed_keys: ExposedKeys,
+    cut_offs: CutOffs,
     holds: Holds,
     instances: Instances,
     restore: Restore,
@@ -87,6 +90,7 @@ impl Default for Oracle {
             outcomes: BTreeMap::new(),
             last_change: ChangeId(0),
             exposed_keys: ExposedKeys::default(),
+            cut_offs: CutOffs::default(),
             holds: Holds::default(),
             instances: Instances::default(),
             restore: Restore::default(),
@@ -132,6 +136,7 @@ impl Oracle {
             }
         }
         self.holds.check_entry(mesh, new_operation)?;
+        self.cut_offs.check_entry(mesh, new_operation)?;
         self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
         self.follow_changes(mesh)?;

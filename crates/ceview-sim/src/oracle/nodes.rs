@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use ceview_model::{Addresses, Keys, NodeRecord, NodeView, UDP};
+use ceview_model::{Addresses, Keys, NodeId, NodeRecord, NodeView, UDP};
 use ceview_node::ControlClient;
-use ceview_rollout::{Mesh, NodeState};
+use ceview_rollout::{Mesh, NodeState, OpenFlow};
 
 use super::{Oracle, Version};
 use crate::policy::get_slot;
@@ -127,6 +127,12 @@ impl Oracle {
                 !self.must_refuse(view.local.id, peer_id),
                 "P2: {name} still accepts the revoked node={peer_id}"
             );
+            if state.is_member() && is_member(mesh, peer) && !peer.is_cut_off {
+                self.exposed_keys.check_accepted_keys(mesh, peer)?;
+            }
+            if state.is_member() && !peer.is_cut_off {
+                self.check_revoked_peer_is_named(mesh, view.local.id, peer_id)?;
+            }
             for (source, destination) in [(&view.local, peer), (peer, &view.local)] {
                 for port in PORTS {
                     let flow = (get_slot(source), get_slot(destination), port);
@@ -173,9 +179,46 @@ impl Oracle {
                 !passes || self.iter_verdicts(versions.clone(), flow).any(|is_allowed| is_allowed),
                 "P2: flow={flow:?} passes both ends, and versions={versions:?} deny it"
             );
+            let newest = &self.versions[self.get_newest_version()];
+            // An older version counts only between two nodes that were revoked before the change.
+            if passes
+                && !newest.rules.allows(flow.0, flow.1, port)
+                && *versions.start() >= self.oldest_version
+            {
+                let is_named = |it: &OpenFlow| match it.is_from_revoked_node() {
+                    true => [[local.id, remote.id], [remote.id, local.id]]
+                        .contains(&[it.source, it.destination]),
+                    false => {
+                        (it.source, it.destination) == (local.id, remote.id)
+                            && it.services.iter().any(|service| service.contains(UDP, port))
+                    }
+                };
+                ensure!(
+                    mesh.get_progress(newest.id).open_flows.iter().any(is_named),
+                    "R9: flow={flow:?} passes both ends, and change={} does not name it",
+                    newest.id
+                );
+            }
             flows.extend(passes.then_some(flow));
         }
         Ok(flows)
+    }
+
+    /// Checks R9 for the member `node_id`, which accepts `peer`.
+    fn check_revoked_peer_is_named(
+        &self,
+        mesh: &Mesh,
+        node_id: NodeId,
+        peer: NodeId,
+    ) -> Result<()> {
+        let Some(ids) = self.revocations.get(&peer) else { return Ok(()) };
+        let open_ids = self.open_states.keys().filter(|id| ids.contains(id));
+        let mut flows = open_ids.flat_map(|&id| mesh.get_progress(id).open_flows);
+        ensure!(
+            flows.any(|flow| (flow.source, flow.destination) == (peer, node_id)),
+            "R9: node={node_id} accepts the revoked node={peer}, and no revocation names the pair"
+        );
+        Ok(())
     }
 
     /// Returns whether P3 and P4 cover the two nodes: neither is cut off, replaced or on a lost

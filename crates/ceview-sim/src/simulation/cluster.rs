@@ -129,7 +129,7 @@ impl Cluster {
                 .trace(|| format!("event at generation={}: {}", head.generation, event.message));
         }
         self.log.push(Commit { time_ms: now_ms, entry, head, proposer: proposal.proposer });
-        for change in mesh.iter_open_changes() {
+        for change in mesh.iter_open_changes().filter(|change| change.has_deadline()) {
             let remaining_ms = change.deadline.0.saturating_sub(mesh.now().0);
             self.deadlines_ms.entry(change.id).or_insert(now_ms + remaining_ms * 99 / 100);
         }

@@ -1,7 +1,8 @@
 //! Renders a change: its state, its steps, and what it waits for.
 
 use ceview_api::{
-    Change, ChangeDetail, ChangeState, HoldKind, NodeState, OpenFlow, Step, Straggler, Stragglers,
+    Change, ChangeDetail, ChangeState, HoldKind, NodeState, OldKey, OpenFlow, Step, Straggler,
+    Stragglers,
 };
 
 use super::format::{
@@ -59,6 +60,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         render_hold(detail),
         render_stragglers("Waits for", &detail.stragglers),
         render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
+        render_old_keys(detail),
         render_cut_offs(detail),
         render_next_steps(detail),
     ];
@@ -160,7 +162,26 @@ pub fn render_open_flows(heading: &str, flows: &[OpenFlow], total_count: u64) ->
     let table =
         format_table(["SOURCE", "DESTINATION", "SERVICES", "LEASE ENDS"], flows.iter().map(to_row));
     let omitted = format_omitted(flows.len(), total_count);
-    format!("{heading}, because neither end has the change\n{}{omitted}", indent(&table))
+    format!("{heading}, because these nodes lack the change\n{}{omitted}", indent(&table))
+}
+
+pub fn render_old_keys(ChangeDetail { old_keys, old_key_count, .. }: &ChangeDetail) -> String {
+    if *old_key_count == 0 {
+        return String::new();
+    }
+    let to_row = |OldKey { node, peer }: &OldKey| {
+        let acceptor =
+            peer.as_ref().map_or("the controllers, also from a copy of its disk".into(), |peer| {
+                format!("{peer}, which lacks the change")
+            });
+        [node.clone(), acceptor]
+    };
+    format!(
+        "The old key of {} still gives access; for a stolen key, use `ceview node revoke`\n{}{}",
+        format_quantity(*old_key_count, "node"),
+        indent(&format_table(["NODE", "ACCEPTED BY"], old_keys.iter().map(to_row))),
+        format_omitted(old_keys.len(), *old_key_count),
+    )
 }
 
 fn render_cut_offs(ChangeDetail { cut_off_nodes, cut_off_count, .. }: &ChangeDetail) -> String {

@@ -10,7 +10,10 @@ use super::confirmation::{ask_confirmation, is_interactive};
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::usage_text::render_impact;
-use super::wait::{Milestone, wait_and_print, wait_for_advance_and_print, wait_for_milestone};
+use super::wait::{
+    Milestone, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
+    warn_of_remaining_access,
+};
 use crate::options::GlobalOptions;
 use crate::output::{note, print_result, warn};
 
@@ -165,6 +168,9 @@ pub fn submit_changes(
         print_result(options.json, &changes, |all| {
             Vec::from_iter(all.iter().map(render_headline)).join("\n")
         })?;
+        for change in changes.iter().filter(|_| arguments.wait != Milestone::Saved) {
+            result = result.and(warn_of_remaining_access(client, change).await);
+        }
         Ok(result?)
     })
 }

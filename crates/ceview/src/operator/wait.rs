@@ -11,7 +11,9 @@ use derive_more::Display;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 
-use super::change_text::{render_headline, render_open_flows, render_steps, summarize_wait};
+use super::change_text::{
+    render_headline, render_old_keys, render_open_flows, render_steps, summarize_wait,
+};
 use super::format::format_quantity;
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
@@ -64,7 +66,7 @@ pub async fn wait_and_print(
     let (id, mut latest) = (change.id, change);
     let result = wait_for_milestone(client, &mut latest, milestone, timeout).await;
     print_result(options.json, &latest, render_headline)?;
-    let listing = warn_of_open_flows(client, &latest).await;
+    let listing = warn_of_remaining_access(client, &latest).await;
     result.and(listing)?;
     let is_unexpected_end = match latest.state {
         ChangeState::Aborted => !matches!(milestone, Milestone::Aborted | Milestone::Saved),
@@ -87,25 +89,40 @@ pub async fn wait_and_print(
     Ok(())
 }
 
-/// Names every pair of nodes between which a flow that `change` removed can still pass (R9).
-async fn warn_of_open_flows(client: &Client, change: &Change) -> Result<(), Failure> {
-    let &Change { id, kind: ChangeKind::Policy, state: ChangeState::Enforced, .. } = change else {
-        return Ok(());
+/// Names every pair of nodes between which traffic that `change` denies can still pass (R9), and
+/// every node whose old key outlasts the rotation `change` (R12).
+pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Result<(), Failure> {
+    let &Change { id, kind, state, .. } = change;
+    let claims_success = match kind {
+        ChangeKind::Policy | ChangeKind::Revocation => {
+            matches!(state, ChangeState::Enforced | ChangeState::Complete)
+        }
+        ChangeKind::KeyRotation => state == ChangeState::Complete,
+        ChangeKind::Renumber => false,
     };
+    if !claims_success {
+        return Ok(());
+    }
     let detail = client.get_change(id, MAX_PAGE_SIZE).await.map_err(|error| {
         Failure::unknown(format!(
-            "change {id} is enforced, but its open flows are unknown: {error}"
+            "change {id} is {state}, but the access that remains is unknown: {error}"
         ))
     })?;
     if detail.open_flow_count > 0 {
         let flows = format_quantity(detail.open_flow_count, "flow");
         warn(&format!(
-            "change {id} has not closed {flows}; `ceview change show {id}` has the remedies"
+            "change {id} has not closed {flows}; `ceview change list --open` has the changes that \
+             wait, and `ceview change show ID` the remedies"
         ));
         note(
             render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count)
                 .trim_end(),
         );
+    }
+    if detail.old_key_count > 0 {
+        let keys = format_quantity(detail.old_key_count, "key");
+        warn(&format!("change {id} has not invalidated {keys}"));
+        note(render_old_keys(&detail).trim_end());
     }
     Ok(())
 }

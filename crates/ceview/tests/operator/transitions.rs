@@ -123,6 +123,41 @@ fn a_rotation_names_the_offline_peer_that_it_waits_for() {
 }
 
 #[test]
+fn a_complete_rotation_names_the_old_keys_that_still_give_access() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("settings set grace=0s");
+    cluster.kill_agent("scanner");
+    let output = cluster.run("key rotate --all --deadline 0s --wait complete");
+    assert_eq!(output.status, 0, "{output:?}");
+    assert_contains(&output.stderr, &["old key of 2 nodes", "scanner, which lacks the change"]);
+    assert_eq!(cluster.get_json("change show 2")["old_keys"].as_array().unwrap().len(), 2);
+    assert_contains(&cluster.succeed("key rotate --node scanner"), &["(1 node affected)"]);
+
+    cluster.succeed("node confirm-down scanner");
+    let old_keys = cluster.get_json("change show 2")["old_keys"].clone();
+    assert_eq!(old_keys, json!([{"node": "scanner", "peer": null}]));
+    cluster.succeed("node revoke scanner");
+    assert_eq!(cluster.get_json("change show 2")["old_key_count"], 0);
+}
+
+#[test]
+fn a_revocation_names_the_offline_peer_that_still_accepts_the_node() {
+    for names in ["scanner", "scanner server"] {
+        let cluster = Cluster::start_with_nodes();
+        cluster.kill_agent("server");
+        let preview = cluster.get_json("node revoke scanner --dry-run");
+        assert_eq!(preview["open_flows"][0]["destination"], "server");
+        let output = cluster.run(&format!("node revoke {names}"));
+        assert_eq!(output.status, 0, "{output:?}");
+        assert_contains(&output.stderr, &["Can still flow", "scanner  server"]);
+
+        cluster.succeed("node confirm-down server");
+        cluster.succeed("change wait 2");
+        assert_eq!(cluster.get_json("change show 2")["open_flow_count"], 0);
+    }
+}
+
+#[test]
 fn a_deadline_that_would_cut_off_the_fleet_waits_for_approval() {
     let cluster = Cluster::start(1);
     let count_nodes = |state: &str| cluster.get_json("overview")["node_counts"][state].clone();

@@ -1,0 +1,63 @@
+//! Names the pairs on which traffic that a change denies can still pass (R9).
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use ceview_model::{ChangeId, Generation, NodeId};
+
+use crate::rule_change::OpenFlowIndex;
+use crate::{Change, ChangeKind, ChangeState, Mesh, OpenFlow};
+
+impl Mesh {
+    /// Lists the flows that stay open after change `id` if every node acknowledges it, except those
+    /// that `is_absent` accepts.
+    pub fn predict_open_flows(
+        &self,
+        id: ChangeId,
+        is_absent: impl Fn(NodeId) -> bool,
+    ) -> Vec<OpenFlow> {
+        let Ok(change) = self.changes.find(id) else { return Vec::new() };
+        let mut flows = self.list_open_flows(change, &self.index_flows_of(change, &is_absent));
+        flows.retain(|flow| is_absent(flow.destination));
+        flows
+    }
+
+    /// `index` is that of `change`. A change does not wait for earlier revocations, so their flows
+    /// can outlast it.
+    pub(super) fn list_open_flows(&self, change: &Change, index: &OpenFlowIndex) -> Vec<OpenFlow> {
+        let Some(generation) = change.generation else { return Vec::new() };
+        let mut flows = match change.kind {
+            ChangeKind::Policy => self.revocations.list_flows_until(generation, &self.common),
+            ChangeKind::Revocation => self.revocations.list_flows_of(change.id, &self.common),
+            ChangeKind::Renumber | ChangeKind::KeyRotation => return Vec::new(),
+        };
+        let revoked_pairs = BTreeSet::from_iter(flows.iter().map(|it| (it.source, it.destination)));
+        let removed = index.list_flows(generation, &self.common, &self.policies.current().rules);
+        let is_new = |flow: &OpenFlow| !revoked_pairs.contains(&(flow.source, flow.destination));
+        flows.extend(removed.into_iter().filter(is_new));
+        flows
+    }
+
+    /// Returns an empty index unless `change` is a rule change that has started and is open.
+    pub(super) fn index_flows_of(
+        &self,
+        change: &Change,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> OpenFlowIndex {
+        match (change.kind, change.generation) {
+            (ChangeKind::Policy, Some(generation)) if change.state < ChangeState::Complete => {
+                self.index_open_flows(Generation(0)..=generation, is_included)
+            }
+            _ => OpenFlowIndex::default(),
+        }
+    }
+
+    pub(crate) fn index_open_flows(
+        &self,
+        generations: RangeInclusive<Generation>,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> OpenFlowIndex {
+        let rules = &self.policies.current().rules;
+        self.rule_changes.index_open_flows(generations, &self.common, rules, is_included)
+    }
+}

@@ -1,0 +1,85 @@
+//! Says for which nodes of a rotation a key from before it still gives access (R12).
+//!
+//! A rotation does not wait for a node that is cut off, or for an offline peer's acknowledgement of
+//! the retire step, so this outlasts the rotation.
+
+use std::collections::BTreeMap;
+
+use ceview_model::{ChangeId, NodeId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::{KeyPhase, Rotations};
+use crate::common::Common;
+use crate::node_map::iter_ids;
+use crate::{Gate, OldKey};
+
+/// The nodes that each rotation selected. Once it has ended, only those that may have an old key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct OldKeyOwners(BTreeMap<ChangeId, RoaringBitmap>);
+
+impl Rotations {
+    pub fn track_old_keys(&mut self, id: ChangeId, owners: RoaringBitmap) {
+        self.old_key_owners.0.insert(id, owners);
+    }
+
+    pub fn untrack_old_keys(&mut self, id: ChangeId) {
+        self.old_key_owners.0.remove(&id);
+    }
+
+    /// Tracks the open rotations of a version 3 state, which does not say whom they have finished.
+    pub fn track_old_keys_of_version_3(&mut self) {
+        let missed = self.keys.iter().filter(|(_, it)| matches!(it.phase, KeyPhase::Missed(_)));
+        let missed: RoaringBitmap = missed.map(|(node_id, _)| node_id.0).collect();
+        for (&id, rotation) in &self.open {
+            let owners = rotation.iter_sets().fold(missed.clone(), |owners, set| owners | set);
+            self.old_key_owners.0.insert(id, owners);
+        }
+    }
+
+    /// Lists the nodes of rotation `id` whose old key gives access, in ID order.
+    pub fn list_old_keys(&self, id: ChangeId, common: &Common) -> Vec<OldKey> {
+        let mut unfinished = RoaringBitmap::new();
+        for (&other_id, rotation) in &self.open {
+            if other_id == id || other_id > id && rotation.is_owed {
+                rotation.iter_sets().for_each(|set| unfinished |= set);
+            }
+        }
+        let find_old_key = |owner: NodeId| {
+            common.members.get(owner).filter(|node| node.is_member())?;
+            let is_missed = matches!(self.keys.get_phase(owner), KeyPhase::Missed(_));
+            let peer = match is_missed || unfinished.contains(owner.0) {
+                true => None,
+                false => Some(find_unaware_peer(owner, common)?),
+            };
+            Some(OldKey { owner, peer })
+        };
+        let owners = self.old_key_owners.0.get(&id).into_iter().flat_map(iter_ids);
+        owners.filter_map(find_old_key).collect()
+    }
+
+    /// Forgets the nodes of ended rotations whose old keys nobody accepts any more.
+    pub fn forget_refused_keys(&mut self, common: &Common) {
+        let ended = self.old_key_owners.0.keys().filter(|id| !self.open.contains_key(id));
+        for id in Vec::from_iter(ended.copied()) {
+            let old_keys = self.list_old_keys(id, common);
+            match old_keys.is_empty() {
+                true => self.untrack_old_keys(id),
+                false => self.track_old_keys(id, old_keys.iter().map(|it| it.owner.0).collect()),
+            }
+        }
+    }
+}
+
+/// Returns a peer that may be forwarding with a view in which `owner` has a key that it has dropped.
+fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
+    let (members, dropped_in) = (&common.members, common.members[owner].key_dropped_in);
+    let peerings = common.peerings.get(owner).iter();
+    let mut peerings = peerings.filter(|(_, peering)| { peering.created } < dropped_in);
+    let (&peer, _) = peerings.find(|&(&peer, peering)| {
+        members.may_enforce_older(peer, dropped_in, common.now())
+            && (!peering.is_dropped
+                || common.peerings.may_use_dropped(peer, owner, members, common.now()))
+    })?;
+    Some(peer).filter(|_| !Gate::UnawarePeer.is_removed())
+}

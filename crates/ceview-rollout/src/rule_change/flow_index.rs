@@ -1,0 +1,139 @@
+//! Says between which nodes traffic can pass that a rule change, or one before it, removed (R9).
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use ceview_model::{Generation, NodeId, RuleSet, Service, subtract_services};
+use roaring::RoaringBitmap;
+
+use super::RuleChanges;
+use super::silent_pairs::{Pair, Removal};
+use crate::OpenFlow;
+use crate::classes::MAX_LISTED_COUNT;
+use crate::common::Common;
+
+/// Pairs that are behind the same removals.
+struct Part {
+    removals: Arc<Vec<Removal>>,
+    /// The pairs are not behind the removals before this index.
+    first_index: usize,
+    pairs: Vec<Pair>,
+    ends: RoaringBitmap,
+}
+
+impl Part {
+    fn new(removals: Arc<Vec<Removal>>, first_index: usize, pairs: Vec<Pair>) -> Self {
+        let ends = pairs.iter().flatten().map(|end| end.0).collect();
+        Self { removals, first_index, pairs, ends }
+    }
+
+    /// Returns the open removals before `generation`, and that of `generation` if it is open.
+    fn split_removals(&self, generation: Generation) -> (&[Removal], Option<&Removal>) {
+        let open = &self.removals[self.first_index..];
+        let (earlier, rest) = open.split_at(open.partition_point(|it| it.generation < generation));
+        (earlier, rest.first().filter(|removal| removal.generation == generation))
+    }
+}
+
+/// The open flows at one moment. Building it reads each pair once, however many changes are open.
+#[derive(Default)]
+pub(crate) struct OpenFlowIndex(Vec<Part>);
+
+impl RuleChanges {
+    /// Covers at least the changes of `generations`, among the nodes that `is_included`
+    /// accepts. `rules` are the current ones.
+    pub fn index_open_flows(
+        &self,
+        generations: RangeInclusive<Generation>,
+        common: &Common,
+        rules: &RuleSet,
+        is_included: &dyn Fn(NodeId) -> bool,
+    ) -> OpenFlowIndex {
+        let mut parts = Vec::new();
+        for group in self.silent_pairs.groups() {
+            let mut pairs_by_index: BTreeMap<usize, Vec<Pair>> = BTreeMap::new();
+            for (pair, first_index) in group.iter_open(common) {
+                if pair.into_iter().all(is_included) {
+                    pairs_by_index.entry(first_index).or_default().push(pair);
+                }
+            }
+            let to_part = |(index, pairs)| Part::new(group.removals().clone(), index, pairs);
+            parts.extend(pairs_by_index.into_iter().map(to_part));
+        }
+        let changes = self.iter().enumerate();
+        for (index, change) in changes.filter(|(_, it)| generations.contains(&it.generation)) {
+            let mut pairs_by_services: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+            for flow in self.list_unshared_flows(index, common, rules, is_included) {
+                let pairs = pairs_by_services.entry(flow.services).or_default();
+                pairs.push([flow.source, flow.destination]);
+            }
+            parts.extend(pairs_by_services.into_iter().map(|(services, pairs)| {
+                let removal = Removal { generation: change.generation, services };
+                Part::new(Arc::new(vec![removal]), 0, pairs)
+            }));
+        }
+        OpenFlowIndex(parts)
+    }
+}
+
+impl OpenFlowIndex {
+    /// Returns the ends of the flows that `generation` removed, and if `includes_earlier` is set,
+    /// also of those that earlier generations removed.
+    pub fn list_ends(&self, generation: Generation, includes_earlier: bool) -> RoaringBitmap {
+        let mut ends = RoaringBitmap::new();
+        for part in &self.0 {
+            let (earlier, own) = part.split_removals(generation);
+            if own.is_some() || includes_earlier && !earlier.is_empty() {
+                ends |= &part.ends;
+            }
+        }
+        ends
+    }
+
+    /// Lists what `generation` removed, and what earlier ones removed unless the current `rules`
+    /// allow it again, in the order of the pairs.
+    pub fn list_flows(
+        &self,
+        generation: Generation,
+        common: &Common,
+        rules: &RuleSet,
+    ) -> Vec<OpenFlow> {
+        let mut services_by_pair: BTreeMap<Pair, Vec<Service>> = BTreeMap::new();
+        for part in &self.0 {
+            let (earlier, own) = part.split_removals(generation);
+            // A list that was cut short cannot show that all of its services are allowed again.
+            let mut is_truncated = earlier.iter().any(|it| it.services.len() >= MAX_LISTED_COUNT);
+            let earlier = earlier.iter().flat_map(|removal| removal.services.iter().copied());
+            let earlier = merge_services(earlier.collect());
+            is_truncated |= earlier.len() >= MAX_LISTED_COUNT;
+            for &pair in &part.pairs {
+                let mut services = earlier.clone();
+                if !services.is_empty() {
+                    let [from, to] = pair.map(|end| common.members[end].record.as_subject());
+                    let denied = subtract_services(earlier.clone(), rules.list_services(from, to));
+                    if !(denied.is_empty() && is_truncated) {
+                        services = denied;
+                    }
+                }
+                services.extend(own.into_iter().flat_map(|it| it.services.iter().copied()));
+                if !services.is_empty() {
+                    services_by_pair.entry(pair).or_default().append(&mut services);
+                }
+            }
+        }
+        let to_flow = |([source, destination], services): (Pair, _)| OpenFlow {
+            source,
+            destination,
+            services: merge_services(services).into(),
+        };
+        services_by_pair.into_iter().map(to_flow).collect()
+    }
+}
+
+/// Returns the first [`MAX_LISTED_COUNT`] disjoint ranges of `services`.
+fn merge_services(services: Vec<Service>) -> Vec<Service> {
+    let mut merged = subtract_services(services, Vec::new());
+    merged.truncate(MAX_LISTED_COUNT);
+    merged
+}

@@ -1,0 +1,135 @@
+//! Stores the pairs of nodes on which removed traffic can still pass (R8, R9).
+//!
+//! An isolated site stays behind every change of a day. Each of its pairs is therefore stored once,
+//! and pairs that lost the same services in the same generations share one list of those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ceview_model::{Generation, NodeId, Service};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::common::Common;
+use crate::{Gate, OpenFlow};
+
+/// A source and a destination.
+pub(super) type Pair = [NodeId; 2];
+
+/// What one rule change took from a pair.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Removal {
+    pub generation: Generation,
+    pub services: Arc<[Service]>,
+}
+
+/// Pairs with the same history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PairGroup {
+    /// Oldest first, and never empty. A pair that is behind one is behind all later ones.
+    removals: Arc<Vec<Removal>>,
+    pairs: Arc<Vec<Pair>>,
+    /// No pair from this index on is behind the oldest removal.
+    candidate_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SilentPairs {
+    groups: Vec<PairGroup>,
+}
+
+/// Returns whether `ends` may both forward under a generation before `generation`. One updated end
+/// closes a flow (R7), and so does an end that may not forward.
+pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
+    // The peering of two revoked nodes is forgotten without an acknowledgement from either.
+    let are_both_revoked =
+        || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
+    ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
+        && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
+}
+
+impl PairGroup {
+    fn new(removals: Arc<Vec<Removal>>, pairs: Vec<Pair>) -> Self {
+        Self { removals, candidate_count: pairs.len(), pairs: Arc::new(pairs) }
+    }
+
+    pub fn removals(&self) -> &Arc<Vec<Removal>> {
+        &self.removals
+    }
+
+    /// Iterates over the pairs that are behind a removal, each with the index of the first such.
+    pub fn iter_open(&self, common: &Common) -> impl Iterator<Item = (Pair, usize)> {
+        self.pairs.iter().filter_map(|&pair| Some((pair, self.find_first_open(pair, common)?)))
+    }
+
+    fn find_first_open(&self, pair: Pair, common: &Common) -> Option<usize> {
+        let is_open = |removal: &Removal| is_pair_behind(pair, removal.generation, common);
+        if is_open(&self.removals[0]) {
+            return Some(0);
+        }
+        let has_any = self.removals.last().is_some_and(is_open);
+        has_any.then(|| self.removals.partition_point(|removal| !is_open(removal)))
+    }
+
+    /// Drops the removals that no pair is behind, and returns whether any remains. While one pair
+    /// stays behind the oldest removal, this reads only that pair.
+    fn forget_closed(&mut self, common: &Common) -> bool {
+        let is_open = |&pair: &Pair| is_pair_behind(pair, self.removals[0].generation, common);
+        if let Some(index) = self.pairs[..self.candidate_count].iter().rposition(is_open) {
+            self.candidate_count = index + 1;
+            return true;
+        }
+        let (pairs, first_indexes): (Vec<_>, Vec<_>) = self.iter_open(common).unzip();
+        let Some(first_index) = first_indexes.into_iter().min() else { return false };
+        *self = Self::new(Arc::new(self.removals[first_index..].to_vec()), pairs);
+        true
+    }
+}
+
+impl SilentPairs {
+    pub fn groups(&self) -> &[PairGroup] {
+        &self.groups
+    }
+
+    /// Returns the generation of the oldest removal that a pair was behind at the last
+    /// [`Self::forget_closed`].
+    pub fn find_oldest_removal(&self) -> Option<Generation> {
+        self.groups.iter().map(|group| group.removals[0].generation).min()
+    }
+
+    /// Records that `generation`, which is newer than every stored one, removed `flows`.
+    pub fn insert(&mut self, generation: Generation, flows: &[OpenFlow], common: &Common) {
+        if flows.is_empty() {
+            return;
+        }
+        let to_pair = |flow: &OpenFlow| [flow.source, flow.destination];
+        let mut services_by_pair: HashMap<Pair, &Arc<[Service]>> =
+            flows.iter().map(|flow| (to_pair(flow), &flow.services)).collect();
+        let previous_groups = std::mem::take(&mut self.groups);
+        let mut split_group = |removals: &Arc<Vec<Removal>>, pairs: Vec<Pair>| {
+            let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+            for pair in pairs {
+                let services = services_by_pair.remove(&pair);
+                if services.is_some() || !removals.is_empty() {
+                    parts.entry(services).or_default().push(pair);
+                }
+            }
+            self.groups.extend(parts.into_iter().map(|(services, pairs)| {
+                let mut removals = removals.clone();
+                if let Some(services) = services.cloned() {
+                    Arc::make_mut(&mut removals).push(Removal { generation, services });
+                }
+                PairGroup::new(removals, pairs)
+            }));
+        };
+        for group in previous_groups {
+            split_group(&group.removals, group.iter_open(common).map(|it| it.0).collect());
+        }
+        // These are the pairs that were in no group.
+        split_group(&Arc::default(), flows.iter().map(to_pair).collect());
+    }
+
+    pub fn forget_closed(&mut self, common: &Common) {
+        self.groups.retain_mut(|group| group.forget_closed(common));
+    }
+}

@@ -1,0 +1,53 @@
+//! Checks that only an operator's deadline cuts a node off, and only one that is silent (R18).
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use ceview_model::NodeId;
+use ceview_rollout::{ChangeKind, CutOffReason, Mesh, NodeState};
+
+use crate::Operation;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct CutOffs {
+    /// The nodes that were active after the last entry.
+    active: BTreeSet<NodeId>,
+    /// Those of them that were connected, and owed no acknowledgement.
+    responsive: BTreeSet<NodeId>,
+    awaits_approval: bool,
+}
+
+impl CutOffs {
+    /// `operation` is the one that the last entry applied, if any.
+    pub fn check_entry(&mut self, mesh: &Mesh, operation: Option<&Operation>) -> Result<()> {
+        match operation {
+            Some(Operation::StageRenumber(_)) => self.awaits_approval = true,
+            Some(Operation::ApproveRetire | Operation::Abort(ChangeKind::Renumber)) => {
+                self.awaits_approval = false
+            }
+            _ => {}
+        }
+        for node in mesh.iter_nodes().filter(|node| self.active.contains(&node.id())) {
+            let NodeState::CutOff(CutOffReason::Deadline(id)) = node.get_state(mesh.now()) else {
+                continue;
+            };
+            let (name, change) = (node.name(), mesh.get_change(id)?);
+            ensure!(change.actor == "operator", "R18: the automatic change={id} cut off {name}");
+            ensure!(
+                !(self.awaits_approval && change.kind == ChangeKind::Renumber),
+                "R18: change={id} cut off {name} while it waits for the operator"
+            );
+            ensure!(
+                !self.responsive.contains(&node.id()),
+                "R18: change={id} cut off {name}, which was responsive"
+            );
+        }
+        let active = || mesh.iter_nodes().filter(|node| node.is_active());
+        let responsive = active().filter(|node| {
+            node.get_state(mesh.now()) == NodeState::Live && mesh.count_backlog(node.id()) == 0
+        });
+        self.responsive = responsive.map(|node| node.id()).collect();
+        self.active = active().map(|node| node.id()).collect();
+        Ok(())
+    }
+}
