@@ -1,5 +1,6 @@
 //! The nodes of the mesh: their records, their membership, their leases and their presence.
 
+mod failover;
 mod instances;
 mod leases;
 mod node;

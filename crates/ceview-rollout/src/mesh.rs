@@ -102,6 +102,9 @@ impl Mesh {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
         self.common.members.expire_reachable(now);
+        if !self.common.version.ignores_blocked_failover() {
+            self.common.members.track_failovers(&entry.command, now);
+        }
         let reply = match &entry.command {
             Command::Tick => Reply::Applied,
             Command::Reports { replica, sequence, reports } => {
@@ -133,7 +136,12 @@ impl Mesh {
             return false;
         }
         self.next_timer_check_at = now + Command::TICK_INTERVAL;
-        self.common.members.expire_replicas(now, self.settings().replica_timeout, observer);
+        self.common.members.expire_replicas(
+            now,
+            self.settings().replica_timeout,
+            self.common.version,
+            observer,
+        );
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
             self.expire_leases(observer);

@@ -59,6 +59,11 @@ impl FormatVersion {
         self <= Self::V3
     }
 
+    /// The nodes of a silent replica are offline after `replica_timeout`, even if none could move.
+    pub(crate) fn ignores_blocked_failover(self) -> bool {
+        self <= Self::V3
+    }
+
     /// A node acknowledges only what it has stored.
     pub(crate) fn lacks_early_acks(self) -> bool {
         self <= Self::V3

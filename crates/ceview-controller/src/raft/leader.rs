@@ -221,7 +221,13 @@ impl Replica {
         if !cluster.membership.voter_ids().any(|voter| voter == id) {
             return Err(Refusal::invalid(format!("controller {id} is not a voter")).into());
         }
-        if !self.find_available_controllers(raft).await.contains(&id) {
+        let status = self
+            .fetch_status(id)
+            .await
+            .filter(|_| find_current_controllers(raft).contains_key(&id));
+        if !status.is_some_and(|(_, it)| {
+            it.blocked_reason.is_none() && !self.is_lagging_at(it.applied_index)
+        }) {
             return Err(
                 Refusal::conflict(format!("controller {id} is unreachable or behind")).into()
             );
@@ -233,16 +239,6 @@ impl Replica {
         timeout(TRANSFER_TIMEOUT, wait_for_other_leader(raft, self.id)).await.ok();
         // The requester repeats the request, until `id` itself confirms that it leads.
         Err(AdminError::OutcomeUnknown(format!("controller {id} has not taken over")))
-    }
-
-    /// If this controller leads, asks the most current other voter to take over.
-    pub(super) async fn hand_over_leadership(&self, raft: &Raft) -> bool {
-        let current = find_current_controllers(raft);
-        let candidates = raft.voter_ids().filter(|&id| id != self.id);
-        let successor = candidates.filter_map(|id| Some((current.get(&id)?, id))).max();
-        let Some((_, successor)) = successor.filter(|_| raft.is_leader()) else { return false };
-        tracing::info!(%successor, "handing over the leadership");
-        raft.trigger().transfer_leader(successor).await.is_ok()
     }
 }
 

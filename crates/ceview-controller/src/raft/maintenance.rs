@@ -33,6 +33,7 @@ impl Replica {
     pub(super) async fn run_maintenance(&self, raft: &Raft) -> Result<()> {
         tokio::try_join!(
             self.track_leader(raft),
+            self.maintain_leadership(raft),
             self.track_cluster_state(raft),
             self.propose_ticks(raft),
             self.compact_log(raft),
@@ -44,11 +45,11 @@ impl Replica {
         .map(drop)
     }
 
-    /// Publishes the working leader, and keeps a controller that cannot write out of elections.
+    /// Publishes the working leader.
     async fn track_leader(&self, raft: &Raft) -> Result<()> {
         let contact_timeout = MIN_CONTACT_TIMEOUT.max(2 * self.options.election_timeout);
         let mut last_applied = self.machine.read_cluster().last_applied;
-        let (mut contact, mut last_handover) = (None, None::<Instant>);
+        let mut contact = None;
         loop {
             let metrics = raft.metrics().borrow_watched().clone();
             metrics.running_state?;
@@ -85,13 +86,6 @@ impl Replica {
                 > self.options.election_timeout * 2 / 3
                 || self.log.get_disk_error().is_some();
             self.is_detached.store(is_detached, Ordering::Relaxed);
-            raft.runtime_config().elect(self.may_campaign());
-            if self.log.get_disk_error().is_some()
-                && last_handover.is_none_or(|time| time.elapsed() > contact_timeout)
-                && self.hand_over_leadership(raft).await
-            {
-                last_handover = Some(Instant::now());
-            }
             sleep(POLL_INTERVAL).await;
         }
     }

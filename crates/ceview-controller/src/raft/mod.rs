@@ -7,9 +7,11 @@
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
-//! - tasks: `lifecycle` starts and stops them, and `maintenance` has the periodic ones.
+//! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
+//!   leading, and `maintenance` has the other periodic ones.
 
 mod leader;
+mod leadership;
 mod lifecycle;
 pub(crate) mod log_file;
 mod log_store;

@@ -89,6 +89,8 @@ pub struct ReplicaState {
     pub(super) leader: LeaderState,
     pub(super) working_leader: watch::Sender<Option<ControllerId>>,
     pub(super) is_detached: AtomicBool,
+    /// A controller that has not applied this index lags.
+    pub(super) due_index: AtomicU64,
     /// Ends the peer server, so that no message reaches a stopped Raft.
     pub(super) stopping: CancellationToken,
     pub(super) started_read_count: AtomicU64,
@@ -133,6 +135,7 @@ impl Replica {
             leader: LeaderState::new(),
             working_leader: watch::Sender::new(None),
             is_detached: true.into(),
+            due_index: AtomicU64::new(0),
             stopping: CancellationToken::new(),
             started_read_count: AtomicU64::new(0),
             last_read: (0, Ok(None)).into(),

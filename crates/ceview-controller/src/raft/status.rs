@@ -127,21 +127,22 @@ impl Replica {
 
     /// Returns the status of each member that answers.
     pub(super) async fn collect_statuses(&self) -> BTreeMap<ControllerId, ReplicaStatus> {
-        let fetch_status = async |id| {
-            if id == self.id {
-                return Some((id, self.get_status()));
-            }
-            match self.connections.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
-                Ok(Response::Status(status)) => Some((id, *status)),
-                _ => None,
-            }
-        };
-        let ids: Vec<_> = self.get_membership().nodes().map(|(&id, _)| id).collect();
-        futures::future::join_all(ids.into_iter().map(fetch_status))
-            .await
-            .into_iter()
-            .flatten()
-            .collect()
+        let ids = Vec::from_iter(self.get_membership().nodes().map(|(&id, _)| id));
+        let statuses = futures::future::join_all(ids.into_iter().map(|id| self.fetch_status(id)));
+        statuses.await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn fetch_status(
+        &self,
+        id: ControllerId,
+    ) -> Option<(ControllerId, ReplicaStatus)> {
+        if id == self.id {
+            return Some((id, self.get_status()));
+        }
+        match self.connections.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
+            Ok(Response::Status(status)) => Some((id, *status)),
+            _ => None,
+        }
     }
 
     /// Has each member query its own nodes, and returns the responses that arrive in time.

@@ -6,7 +6,8 @@ use ceview_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Members;
-use crate::{ClusterTime, Gate, Node, Notice, Observer, ReplicaId};
+use super::failover::Failover;
+use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
 
 /// A replica that has not reported for this long may have failed.
 pub(crate) const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,13 +16,15 @@ pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {
-    last_report_at: ClusterTime,
+    pub(super) last_report_at: ClusterTime,
     last_sequence: u64,
     node_count: u32,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(super) failover: Failover,
 }
 
 impl ReplicaPresence {
-    fn is_reporting(&self, now: ClusterTime) -> bool {
+    pub(super) fn is_reporting(&self, now: ClusterTime) -> bool {
         now < self.last_report_at + MAX_REPORT_INTERVAL
     }
 }
@@ -79,7 +82,6 @@ impl Members {
         node_id: NodeId,
         replica: ReplicaId,
         now: ClusterTime,
-
         observer: &mut dyn Observer,
     ) {
         let failover_end = self.get_failover_end(&self.nodes[node_id], now);
@@ -122,11 +124,16 @@ impl Members {
         &mut self,
         now: ClusterTime,
         timeout: Duration,
-
+        version: FormatVersion,
         observer: &mut dyn Observer,
     ) {
-        let expired = self.replicas.extract_if(.., |_, it| now >= it.last_report_at + timeout);
-        for (replica, _) in expired.collect::<Vec<_>>() {
+        let expired = self.replicas.iter().filter(|&(&replica, presence)| {
+            now >= presence.last_report_at + timeout
+                && (version.ignores_blocked_failover()
+                    || !self.is_failover_pending(replica, timeout, now))
+        });
+        for replica in Vec::from_iter(expired.map(|(&replica, _)| replica)) {
+            self.replicas.remove(&replica);
             for node_id in self.list_ids(|node| node.replica == Some(replica)) {
                 self.set_presence(node_id, None, now, observer);
                 if excuses_failover() {

@@ -130,3 +130,29 @@ fn only_the_newest_complete_changes_wait_for_a_live_node_that_never_acks() {
     let enforced_ids = Vec::from_iter(ids.iter().copied().filter(|&id| is_enforced(&fleet, id)));
     assert_eq!(enforced_ids, ids[ids.len() - 1024..]);
 }
+
+/// Applies a report of `replica`, or a tick, every 100 ms for `duration`.
+fn run_with_replica(fleet: &mut Fleet, replica: Option<ReplicaId>, duration: Duration) {
+    for _ in 0..duration.as_millis() / 100 {
+        fleet.now_ms += 100;
+        let to_batch = |replica| Command::Reports { replica, sequence: 0, reports: Vec::new() };
+        fleet.apply(replica.map_or(Command::Tick, to_batch));
+    }
+}
+
+#[test]
+fn nodes_of_a_stalled_replica_are_offline_only_after_they_could_have_moved() {
+    let mut fleet = Fleet::new_site();
+    ["server-1", "scanner-1", "scanner-2"].into_iter().for_each(|name| fleet.freeze(name));
+    let (id, other) = (fleet.apply_grants(ONLY_HTTPS), ReplicaId(2));
+    run_with_replica(&mut fleet, None, 30 * SECOND);
+    assert!(!is_enforced(&fleet, id), "no replica is working");
+    run_with_replica(&mut fleet, Some(other), 9 * SECOND);
+    let (node_id, generation) = (fleet.get_id("server-1"), fleet.mesh.head().generation);
+    let reports = vec![(node_id, Report::Online), (node_id, Report::Ack { epoch: 0, generation })];
+    fleet.apply(Command::Reports { replica: other, sequence: 0, reports });
+    run_with_replica(&mut fleet, Some(other), 3 * SECOND / 2);
+    assert!(!is_enforced(&fleet, id), "nodes are still arriving");
+    run_with_replica(&mut fleet, Some(other), SECOND);
+    assert!(is_enforced(&fleet, id));
+}

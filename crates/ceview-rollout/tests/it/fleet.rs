@@ -18,7 +18,7 @@ pub struct Fleet {
     /// No node confirms the switch of its own key.
     pub do_owners_keep_old_sessions: bool,
     unapplied: BTreeMap<NodeId, Vec<(Head, Delta)>>,
-    now_ms: u64,
+    pub now_ms: u64,
     counter: u128,
 }
 

@@ -1,0 +1,128 @@
+//! Keeps the leadership away from a controller that cannot write, or whose applied state lags (R5).
+//!
+//! The leader answers a proposal once it has applied it, so its lag stalls every replica.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep};
+
+use super::leader::find_current_controllers;
+use super::replica::{Raft, Replica, get_leader_silence};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// A controller lags if it has not applied an entry that was committed this long ago.
+const MAX_APPLY_DELAY: Duration = Duration::from_secs(1);
+/// A leader hands over once it has been unfit for this long, and then again at this interval. An
+/// entry that is slow on every controller therefore moves the leadership nowhere.
+const HANDOVER_DELAY: Duration = Duration::from_millis(500);
+/// After this many election timeouts without a leader a lagging controller campaigns too, because
+/// it can be the only one with the newest log.
+const LAGGING_TIMEOUT_COUNT: u32 = 3;
+
+/// Finds the last index that has been committed for [`MAX_APPLY_DELAY`].
+#[derive(Default)]
+struct CommitTimes {
+    recent: VecDeque<(Instant, u64)>,
+    due_index: u64,
+}
+
+impl CommitTimes {
+    fn record_index(&mut self, committed_index: u64, now: Instant) -> u64 {
+        self.recent.push_back((now, committed_index));
+        while let Some((_, index)) = self.recent.pop_front_if(|it| now >= it.0 + MAX_APPLY_DELAY) {
+            self.due_index = index;
+        }
+        self.due_index
+    }
+}
+
+impl Replica {
+    /// Returns only on a fatal error.
+    pub(super) async fn maintain_leadership(&self, raft: &Raft) -> Result<()> {
+        tokio::try_join!(self.track_lag(raft), self.hand_over_while_unfit(raft)).map(drop)
+    }
+
+    async fn track_lag(&self, raft: &Raft) -> Result<()> {
+        let (mut commit_times, start) = (CommitTimes::default(), Instant::now());
+        loop {
+            let committed = raft.metrics().borrow_watched().cluster_committed;
+            let due_index =
+                commit_times.record_index(committed.index().unwrap_or(0), Instant::now());
+            self.due_index.store(due_index, Ordering::Relaxed);
+            let is_last_resort = get_leader_silence(raft).min(start.elapsed())
+                > self.options.election_timeout * LAGGING_TIMEOUT_COUNT;
+            raft.runtime_config()
+                .elect(self.may_campaign() && (!self.is_lagging() || is_last_resort));
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn hand_over_while_unfit(&self, raft: &Raft) -> Result<()> {
+        let mut fit_at = Instant::now();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let has_disk_error = self.log.get_disk_error().is_some();
+            if !has_disk_error && !self.is_lagging() {
+                fit_at = Instant::now();
+            } else if fit_at.elapsed() >= HANDOVER_DELAY && raft.is_leader() {
+                self.hand_over_leadership(raft, has_disk_error).await;
+                fit_at = Instant::now();
+            }
+        }
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.is_lagging_at(self.machine.read_cluster().last_applied.index().unwrap_or(0))
+    }
+
+    /// Returns whether a controller that has applied up to `applied_index` lags.
+    pub(super) fn is_lagging_at(&self, applied_index: u64) -> bool {
+        applied_index < self.due_index.load(Ordering::Relaxed)
+    }
+
+    /// If this controller leads, asks the first other voter that answers and does not lag to take
+    /// over. With `accepts_lag` and no such voter, it asks the one that lags least.
+    pub(super) async fn hand_over_leadership(&self, raft: &Raft, accepts_lag: bool) -> bool {
+        if !raft.is_leader() {
+            return false;
+        }
+        let current = find_current_controllers(raft);
+        let candidates = raft.voter_ids().filter(|id| *id != self.id && current.contains_key(id));
+        let mut statuses = FuturesUnordered::from_iter(candidates.map(|id| self.fetch_status(id)));
+        let mut best = None;
+        while best.is_none_or(|(applied_index, _)| self.is_lagging_at(applied_index))
+            && let Some(status) = statuses.next().await
+        {
+            let status = status.filter(|(_, status)| status.blocked_reason.is_none());
+            best = best.max(status.map(|(id, status)| (status.applied_index, id)));
+        }
+        let Some((_, successor)) = best.filter(|it| accepts_lag || !self.is_lagging_at(it.0))
+        else {
+            return false;
+        };
+        tracing::info!(%successor, is_lagging = self.is_lagging(), "handing over the leadership");
+        raft.trigger().transfer_leader(successor).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_is_due_once_it_has_been_committed_for_the_maximum_delay() {
+        let (mut times, start) = (CommitTimes::default(), Instant::now());
+        let due_indexes =
+            [(0, 10), (500, 20), (1000, 20), (1499, 30), (5000, 40)].map(|(time_ms, index)| {
+                times.record_index(index, start + Duration::from_millis(time_ms))
+            });
+        assert_eq!(due_indexes, [0, 0, 10, 10, 30]);
+    }
+}
