@@ -1,4 +1,5 @@
-//! The durable copy of the Raft log and vote: one redb file, read once and then only written.
+//! The durable copy of the Raft log and vote: a redb file and its tail, read once and then only
+//! written.
 
 use std::fs::OpenOptions;
 use std::os::unix::fs::OpenOptionsExt;
@@ -6,17 +7,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::encoding::Encoding;
-use openraft::EntryPayload;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::types::{ControllerId, LogData, LogEntry, LogId, Vote, decode, split_command};
+use super::log_tail::{self, LogTail, TailKey};
+use super::types::{ControllerId, LogEntry, LogId, Vote, decode, get_entry_bytes};
 
 const FORMAT_VERSION: u32 = 2;
 const ENCODING: Encoding = Encoding::V2;
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const METADATA: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+const TAIL_KEY: &str = "tail_key";
 const CACHE_BYTES: usize = 4 << 20;
 
 /// Ties a data directory to one member of one cluster.
@@ -37,6 +39,7 @@ pub struct LogContents {
 }
 
 /// Writing a sequence of these twice has the same result as writing it once.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum LogWrite {
     Append(Vec<LogEntry>),
     /// Deletes this index and every later one.
@@ -50,6 +53,12 @@ pub struct LogFile {
     path: PathBuf,
     /// `None` after a failed write: redb refuses further work until the file is opened again.
     database: Option<Database>,
+    /// Takes effect with the next write. Release 0.2.0 ignores the tail.
+    pub uses_tail: bool,
+    /// The tail whose key the database has.
+    tail: Option<LogTail>,
+    /// The writes that are only in the tail.
+    tail_writes: Vec<LogWrite>,
 }
 
 impl LogFile {
@@ -59,28 +68,68 @@ impl LogFile {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
         let transaction = database.begin_write()?;
         write_header(&transaction, identity)?;
-        commit_writes(transaction, ENCODING, writes)
+        commit_writes(transaction, writes, None)
     }
 
     /// Locks and reads the file at `path`.
     pub fn open(path: &Path) -> Result<(Self, Identity, LogContents)> {
         let database = open_database(path)?;
+        merge_tail(&database, &get_tail_path(path))?;
         let (identity, contents) = read_contents(&database)?;
-        Ok((Self { path: path.into(), database: Some(database) }, identity, contents))
+        let (path, database) = (path.into(), Some(database));
+        let file = Self { path, database, uses_tail: false, tail: None, tail_writes: Vec::new() };
+        Ok((file, identity, contents))
     }
 
-    /// Makes `writes` durable in one transaction. After an error, repeat the same `writes`.
+    /// Makes `writes` durable, all or none. After an error, repeat the same `writes`.
     pub fn write(&mut self, writes: &[LogWrite]) -> Result<()> {
-        let database = self.database.take().map_or_else(|| open_database(&self.path), Ok)?;
-        let mut encoding = read_encoding(&database.begin_read()?.open_table(METADATA)?)?;
-        if encoding != ENCODING && writes.iter().any(has_current_command) {
-            convert_to_current_format(&database)?;
-            encoding = ENCODING;
+        if let Some(tail) = &mut self.tail
+            && self.uses_tail
+            && count_entry_bytes(writes) < log_tail::CAPACITY_BYTES
+            && tail.append(&ENCODING.encode(&writes))?
+        {
+            self.tail_writes.extend_from_slice(writes);
+            return Ok(());
         }
-        commit_writes(database.begin_write()?, encoding, writes)?;
-        self.database = Some(database);
+        // A transaction that fails may still have replaced the key.
+        self.tail = None;
+        let tail = self.uses_tail.then(|| LogTail::open(&get_tail_path(&self.path))).transpose()?;
+        let database = self.database.take().map_or_else(|| open_database(&self.path), Ok)?;
+        if read_encoding(&database.begin_read()?.open_table(METADATA)?)? != ENCODING {
+            convert_to_current_format(&database)?;
+        }
+        let writes = self.tail_writes.iter().chain(writes);
+        commit_writes(database.begin_write()?, writes, tail.as_ref().map(|tail| tail.key))?;
+        (self.database, self.tail, self.tail_writes) = (Some(database), tail, Vec::new());
         Ok(())
     }
+}
+
+fn get_tail_path(path: &Path) -> PathBuf {
+    path.with_extension("tail")
+}
+
+fn count_entry_bytes(writes: &[LogWrite]) -> usize {
+    let count_bytes = |write: &LogWrite| match write {
+        LogWrite::Append(entries) => entries.iter().map(get_entry_bytes).sum(),
+        _ => 0,
+    };
+    writes.iter().map(count_bytes).sum()
+}
+
+/// Moves the writes that a crash left in the tail at `path` into `database`.
+fn merge_tail(database: &Database, path: &Path) -> Result<()> {
+    let key = read_metadata(&database.begin_read()?.open_table(METADATA)?, ENCODING, TAIL_KEY)?;
+    let Some(key) = key else { return Ok(()) };
+    let read_records = || -> Result<Vec<Vec<LogWrite>>> {
+        let bytes = std::fs::read(path)?;
+        log_tail::parse_records(&bytes, key)?
+            .into_iter()
+            .map(|it| Ok(decode(ENCODING, it)?))
+            .collect()
+    };
+    let records = read_records().with_context(|| format!("cannot read {path:?}"))?;
+    commit_writes(database.begin_write()?, records.iter().flatten(), None)
 }
 
 fn open_database(path: &Path) -> Result<Database> {
@@ -136,16 +185,7 @@ fn write_header(transaction: &redb::WriteTransaction, identity: Identity) -> Res
     Ok(())
 }
 
-/// Returns whether `write` appends a command that the previous release cannot read.
-fn has_current_command(write: &LogWrite) -> bool {
-    let LogWrite::Append(entries) = write else { return false };
-    entries.iter().any(|entry| match &entry.payload {
-        EntryPayload::Normal(LogData::Mesh { command, .. }) => split_command(command).0 == ENCODING,
-        _ => false,
-    })
-}
-
-/// Writes every row of the previous release's file again, in one transaction.
+/// Writes every row of a file of release 0.1.0 again, in one transaction.
 fn convert_to_current_format(database: &Database) -> Result<()> {
     let (identity, LogContents { vote, committed, last_purged, entries }) =
         read_contents(database)?;
@@ -154,7 +194,7 @@ fn convert_to_current_format(database: &Database) -> Result<()> {
     writes.extend(last_purged.map(LogWrite::Purge));
     let transaction = database.begin_write()?;
     write_header(&transaction, identity)?;
-    commit_writes(transaction, ENCODING, &writes)
+    commit_writes(transaction, &writes, None)
 }
 
 fn read_metadata<T: DeserializeOwned>(
@@ -165,10 +205,10 @@ fn read_metadata<T: DeserializeOwned>(
     Ok(table.get(key)?.map(|value| decode(encoding, value.value())).transpose()?)
 }
 
-fn commit_writes(
+fn commit_writes<'a>(
     transaction: redb::WriteTransaction,
-    encoding: Encoding,
-    writes: &[LogWrite],
+    writes: impl IntoIterator<Item = &'a LogWrite>,
+    tail_key: Option<TailKey>,
 ) -> Result<()> {
     let mut entries = transaction.open_table(ENTRIES)?;
     let mut metadata = transaction.open_table(METADATA)?;
@@ -177,17 +217,21 @@ fn commit_writes(
         match write {
             LogWrite::Append(appended) => {
                 for entry in appended {
-                    entries.insert(entry.log_id.index, encoding.encode(entry).as_slice())?;
+                    entries.insert(entry.log_id.index, ENCODING.encode(entry).as_slice())?;
                 }
             }
             LogWrite::Truncate(index) => entries.retain_in(*index.., |_, _| false)?,
             LogWrite::Purge(log_id) => {
                 entries.retain_in(..=log_id.index, |_, _| false)?;
-                set_metadata("last_purged", encoding.encode(log_id))?;
+                set_metadata("last_purged", ENCODING.encode(log_id))?;
             }
-            LogWrite::SetVote(vote) => set_metadata("vote", encoding.encode(vote))?,
-            LogWrite::SetCommitted(log_id) => set_metadata("committed", encoding.encode(log_id))?,
+            LogWrite::SetVote(vote) => set_metadata("vote", ENCODING.encode(vote))?,
+            LogWrite::SetCommitted(log_id) => set_metadata("committed", ENCODING.encode(log_id))?,
         }
+    }
+    match tail_key {
+        Some(key) => set_metadata(TAIL_KEY, ENCODING.encode(&key))?,
+        None => drop(metadata.remove(TAIL_KEY)?),
     }
     drop((entries, metadata));
     Ok(transaction.commit()?)

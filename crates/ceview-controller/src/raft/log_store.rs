@@ -24,6 +24,7 @@ const MAX_BATCH_BYTES: usize = 2 << 20;
 enum Job {
     /// The callback runs once the write is durable.
     Write(LogWrite, Option<IOFlushed<TypeConfig>>),
+    EnableTail,
     /// Closes the file after the earlier jobs.
     Close(oneshot::Sender<()>),
 }
@@ -89,6 +90,11 @@ impl LogStore {
         })
     }
 
+    /// Call once release 0.2.0 can no longer open the log.
+    pub async fn enable_tail(&self) {
+        self.jobs.send(Job::EnableTail).await.ok();
+    }
+
     /// Waits for the queued writes, and unlocks the file.
     pub async fn close(&self) {
         let (sender, receiver) = oneshot::channel();
@@ -138,7 +144,8 @@ fn run_writer(
                     writes.push(write);
                     callbacks.extend(callback);
                 }
-                Job::Close(sender) => closed = Some(sender),
+                Job::EnableTail => file.uses_tail = closed.is_none(),
+                Job::Close(sender) => (closed, file.uses_tail) = (Some(sender), false),
             }
         }
         if closed.is_none() && writes.iter().all(|write| matches!(write, LogWrite::SetCommitted(_)))

@@ -2,7 +2,7 @@
 //!
 //! [`Replica`] is the interface for the rest of the controller. Below it:
 //!
-//! - storage: `log_store` keeps the log in memory and `log_file` makes it durable;
+//! - storage: `log_store` keeps the log in memory and `log_file` makes it durable, with `log_tail`;
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
 //! - restart: `recovery` holds the rule (R20) and `startup` carries it out;
@@ -15,6 +15,7 @@ mod leadership;
 mod lifecycle;
 pub(crate) mod log_file;
 mod log_store;
+mod log_tail;
 mod maintenance;
 mod messages;
 pub(crate) mod migration;

@@ -20,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::generator::Generator;
+use super::log_file::LogWrite;
 use super::messages::{AppendResponse, Greeting, Request, Response};
 use super::snapshot::ClusterState;
 use super::types::TypeConfig;
@@ -49,7 +50,7 @@ impl Format {
     }
 }
 
-fn list_formats() -> [Format; 13] {
+fn list_formats() -> [Format; 14] {
     [
         Format::new::<NodeMessage>("NodeMessage"),
         Format::new::<ControllerMessage>("ControllerMessage"),
@@ -64,6 +65,7 @@ fn list_formats() -> [Format; 13] {
         Format::new::<AppendResponse>("AppendResponse"),
         Format::new::<ClusterState>("ClusterState"),
         Format::new::<Mesh>("Mesh"),
+        Format::new::<LogWrite>("LogWrite"),
     ]
 }
 

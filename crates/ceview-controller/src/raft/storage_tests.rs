@@ -137,7 +137,7 @@ async fn a_new_log_and_each_sample_reopen_with_every_write() {
         let (mut file, identity, contents) = LogFile::open(&path).unwrap();
         assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
 
-        // The first command of the upgraded state converts the previous release's file.
+        // The first write converts a file of version 1.
         let tick = encode_command(Command::Tick, FormatVersion::V3).unwrap();
         let tick = build_command_entry(build_log_id(2, 5), tick);
         file.write(&[LogWrite::Append(vec![tick.clone()])]).unwrap();
@@ -146,6 +146,34 @@ async fn a_new_log_and_each_sample_reopen_with_every_write() {
         assert_eq!(contents.entries.pop_back(), Some(tick));
         assert_eq!((identity, &contents), (IDENTITY, &expected), "path={path:?}");
     }
+}
+
+#[tokio::test]
+async fn writes_to_the_tail_survive_a_crash_at_any_point() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("log.redb");
+    let mut expected = write_log(&path).await;
+    // The larger rounds fill the tail, and the last one exceeds it with each entry.
+    for (write_count, size) in [(1, 10), (3, 10), (9, 70_000), (2, 300_000)] {
+        let (mut file, _, contents) = LogFile::open(&path).unwrap();
+        assert!(contents == expected, "write_count={write_count}");
+        file.uses_tail = true;
+        for term in 3..3 + write_count {
+            let index = expected.entries.back().unwrap().log_id.index;
+            let entries = [index, index + 1]
+                .map(|it| build_command_entry(build_log_id(term, it), vec![1; size]));
+            expected.vote = Some(get_proposer_vote(&entries[0].log_id));
+            expected.entries.pop_back();
+            expected.entries.extend(entries.clone());
+            let vote = LogWrite::SetVote(expected.vote.unwrap());
+            file.write(&[vote, LogWrite::Truncate(index), LogWrite::Append(entries.into())])
+                .unwrap();
+        }
+    }
+    std::fs::rename(directory.path().join("log.tail"), directory.path().join("moved")).unwrap();
+    assert!(LogFile::open(&path).is_err_and(|error| error.to_string().contains("log.tail")));
+    std::fs::rename(directory.path().join("moved"), directory.path().join("log.tail")).unwrap();
+    assert!(LogFile::open(&path).unwrap().2 == expected);
 }
 
 #[test]

@@ -23,6 +23,7 @@ impl Replica {
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
+        self.log.enable_tail().await;
         Ok(())
     }
 
