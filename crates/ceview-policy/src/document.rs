@@ -299,7 +299,7 @@ fn resolve_test_alias(
 
 fn validate_action(action: &Value<'_>) -> Result<()> {
     let action = read_string(action)?;
-    if action.value.eq_ignore_ascii_case("accept") {
+    if action.value.trim().eq_ignore_ascii_case("accept") {
         return Ok(());
     }
     let message = format!("invalid action {}: expected \"accept\"", quote(&action.value));

@@ -90,6 +90,10 @@ pub fn read_address_map(text: &str) -> Result<BTreeMap<SmolStr, Ipv4Addr>, CsvEr
         addresses.insert(name, address);
         Ok(())
     })?;
+    // A failed export would otherwise start a renumber in which no node gets its planned address.
+    if addresses.is_empty() {
+        return Err(CsvError { line: 1, message: "the file has no rows below its header".into() });
+    }
     Ok(addresses)
 }
 

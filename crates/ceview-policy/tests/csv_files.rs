@@ -75,6 +75,11 @@ fn address_map_refuses_two_owners_of_one_address() {
 }
 
 #[test]
+fn address_map_without_rows_is_refused() {
+    assert!(read_address_map("name,new_address\n,\n").unwrap_err().message.contains("no rows"));
+}
+
+#[test]
 fn exported_cells_are_never_formulas() {
     let rows = ["=1+1", " @SUM(A1)", "-2", "+2", "\tx", "a,=b"].map(|cell| [cell.to_owned()]);
     assert_eq!(write_table(["c"], rows), "c\n'=1+1\n' @SUM(A1)\n'-2\n'+2\n'\tx\n\"a,=b\"\n");

@@ -358,3 +358,10 @@ fn failed_accept_test_names_the_selectors_that_select_no_node() {
     let error = check_policy(text).unwrap_err();
     assert!(error.contains("on line 2, autogroup:admin selects no node"), "{error}");
 }
+
+#[test]
+fn spaces_around_an_action_are_ignored() {
+    let text =
+        r#"{"acls": [{"action": " Accept ", "proto": "tcp", "src": ["*"], "dst": ["*:1"]}]}"#;
+    assert_eq!(list_rules(text), ["* * tcp:1"]);
+}
