@@ -115,7 +115,7 @@ fn flood_in_forged_deliveries_delays_neither_a_direct_nor_a_relayed_peer() {
     let report = network.run_echoes(&[(1, 0), (0, 2)], millis(20), seconds(4), on_tick);
     assert!(network[0].get_drop_count(DropReason::HandshakeOverload) > 5000);
     assert!(network[0].get_status(2, network.now).is_relayed);
-    assert!(report.max_gap < millis(300), "{report:?}");
+    assert!(report.max_gap < millis(120), "{report:?}");
 }
 
 #[test]

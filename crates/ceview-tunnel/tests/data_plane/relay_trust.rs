@@ -61,8 +61,10 @@ fn a_node_that_starts_without_a_controller_asks_for_the_relays_and_uses_them() {
 
 #[test]
 fn two_restarted_relays_can_prompt_a_metered_gateway_soon_after_it_has_reconnected() {
-    for new_home in RELAYS {
+    // The pauses cover the phases of the gateway's keepalives.
+    for (new_home, pause) in RELAYS.into_iter().flat_map(|it| [0, 5, 15].map(|pause| (it, pause))) {
         let mut network = create_network();
+        network.run_for(seconds(pause));
         RELAYS.into_iter().for_each(|relay| network.restart_relay(relay));
         network[1].wire_byte_count = 0;
         network.connect_controller(1, new_home, &RELAYS, true);
@@ -75,7 +77,11 @@ fn two_restarted_relays_can_prompt_a_metered_gateway_soon_after_it_has_reconnect
                 .iter_transmits()
                 .any(|sent| network[1].accepts(**relay, sent.destination, network.now))
         };
-        assert_eq!(RELAYS.iter().filter(can_prompt).count(), 2, "new_home={new_home}");
+        assert_eq!(
+            RELAYS.iter().filter(can_prompt).count(),
+            2,
+            "new_home={new_home} pause={pause}"
+        );
         // A query, its answer and a keepalive for each relay, at most.
         let byte_count = network[1].wire_byte_count;
         assert!(byte_count <= RELAYS.len() * (90 + 90 + 60), "byte_count={byte_count}");
