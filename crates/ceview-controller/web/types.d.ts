@@ -43,6 +43,7 @@ export interface Change {
   message: string | null;
   audience_count: number;
   is_aborting: boolean;
+  held_node_count: number;
   saved_unix_ms: number;
   enforced_unix_ms: number | null;
   ended_unix_ms: number | null;

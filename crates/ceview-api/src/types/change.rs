@@ -51,6 +51,10 @@ pub struct Change {
     pub audience_count: u64,
     /// The change is being undone, and ends as `aborted`.
     pub is_aborting: bool,
+    /// The nodes of a renumber that a stage or a listener keeps from switching. They do not delay
+    /// `enforced`.
+    #[serde(default)]
+    pub held_node_count: u64,
     pub saved_unix_ms: u64,
     pub started_unix_ms: Option<u64>,
     /// A rule change that completes past a silent node gets this time later, once that node has
@@ -58,7 +62,8 @@ pub struct Change {
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
     /// An estimate, which time without a controller majority postpones. Null once the change has
-    /// ended, and for an automatic rotation until an operator sets one.
+    /// ended, while a renumber waits for the operator, and for an automatic rotation until an
+    /// operator sets one.
     pub deadline_unix_ms: Option<u64>,
 }
 

@@ -94,7 +94,7 @@ pub struct WriteQuery {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// Refuse a rule change that ends more connections than this: the `open_count` plus the
-    /// `recent_count` of its dry run's `impact`.
+    /// `recent_count` of its dry run's `impact`. For approve-retire it limits the `old_address_uses`.
     pub max_ended: Option<u64>,
 }
 

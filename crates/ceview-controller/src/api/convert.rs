@@ -70,12 +70,15 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         generation: change.generation.map(|generation| generation.0),
         audience_count: change.audience_count,
         is_aborting: change.is_aborting && change.state != rollout::ChangeState::Aborted,
+        held_node_count: mesh.count_held_nodes(change.id),
         saved_unix_ms: change.saved_unix_ms,
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,
         ended_unix_ms: change.ended_unix_ms,
-        deadline_unix_ms: (change.ended_unix_ms.is_none() && change.has_deadline())
-            .then(|| mesh.to_unix_ms(change.deadline)),
+        deadline_unix_ms: (change.ended_unix_ms.is_none()
+            && change.has_deadline()
+            && !mesh.awaits_operator(change.id))
+        .then(|| mesh.to_unix_ms(change.deadline)),
     }
 }
 

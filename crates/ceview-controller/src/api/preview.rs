@@ -2,9 +2,10 @@
 //! from the code that would run it.
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 
-use ceview_api::{Collision, NodeState, Preview};
-use ceview_model::{ChangeId, NodeId};
+use ceview_api::{AddressMap, AddressMove, Collision, NodeState, Preview};
+use ceview_model::{Addresses, ChangeId, NodeId};
 use ceview_policy::diff_texts;
 use ceview_rollout::{
     Action, ChangeKind, ChangeState, Command, Entry, Hold, Mesh, PendingResponse, Progress,
@@ -16,6 +17,7 @@ use super::convert::{describe_address_plan, get_node_state, to_change, to_change
 use super::paging::resolve_limit;
 use super::policy_queries::{diff_flows, iter_unrevoked_nodes};
 use super::progress::{describe_hold, describe_progress, get_known_node};
+use super::retirement::list_old_address_uses;
 
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {
@@ -66,7 +68,7 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
             preview.queued_behind = Some(earlier.0);
         }
         change.is_overlapping = true;
-        (after, _) = apply_to_copy(before, request)?;
+        (after, _) = apply_to_copy(before, request.clone())?;
         // One entry starts only a part of a long queue.
         while after.get_change(id)?.state == ChangeState::Queued {
             apply_command(&mut after, Command::Tick);
@@ -85,13 +87,20 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         }
     }
     let (address_map, detail) = run_in_parallel(
-        || after.get_address_plan(id).map(|plan| describe_address_plan(&after, plan)),
+        || describe_moves(before, &after, id, &request.action),
         || {
             let progress = predict_stragglers(&after, id, change.kind);
             describe_progress(&after, to_change(&after, change), &progress, resolve_limit(None))
         },
     );
-    let (kind, audience_count) = (Some(to_change_kind(change.kind)), change.audience_count);
+    let audience_count = match (&request.action, &address_map) {
+        (Action::Advance { .. } | Action::Revert { .. }, Some(map)) => map.moves.len() as u64,
+        _ => change.audience_count,
+    };
+    let kind = Some(to_change_kind(change.kind));
+    if matches!(request.action, Action::ApproveRetire(_)) {
+        preview.old_address_uses = Some(list_old_address_uses(before, id));
+    }
     // Freeing a copy in which every node has changed takes as long as describing it.
     tokio::task::spawn_blocking(move || drop(after));
     Ok(Preview {
@@ -102,6 +111,32 @@ fn simulate_request(before: &Mesh, mut request: Request) -> Result<Preview, Refu
         open_flows: detail.open_flows,
         open_flow_count: detail.open_flow_count,
         ..preview
+    })
+}
+
+/// Returns the addresses that `action` changes in the renumber `id`.
+fn describe_moves(
+    before: &Mesh,
+    after: &Mesh,
+    id: ChangeId,
+    action: &Action,
+) -> Option<AddressMap> {
+    let plan = after.get_address_plan(id)?;
+    let (selection, get_next): (_, fn(Addresses) -> Ipv4Addr) = match action {
+        Action::Advance { selection, .. } => (selection, Addresses::target),
+        Action::Revert { selection, .. } => (selection, Addresses::original),
+        Action::Renumber(_) | Action::Abort(_) => return Some(describe_address_plan(after, plan)),
+        _ => return None,
+    };
+    let moves = before.select_stage(id, selection).ok()?.0.into_iter().filter_map(|node_id| {
+        let node = get_known_node(before, node_id);
+        let (old, new) = (node.record.addresses.active(), get_next(node.record.addresses));
+        (old != new).then(|| AddressMove { name: Some(node.name().to_string()), old, new })
+    });
+    Some(AddressMap {
+        old_range: plan.old_range,
+        new_range: plan.new_range,
+        moves: moves.collect(),
     })
 }
 

@@ -37,8 +37,9 @@ export function renderBadge(state) {
 }
 
 /** @param {Change} change */
-export function renderChangeBadge({ state, is_aborting }) {
-  return renderBadge(is_aborting && state !== "aborted" ? "aborting" : state);
+export function renderChangeBadge({ state, is_aborting, held_node_count }) {
+  if (is_aborting && state !== "aborted") return renderBadge("aborting");
+  return renderBadge(state === "enforced" && held_node_count > 0 ? "staged" : state);
 }
 
 /** @param {number | null} unixMs */

@@ -160,7 +160,15 @@ impl Mesh {
 
     /// Returns how many nodes the operator or a listener keeps from switching in change `id`.
     pub fn count_held_nodes(&self, id: ChangeId) -> u64 {
-        self.find_open_renumber(id).map_or(0, |renumber| renumber.count_held_nodes(&self.common))
+        self.renumber
+            .as_ref()
+            .filter(|it| it.id() == id)
+            .map_or(0, |renumber| renumber.count_held_nodes(&self.common))
+    }
+
+    /// Returns whether change `id` is a renumber whose deadline is suspended for the operator (R18).
+    pub fn awaits_operator(&self, id: ChangeId) -> bool {
+        self.renumber.as_ref().is_some_and(|it| it.id() == id && it.awaits_operator(&self.common))
     }
 
     pub(super) fn find_open_renumber(&self, id: ChangeId) -> Result<&Renumber, Refusal> {

@@ -46,6 +46,10 @@ impl Renumber {
         self.awaits_approval
     }
 
+    pub fn awaits_operator(&self, common: &Common) -> bool {
+        self.retire.is_none() && (self.awaits_approval || self.holds.get_hold(common).is_some())
+    }
+
     /// Returns whether the retirement would have to wait even if every node had answered (R18).
     pub fn awaits_operator_or_drain(&self, common: &Common) -> bool {
         self.awaits_approval || self.get_hold(common).is_some()

@@ -8,7 +8,9 @@ use crate::commands::key::Selection;
 use crate::operator::change_text::{format_state, render_detail};
 use crate::operator::format::{format_count, format_relative, format_table};
 use crate::operator::old_addresses_text::render_old_address_uses;
-use crate::operator::submit::{DryRunArguments, SubmitArguments, submit_action, submit_change};
+use crate::operator::submit::{
+    DryRunArguments, RetirementArguments, SubmitArguments, submit_action, submit_change,
+};
 use crate::operator::wait::{Milestone, wait_and_print, wait_for_abort_and_print};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
@@ -71,7 +73,7 @@ pub enum Arguments {
     ApproveRetire {
         id: u64,
         #[command(flatten)]
-        submit: SubmitArguments,
+        retirement: RetirementArguments,
     },
     /// Let a deadline cut off more than 100 nodes and more than half the fleet
     ApproveCutOff {
@@ -121,8 +123,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Revert { id, selection, submit } => {
             submit_change(options, &Operation::RevertRenumber(id, selection.into()), submit)
         }
-        Arguments::ApproveRetire { id, submit } => {
-            submit_change(options, &Operation::ApproveRetire(id), submit)
+        Arguments::ApproveRetire { id, retirement } => {
+            submit_change(options, &Operation::ApproveRetire(id), retirement.into_submit())
         }
         Arguments::ApproveCutOff { id, submit } => {
             submit_change(options, &Operation::ApproveCutOff(id), submit)

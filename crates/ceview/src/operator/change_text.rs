@@ -14,7 +14,11 @@ const BAR_WIDTH: u64 = 30;
 const MAX_TAG_COUNT: usize = 6;
 
 pub fn format_state(change: &Change) -> String {
-    if change.is_aborting { "aborting".into() } else { change.state.to_string() }
+    match change.state {
+        _ if change.is_aborting => "aborting".into(),
+        ChangeState::Enforced if change.held_node_count > 0 => "staged".into(),
+        state => state.to_string(),
+    }
 }
 
 /// Returns how long after saving the change reached its state, if that is recorded.
@@ -40,7 +44,7 @@ pub fn render_headline(change: &Change) -> String {
 }
 
 pub fn render_detail(detail: &ChangeDetail) -> String {
-    let change = &detail.change;
+    let (change, is_staged) = (&detail.change, detail.change.held_node_count > 0);
     let after_saving =
         |unix_ms| format_latency(change, unix_ms).map(|it| format!("{it} after saving"));
     let fields = format_fields([
@@ -50,7 +54,8 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         ("saved", Some(format!("{} by {}", format_time(change.saved_unix_ms), change.actor))),
         ("generation", change.generation.map(|generation| generation.to_string())),
         ("affects", change.generation.map(|_| format_quantity(change.audience_count, "node"))),
-        ("enforced", after_saving(change.enforced_unix_ms)),
+        ("not switched", is_staged.then(|| format_quantity(change.held_node_count, "node"))),
+        ("enforced", after_saving(change.enforced_unix_ms).filter(|_| !is_staged)),
         ("ended", after_saving(change.ended_unix_ms)),
         ("deadline", change.deadline_unix_ms.map(format_time)),
     ]);

@@ -2,11 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_api::{Change, Client, ClientError, Operation, Outcome, RuleChangeOptions, WriteQuery};
+use ceview_api::{
+    Change, Client, ClientError, Operation, Outcome, Preview, RuleChangeOptions, WriteQuery,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::change_text::render_headline;
+use super::change_text::{join_sections, render_headline, render_stragglers};
 use super::confirmation::{ask_confirmation, is_interactive};
+use super::old_addresses_text::render_old_address_uses;
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::usage_text::render_impact;
@@ -30,7 +33,7 @@ pub struct SubmitArguments {
     #[arg(long, short, value_name = "TEXT")]
     pub message: Option<String>,
     #[arg(skip)]
-    guards: RuleChangeGuards,
+    guards: Guards,
     #[command(flatten)]
     pub preview: DryRunArguments,
     /// Return once the change is in this state or a later one
@@ -41,9 +44,9 @@ pub struct SubmitArguments {
     pub wait_timeout: Option<Duration>,
 }
 
-/// What protects against a wrong rule change.
+/// What protects against a wrong rule change or an early retirement.
 #[derive(Clone, Copy, Default)]
-struct RuleChangeGuards {
+struct Guards {
     is_forced: bool,
     max_ended: Option<u64>,
     needs_confirmation: bool,
@@ -79,14 +82,34 @@ pub struct RuleChangeArguments {
     submit: SubmitArguments,
 }
 
+#[derive(clap::Args)]
+pub struct RetirementArguments {
+    /// Refuse if `change old-addresses` lists more entries than this, with new flows of the last 24 h
+    #[arg(long, value_name = "COUNT")]
+    max_ended: Option<u64>,
+    /// On a terminal, do not ask first
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    submit: SubmitArguments,
+}
+
+impl Guards {
+    fn new(is_forced: bool, max_ended: Option<u64>, yes: bool) -> Self {
+        let needs_confirmation = !yes && max_ended.is_none() && is_interactive();
+        Self { is_forced, max_ended, needs_confirmation }
+    }
+}
+
+impl RetirementArguments {
+    pub fn into_submit(self) -> SubmitArguments {
+        SubmitArguments { guards: Guards::new(false, self.max_ended, self.yes), ..self.submit }
+    }
+}
+
 impl RuleChangeArguments {
     pub fn into_submit(self, is_forced: bool) -> SubmitArguments {
-        let Self { max_ended, yes, .. } = self;
-        let needs_confirmation = !yes && max_ended.is_none() && is_interactive();
-        SubmitArguments {
-            guards: RuleChangeGuards { is_forced, max_ended, needs_confirmation },
-            ..self.submit
-        }
+        SubmitArguments { guards: Guards::new(is_forced, self.max_ended, self.yes), ..self.submit }
     }
 
     pub fn to_options(&self) -> RuleChangeOptions {
@@ -106,7 +129,7 @@ pub fn submit_change(
     arguments: SubmitArguments,
 ) -> anyhow::Result<()> {
     options.run_with_client(async |client| {
-        let RuleChangeGuards { is_forced: force, max_ended, needs_confirmation } = arguments.guards;
+        let Guards { is_forced: force, max_ended, needs_confirmation } = arguments.guards;
         let query =
             WriteQuery { message: arguments.message, force, max_ended, ..WriteQuery::default() };
         let client = &client.clone().with_write_query(query);
@@ -125,7 +148,9 @@ pub fn submit_change(
         if arguments.wait == Milestone::Saved {
             return print_result(options.json, &change, render_headline);
         }
-        if let (Operation::AdvanceRenumber(..), Milestone::Enforced) = (operation, arguments.wait) {
+        if matches!(operation, Operation::AdvanceRenumber(..) | Operation::RevertRenumber(..))
+            && arguments.wait == Milestone::Enforced
+        {
             return wait_for_advance_and_print(options, client, change, arguments.wait_timeout)
                 .await;
         }
@@ -203,7 +228,13 @@ pub fn submit_action(
 
 /// Shows the connections in use that `operation` would end, if any, and asks whether to go on.
 async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Result<()> {
-    let impact = client.preview(operation).await?.preview.and_then(|preview| preview.impact);
+    let Preview { impact, old_address_uses, stragglers, .. } =
+        client.preview(operation).await?.preview.unwrap_or_default();
+    if let Some(uses) = old_address_uses {
+        let stragglers = render_stragglers("Completion would wait for", &stragglers);
+        note(&join_sections([render_old_address_uses(&uses), stragglers]));
+        return ask_confirmation("This cannot be undone. Retire the old addresses?");
+    }
     let Some(impact) = impact.filter(|it| it.group_count + it.unknown_live_pair_count > 0) else {
         return Ok(());
     };
@@ -220,10 +251,7 @@ async fn print_preview(
     print_result(options.json, &preview, render_preview)
 }
 
-pub async fn fetch_preview(
-    client: &Client,
-    operation: &Operation,
-) -> anyhow::Result<ceview_api::Preview> {
+pub async fn fetch_preview(client: &Client, operation: &Operation) -> anyhow::Result<Preview> {
     let preview = report_warnings(client.preview(operation).await?).preview;
     preview.ok_or_else(|| anyhow::anyhow!("the controller's response to a dry run has no preview"))
 }

@@ -156,7 +156,12 @@ pub async fn wait_for_abort_and_print(
         }
         loop {
             let ChangeDetail { change, stragglers, hold, .. } = client.get_change(id, 0).await?;
-            let is_draining = hold.is_some_and(|hold| hold.kind == HoldKind::Drain);
+            let is_draining = hold.as_ref().is_some_and(|hold| hold.kind == HoldKind::Drain);
+            let listeners = hold.filter(|hold| hold.kind == HoldKind::Listeners);
+            if let Some(hold) = listeners.filter(|_| stragglers.live_count == 0) {
+                note(&format!("waiting: {} (`ceview change show {id}`)", hold.message));
+                return Ok(change);
+            }
             let is_held_by_absent =
                 stragglers.total_count > 0 && stragglers.live_count == 0 && !is_draining;
             if milestone != Milestone::Enforced
@@ -173,7 +178,7 @@ pub async fn wait_for_abort_and_print(
     Ok(result?)
 }
 
-/// Waits until the live nodes that an advance of the renumber `change` selected have switched.
+/// Waits until the live nodes that an advance or revert of the renumber `change` selected have moved.
 pub async fn wait_for_advance_and_print(
     options: &GlobalOptions,
     client: &Client,

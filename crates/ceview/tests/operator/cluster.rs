@@ -2,12 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::Value;
 
 use crate::support::{self, Agent, send_signal};
@@ -126,6 +129,19 @@ impl Cluster {
     #[track_caller]
     pub fn get_json(&self, line: &str) -> Value {
         serde_json::from_str(&self.succeed(&format!("{line} --json"))).unwrap()
+    }
+
+    /// Runs a command on a terminal on which `answer` is typed, and returns whether it succeeded.
+    pub fn run_on_terminal(&self, line: &str, answer: &str) -> bool {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let mut master = File::from(openpt(flags).unwrap());
+        unlockpt(&master).unwrap();
+        let terminal = ioctl_tiocgptpeer(&master, flags).unwrap();
+        // An unexpected question reads the end of the input, and not a missing answer.
+        write!(master, "{answer}\x04").unwrap();
+        let mut command = self.build_command(line);
+        command.stdin(terminal.try_clone().unwrap()).stderr(terminal);
+        command.output().unwrap().status.success()
     }
 
     /// Asserts the exit status and message of a command, and that it changed nothing.

@@ -1,11 +1,8 @@
 //! A rule change shows the connections that it would end.
 
-use std::fs::File;
-use std::io::Write;
 use std::net::TcpStream;
 
 use rustix::process::Signal;
-use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, assert_contains, render_policy, wait_until};
@@ -147,17 +144,9 @@ fn terminal_asks_before_connections_end() {
     let test_cases = [(2, "", true), (1, "n\n", false), (1, "\n", false), (1, "y\n", true)];
     for (grant_count, answer, is_applied) in test_cases {
         site.preview_grants(&GRANTS[..grant_count]);
-        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let mut master = File::from(openpt(flags).unwrap());
-        unlockpt(&master).unwrap();
-        let terminal = ioctl_tiocgptpeer(&master, flags).unwrap();
-        // An unexpected question reads the end of the input, and not a missing answer.
-        write!(master, "{answer}\x04").unwrap();
         let previous_id = site.cluster.get_json("policy get")["id"].take();
-        let mut command = site.cluster.build_command("policy apply policy.hujson");
-        let output =
-            command.stdin(terminal.try_clone().unwrap()).stderr(terminal).output().unwrap();
-        assert_eq!(output.status.success(), is_applied, "answer={answer:?}");
+        let has_succeeded = site.cluster.run_on_terminal("policy apply policy.hujson", answer);
+        assert_eq!(has_succeeded, is_applied, "answer={answer:?}");
         assert_eq!(site.cluster.get_json("policy get")["id"] != previous_id, is_applied);
     }
 }

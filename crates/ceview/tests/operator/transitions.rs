@@ -72,7 +72,13 @@ fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
         cluster.get_json("node show server")["addresses"],
         json!(["100.64.1.5", "10.10.1.5"])
     );
-    assert_eq!(cluster.get_json("change approve-retire 2 --wait complete")["state"], "complete");
+    assert_contains(&cluster.succeed("change approve-retire 2 --dry-run"), &["scanner  server"]);
+    cluster.refuse("change approve-retire 2 --max-ended 0", 1, "scanner to server tcp:443");
+    assert!(!cluster.run_on_terminal("change approve-retire 2", "n\n"));
+    assert_eq!(cluster.get_json("change show 2")["hold"]["kind"], "retire_approval");
+    let output = cluster.run("change approve-retire 2 --wait complete");
+    assert_eq!(output.status, 0, "{output:?}");
+    assert_contains(&output.stderr, &["which will fail (1): scanner to server tcp:443"]);
     assert_eq!(cluster.get_json("node show server")["addresses"], json!(["100.64.1.5"]));
 
     assert!(exchange_echo(&TcpStream::connect(forward).unwrap()).is_err());
@@ -83,6 +89,29 @@ fn a_manual_retire_reports_users_of_old_addresses_and_waits_for_approval() {
     cluster.succeed("range release 10.10.0.0/16 --dry-run");
     cluster.succeed("range release 10.10.0.0/16");
     assert_eq!(cluster.get_json("range list"), json!([]));
+}
+
+#[test]
+fn each_stage_is_previewed_and_can_be_reverted() {
+    let cluster = Cluster::start_with_nodes();
+    assert_contains(&cluster.succeed("renumber 100.64.0.0/10 --staged"), &["change 2 staged"]);
+    let detail = cluster.succeed("change show 2");
+    assert!(!detail.contains("enforced") && !detail.contains("deadline"), "{detail}");
+    let (old, new) = ("10.10.1.5", "100.64.1.5");
+    for (command, from, to, held_count) in [("advance", old, new, 1), ("revert", new, old, 2)] {
+        let line = format!("change {command} 2 --tag server");
+        let preview = cluster.get_json(&format!("{line} --dry-run"));
+        assert_eq!(
+            preview["address_map"]["moves"],
+            json!([{"name": "server", "old": from, "new": to}])
+        );
+        assert_eq!(preview["audience_count"], 1);
+        assert_eq!(cluster.get_json(&line)["held_node_count"], held_count);
+        assert_eq!(cluster.get_json("node show server")["addresses"], json!([to, from]));
+    }
+    cluster.succeed("change advance 2 --all");
+    assert!(cluster.run_on_terminal("change approve-retire 2 --wait complete", "y\n"));
+    cluster.refuse("change revert 2 --all", 1, "change 2");
 }
 
 #[test]
