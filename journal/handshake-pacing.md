@@ -128,6 +128,26 @@ echo during the rotation. The last hub cannot carry its load at all. It answers 
 after 90 s. At 3,000 leaves it kept making progress but finished neither contact nor rotation within
 200 s, because the agent gives handshakes a small share while datagrams wait.
 
+## The age of work
+
+Bounding the queue was not enough. A hub with 2.5% of a core and 4,500 new peers computed 60 answers a second, nearly all too
+late. Its 8 MiB socket buffer came before the queue, and 432 steps in jobs came after it, which alone are 7 s at that rate.
+
+| stage | bound | own gain |
+|---|---|---|
+| socket | after 2 s of backlog, datagrams older than 0.5 s by their kernel timestamp are discarded | 303 tunnels instead of 26 |
+| job | an answer is not computed 3 s after its initiation's newest copy, nor a response checked after its session has expired | a test of the deadline; not measured alone |
+| own initiation | its timers start when it is sent, and an upgrade is not retried while its job waits | 1 initiation and no probe for a job that waits 9 s |
+
+The first figure is for 900 leaves after 90 s in `overload.rs`, with a buffer of ten datagrams for each. A buffer of 90 datagrams
+reaches 334, because the kernel discards for free. It was rejected: a healthy hub needs the large one for bursts. A limit on age
+without the 2 s of backlog was rejected too, because a node that was only paused would lose packets that it has time for.
+
+A smaller window of jobs was not built. On a shared host that window is the hub's share of the queue.
+
+With 100,000 leaves, 100 µs for a step, half of the CPU for echoes and a buffer of 10,000 datagrams, first contact took 20-25 s of virtual
+time. That was one run, with the test's addresses widened. A real hub with 25,000 peers took 10.1 s on a busy machine.
+
 ## Real cost
 
 `cargo bench -p ceview-tunnel --bench hub`, CPU time of one thread on a loaded machine. All records

@@ -51,3 +51,9 @@ run cost it 106 bytes in two segments.
 
 An earlier set of runs named no flow at all: a merge had dropped the node's handler for the query. The dry run then lists
 every node as unheard, which is true, and the operator tests fail on it.
+
+## A hub with many flows
+
+A query copied and sorted every flow in one call: 27 ms for 500,000 flows, and 32 dry runs added up. A call now stops at the first
+peer after 4,096 flows, and one pass serves every query that was waiting when it began, so 32 queries cost two passes. A count for each
+service in the filter would make a query free, but would cost each packet a second update, and a flow closes by its timeout alone.

@@ -118,6 +118,29 @@ unlimited doubling was not built: a truck that is back would stay silent for up 
 more round trip when a tail loss probe is lost too. At 90 ms and 1% loss the longest gap rose from 295-299 ms
 to 386-410 ms, at the same throughput.
 
+## Many sessions on one link
+
+After a 3 s outage, 400 sessions kept a link full for good, although it had three times the capacity that they needed. Behind a
+full queue every short segment was probed before its acknowledgement came. A retransmitted segment gives no round-trip sample,
+and each acknowledgement reset the backoff, so no session ever learned the longer round trip.
+
+Packets a second 10-15 s after the outage, in `tests/outages.rs`: 100 sessions that need 300. The columns give the link's
+capacity as a multiple of that, and its queue.
+
+| variant | 1.5, 0.4 s | 2, 1 s | 3, 1 s | 3, 2 s |
+|---|---|---|---|---|
+| before | 1,486 | 1,608 | 2,113 | 1,939 |
+| the interval doubles, up to 1 s | 981 | 1,179 | 1,547 | 1,448 |
+| and is kept until the next sample | 470 | 600 | 300 | 300 |
+| and a new segment postpones the probe | 478 | 530 | 300 | 300 |
+| the old intervals; a probed wait doubles the next timeout, until the next sample | 565 | 650 | 300 | 444 |
+| the same, and a sample lowers that timeout only to twice itself (chosen) | 306 | 314 | 300 | 300 |
+
+Doubling was the obvious cure, and did not suffice here. Commit 12dec2b has the third row's design, which also resumed later
+after a short outage and failed two tests. What mattered was the first sample: it moves the smoothed round trip by an eighth, so
+forgetting the longer timeout then started the probes again. The limit of 1 s stays, and 3,000 outages had no gap over 2 s.
+With both queues of a link full, that limit still doubles its load.
+
 ## Faults in smoltcp 0.14
 
 The seeded transfer test (loss up to 25%, reordering, duplicates, slow readers) and a reading of the

@@ -32,3 +32,24 @@ Seeds 904 to 906, alternating. The machine's host was busy during the first run 
 
 The p99 is back in the range of 0.1.0, but the longest gap is about 100 ms longer than with 10%. The steps of a
 transition are updates too. A separate class for them, with the smaller share, has not been tried.
+
+## A class for transitions
+
+The next suspect was a hub's turn. In `freight.toml` at a fifth of its size with four central hubs, all their updates in a rotation
+took under 0.1 s of CPU, and no turn over 13 ms on a busy machine. So that guess was wrong. The leaves spent 2.6 s on updates
+during the rotation, against 0.35 s for a rule change. At full size packets need about two thirds of a host, and the guarantees
+of updates, acks and responses left them 45%, which would let their backlog grow for as long as steps are queued.
+
+A node cannot know what a message is before it has read it, which is a third of an update's cost. It now reads in `Updates`,
+and leaves steps in an inbox for the class `Transitions`, which has 5%. Any other message applies them first. Key generation
+moved there too.
+
+A model in `run_queues.rs` runs one worker with 1,500 nodes and about the measured cost of each turn, in virtual time:
+
+| steps are applied in | longest delay of a packet | delay of a rule change for another node |
+|---|---|---|
+| `Updates` | 266 ms | 715 ms |
+| `Transitions` | 102 ms | 200 ms |
+
+This has not been timed at 40,000 nodes on an idle machine. Charging a step's turn to a smaller share afterwards needs no inbox,
+but was rejected on paper: a rule change would wait behind the same steps, at a third of the rate.
