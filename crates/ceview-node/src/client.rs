@@ -171,7 +171,7 @@ impl ControlClient {
         &self.controller_release
     }
 
-    /// Returns ranges of the mesh that contain the node's addresses, and perhaps a retired one.
+    /// Returns the ranges of the mesh, including the retired ones that are not released.
     pub fn get_ranges(&self) -> &[Ipv4Net] {
         &self.ranges
     }

@@ -30,7 +30,7 @@ const IPV4_ADDRESS_TYPE: u32 = 7;
 // From linux/netfilter/nf_tables.h.
 const NFTA_CT_DREG: u16 = 1;
 const NFTA_CT_KEY: u16 = 2;
-/// The name of the table has this kind in a table, a chain, a rule and a list of set elements.
+/// The name of the table has this kind in a table, a rule and a list of set elements.
 const NFTA_TABLE_NAME: u16 = 1;
 const NETFILTER_HEADER_BYTES: usize = 4;
 
@@ -120,11 +120,11 @@ impl Table {
         commit_transaction(self.build_deletion())
     }
 
-    /// Returns the attributes of the table, its chains, its rules and the elements of its set.
+    /// Returns the attributes of the table, its rules and the elements of its set. Chains are omitted,
+    /// because the kernel would list those of every table.
     fn list_objects(&self) -> io::Result<Vec<RawMessage>> {
         let requests = [
             Message::GetTable(self.build_table()),
-            Message::GetChain(ChainMessage { attributes: Vec::new() }),
             Message::GetRule(RuleMessage {
                 attributes: vec![RuleAttribute::Table(self.name.clone())],
             }),
