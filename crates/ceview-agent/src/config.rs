@@ -21,6 +21,9 @@ pub struct NodeConfig {
     pub listen: SocketAddr,
     /// The endpoints to publish instead of the bound address.
     pub advertise: Vec<SocketAddr>,
+    /// Replaces the addresses of the interfaces, by which the node is matched with proxies and at
+    /// which it is one. For a [`Platform`] that emulates a LAN.
+    pub lan_address: Option<SocketAddr>,
     /// The source address of control connections. One address has about 28,000 ephemeral ports.
     pub control_source: Option<IpAddr>,
     /// Sends a heartbeat every 25 s instead of every 2 s.
@@ -39,6 +42,7 @@ impl NodeConfig {
             token,
             listen: (Ipv6Addr::UNSPECIFIED, 0).into(),
             advertise: Vec::new(),
+            lan_address: None,
             control_source: None,
             is_metered: false,
             waits_for_listeners: false,

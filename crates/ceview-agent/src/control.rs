@@ -4,6 +4,7 @@
 mod connection;
 mod dial;
 mod discovery;
+mod proxy;
 mod relay_streams;
 
 use std::net::{IpAddr, SocketAddr};
@@ -13,14 +14,15 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, ControllerMessage, NodeMessage};
-use ceview_node::{DialFailure, Node, Now};
+use ceview_node::{DialFailure, DialRequest, Node, Now};
 use ceview_proto::HandshakeError;
 use ceview_tunnel::StreamCommand;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connection::Connection;
-pub use self::dial::{DialError, Dialer, RelayDialer};
-use self::dial::{DialRequest, Dialed};
+use self::dial::Dialed;
+pub use self::dial::{DialError, Dialer, NodeDialer};
+use self::proxy::ProxyService;
 use self::relay_streams::RelayStreams;
 use crate::platform::Platform;
 use crate::{ControlCounters, NodeConfig};
@@ -29,9 +31,8 @@ pub enum ControlEvent {
     Message(ControllerMessage),
     Disconnected(String),
     Dialed(Box<Dialed>),
-    DialFailed(DialFailure, String),
+    DialFailed { target_index: usize, failure: DialFailure, cause: String },
     Resolved(Vec<Vec<SocketAddr>>),
-    Measured(Vec<(String, Duration)>),
 }
 
 type Task = Option<AbortOnDropHandle<ControlEvent>>;
@@ -45,7 +46,7 @@ pub struct ControlSockets {
     relay_streams: Option<Box<RelayStreams>>,
     dial: Task,
     lookup: Task,
-    measurement: Task,
+    proxy: Option<Box<ProxyService>>,
     /// The totals of closed connections.
     counters: ControlCounters,
 }
@@ -60,7 +61,7 @@ impl ControlSockets {
             relay_streams: None,
             dial: None,
             lookup: None,
-            measurement: None,
+            proxy: None,
             counters: ControlCounters::default(),
         }
     }
@@ -82,7 +83,7 @@ impl ControlSockets {
                 Err(error) => ControlEvent::Disconnected(error.to_string()),
             });
         }
-        let tasks = [&mut self.dial, &mut self.lookup, &mut self.measurement];
+        let tasks = [&mut self.dial, &mut self.lookup];
         tasks.into_iter().find_map(|task| poll_task(task, context))
     }
 
@@ -105,16 +106,8 @@ impl ControlSockets {
 
     /// Replaces the open connection with `dialed`, and queues the `Hello` of `node`.
     pub fn open_connection(&mut self, dialed: Dialed, node: &mut Node, now: Now) {
-        let statistics = dialed.controller.stream.get_ref().get_ref().0.read_statistics();
-        if statistics.is_ok_and(|it| node.decline_dial(it.min_round_trip_time, now)) {
-            return;
-        }
         self.close_connection();
         self.connection = Some(Box::new(Connection::open(dialed, node, now)));
-    }
-
-    pub fn read_min_round_trip(&self) -> Option<Duration> {
-        Some(self.connection.as_ref()?.read_statistics().ok()?.min_round_trip_time)
     }
 
     pub fn close_connection(&mut self) {
@@ -122,21 +115,53 @@ impl ControlSockets {
         self.connection = None;
     }
 
-    pub fn start_dial(&mut self, request: ceview_node::DialRequest) {
-        let ceview_node::DialRequest { address, cluster, keys, handshake_timeout } = request;
-        let (dialer, source, platform) = (self.dialer.clone(), self.source, self.platform.clone());
-        let request = DialRequest { address, cluster, keys, source, handshake_timeout, platform };
+    pub fn start_dial(&mut self, request: DialRequest) {
+        let dialer = self.create_dialer(&request.cluster);
         self.dial = spawn_task(async move {
-            match dialer.dial(request).await {
+            match dialer.dial_session(request).await {
                 Ok(dialed) => ControlEvent::Dialed(dialed),
-                Err(error) => ControlEvent::DialFailed(classify_error(&error), error.to_string()),
+                Err((target_index, error)) => {
+                    let (failure, cause) = (classify_error(&error), error.to_string());
+                    ControlEvent::DialFailed { target_index, failure, cause }
+                }
             }
         });
     }
 
-    pub fn create_relay_dialer(&self, cluster: &Arc<ClusterInfo>) -> RelayDialer {
+    pub fn create_dialer(&self, cluster: &Arc<ClusterInfo>) -> NodeDialer {
         let (dialer, platform) = (self.dialer.clone(), self.platform.clone());
-        RelayDialer { dialer, platform, cluster: cluster.clone(), source: self.source }
+        NodeDialer { dialer, platform, cluster: cluster.clone(), source: self.source }
+    }
+
+    /// Accepts other nodes' sessions on `address`, and carries them to the controllers of `node`.
+    pub fn start_proxy(
+        &mut self,
+        address: SocketAddr,
+        is_metered: bool,
+        node: &Node,
+    ) -> std::io::Result<()> {
+        let (listener, dialer) =
+            (self.platform.listen_tcp(address)?, self.create_dialer(node.client().cluster()));
+        self.proxy = Some(Box::new(ProxyService::start(listener, dialer, is_metered)));
+        self.update_proxy(node);
+        Ok(())
+    }
+
+    pub fn stop_proxy(&mut self) {
+        self.proxy = None;
+    }
+
+    /// Gives the proxy the node's current keys and controllers.
+    pub fn update_proxy(&self, node: &Node) {
+        let client = node.client();
+        self.proxy
+            .iter()
+            .for_each(|it| it.update_credentials(client.cluster(), client.get_tls_keys()));
+    }
+
+    /// Returns `None` unless the node is a proxy.
+    pub fn count_proxied_sessions(&self) -> Option<usize> {
+        self.proxy.as_ref().map(|proxy| proxy.count_sessions())
     }
 
     /// Returns the number of dropped frames. `context` is the one for [`Self::poll_relay_frame`].
@@ -150,7 +175,7 @@ impl ControlSockets {
         if commands.peek().is_none() {
             return 0;
         }
-        let dialer = self.create_relay_dialer(cluster);
+        let dialer = self.create_dialer(cluster);
         let streams = self.relay_streams.get_or_insert_with(|| {
             context.waker().wake_by_ref();
             Box::default()
@@ -171,14 +196,6 @@ impl ControlSockets {
         let platform = self.platform.clone();
         self.lookup = spawn_task(async move {
             ControlEvent::Resolved(discovery::resolve_controllers(&*platform, &cluster).await)
-        });
-    }
-
-    pub fn start_measurement(&mut self, cluster: Arc<ClusterInfo>, is_ipv4: bool) {
-        let (platform, source) = (self.platform.clone(), self.source);
-        self.measurement = spawn_task(async move {
-            let round_trips = discovery::measure_round_trips(&*platform, &cluster, source, is_ipv4);
-            ControlEvent::Measured(round_trips.await)
         });
     }
 }

@@ -153,6 +153,7 @@ impl Host {
             is_metered: config.is_metered,
             listen,
             advertise: config.advertise.clone(),
+            lan_address: config.lan_address,
             fallback_controllers,
             seed: rand::random(),
         };

@@ -12,7 +12,7 @@ pub use ceview_tunnel::Transmit;
 use futures::future::BoxFuture;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 pub use crate::store::WriteResult;
 pub use crate::udp::ReceiveBuffer;
@@ -39,6 +39,9 @@ pub trait Platform: Send + Sync {
         remote: SocketAddr,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
 
+    /// Listens for the sessions that the node carries as a proxy.
+    fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>>;
+
     /// Returns the future that the node polls in order to run `write`.
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite;
 }
@@ -58,6 +61,11 @@ pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
     fn get_local_address(&self) -> io::Result<SocketAddr>;
 
     fn read_statistics(&self) -> io::Result<StreamStatistics>;
+}
+
+pub trait StreamListener: Send + Sync {
+    /// Returns a connection with `TCP_NODELAY`, and its source address.
+    fn accept_stream(&self) -> BoxFuture<'_, io::Result<(Box<dyn ByteStream>, SocketAddr)>>;
 }
 
 /// The kernel's sockets and the real disk.
@@ -96,8 +104,25 @@ impl Platform for OperatingSystem {
         })
     }
 
+    fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {
+        let backlog = ceview_proxy::MAX_STREAM_COUNT as u32;
+        let listener = ceview_proto::bind_tcp_listener(address, backlog)?;
+        ceview_proto::configure_node_socket(&listener)?;
+        Ok(Box::new(listener))
+    }
+
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite {
         write
+    }
+}
+
+impl StreamListener for TcpListener {
+    fn accept_stream(&self) -> BoxFuture<'_, io::Result<(Box<dyn ByteStream>, SocketAddr)>> {
+        Box::pin(async move {
+            let (stream, source) = self.accept().await?;
+            stream.set_nodelay(true)?;
+            Ok((Box::new(stream) as Box<dyn ByteStream>, source))
+        })
     }
 }
 

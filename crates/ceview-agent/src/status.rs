@@ -24,6 +24,10 @@ pub struct StatusReport {
     pub stop_reason: Option<StopReason>,
     pub lease_remaining_ms: Option<u64>,
     pub controller: Option<SocketAddr>,
+    /// The proxy through which the node reaches `controller`.
+    pub proxy: Option<SocketAddr>,
+    /// The sessions that the node carries, if it is a proxy.
+    pub proxied_session_count: Option<usize>,
     /// The last failure of the control connection or the disk, while it lasts.
     pub error: Option<String>,
     /// Why the node cannot reach its peers.

@@ -1,62 +1,48 @@
-//! Wakes the connections that have notices, at the pace of the replica's [`Pacer`].
+//! Runs the replica's [`FanOut`] in real time.
 
-use std::sync::Arc;
 use std::time::Instant;
 
-use ceview_rollout::Notice;
-use ceview_session::{Pacer, Receipt};
+use ceview_session::FanOut;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::mailbox::Mailbox;
-
-type MailboxPacer = Pacer<Arc<Mailbox>>;
-
-pub(crate) struct FanOut {
-    pacer: Mutex<MailboxPacer>,
+pub(crate) struct SharedFanOut {
+    fan_out: Mutex<FanOut>,
     /// Signals that mailboxes have started to wait.
     backlog: Notify,
 }
 
-impl Default for FanOut {
+impl Default for SharedFanOut {
     fn default() -> Self {
-        Self { pacer: Pacer::new(Instant::now()).into(), backlog: Notify::new() }
+        Self { fan_out: FanOut::new(Instant::now()).into(), backlog: Notify::new() }
     }
 }
 
-impl FanOut {
-    /// Never waits for a node, so a stuck one delays no other.
-    pub fn deliver_notice(&self, mailbox: &Arc<Mailbox>, notice: Notice) {
-        if let Some(priority) = mailbox.push(notice) {
-            self.edit_pacer(|pacer| pacer.push_item(mailbox.clone(), priority));
+impl SharedFanOut {
+    /// Runs `edit`. The mailboxes that it queues are released by [`Self::run_timer`].
+    pub fn edit(&self, edit: impl FnOnce(&mut FanOut)) {
+        let mut fan_out = self.fan_out.lock();
+        let had_backlog = fan_out.has_backlog();
+        edit(&mut fan_out);
+        if fan_out.has_backlog() && !had_backlog {
+            self.backlog.notify_one();
         }
-    }
-
-    pub fn handle_receipt(&self, receipt: Receipt) {
-        self.edit_pacer(|pacer| pacer.handle_receipt(receipt));
     }
 
     /// Never returns.
     pub async fn run_timer(&self) {
         loop {
             self.backlog.notified().await;
-            while self.edit_pacer(|_| {}) {
-                tokio::time::sleep(MailboxPacer::INTERVAL).await;
+            while self.release_mailboxes() {
+                tokio::time::sleep(FanOut::INTERVAL).await;
             }
         }
     }
 
-    /// Runs `edit`, releases the mailboxes that may send, and returns whether others still wait.
-    fn edit_pacer(&self, edit: impl FnOnce(&mut MailboxPacer)) -> bool {
-        let mut pacer = self.pacer.lock();
-        let (had_items, now) = (pacer.has_items(), Instant::now());
-        edit(&mut pacer);
-        while let Some((mailbox, receipt_id)) = pacer.poll_item(|it| it.is_waiting(), now) {
-            mailbox.release(receipt_id);
-        }
-        if pacer.has_items() && !had_items {
-            self.backlog.notify_one();
-        }
-        pacer.has_items()
+    /// Returns whether others still wait.
+    pub fn release_mailboxes(&self) -> bool {
+        let mut fan_out = self.fan_out.lock();
+        fan_out.release_mailboxes(Instant::now());
+        fan_out.has_backlog()
     }
 }

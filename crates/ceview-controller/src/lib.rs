@@ -7,7 +7,6 @@ mod api_certificate;
 pub mod config;
 mod credentials;
 mod fan_out;
-mod mailbox;
 mod nodes;
 mod process;
 pub mod provision;

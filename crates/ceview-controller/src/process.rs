@@ -21,8 +21,8 @@ use crate::raft::{Replica, ReplicaOptions};
 use crate::relay::RelayListener;
 
 const RAFT_THREAD_COUNT: usize = 3;
-/// One task relays all frames. The second thread keeps TLS handshakes from delaying it.
-const RELAY_THREAD_COUNT: usize = 2;
+/// One task relays all frames. The other threads are for TLS handshakes and the uplinks of proxies.
+const RELAY_THREAD_COUNT: usize = 4;
 const API_THREAD_COUNT: usize = 2;
 const MAX_DEFAULT_NODE_THREAD_COUNT: usize = 8;
 /// Each thread keeps a heap of its own, and each request that waits for the state takes a thread.

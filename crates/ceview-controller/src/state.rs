@@ -6,11 +6,11 @@ use ceview_model::{Head, NodeId, UsageQuery};
 use ceview_rollout::{
     Admission, AdmissionRequest, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId, Reply,
 };
+use ceview_session::{Mailbox, MailboxClosed, UsageSupport};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use crate::fan_out::FanOut;
-use crate::mailbox::{Mailbox, MailboxClosed, UsageSupport};
+use crate::fan_out::SharedFanOut;
 use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
 /// The mailboxes of deleted nodes are dropped once in this many node IDs.
@@ -22,7 +22,7 @@ struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
 
 struct NoticeRouter<'a> {
     mailboxes: &'a Mailboxes,
-    fan_out: &'a FanOut,
+    fan_out: &'a SharedFanOut,
 }
 
 impl Observer for NoticeRouter<'_> {
@@ -32,7 +32,7 @@ impl Observer for NoticeRouter<'_> {
 
     fn notify(&mut self, node_id: NodeId, notice: Notice) {
         if let Some(Some(mailbox)) = self.mailboxes.0.get(node_id.0 as usize) {
-            self.fan_out.deliver_notice(mailbox, notice);
+            self.fan_out.edit(|fan_out| fan_out.deliver_notice(mailbox, notice));
         }
     }
 }
@@ -47,7 +47,9 @@ pub struct SharedState {
     format_version: RwLock<FormatVersion>,
     last_event_sequence: watch::Sender<u64>,
     pub(crate) usage_queries: UsageQueries,
-    pub(crate) fan_out: FanOut,
+    pub(crate) fan_out: SharedFanOut,
+    /// Signals that a step of a transition waits for the next entry.
+    pub(crate) unfinished_step: Notify,
 }
 
 impl SharedState {
@@ -60,6 +62,11 @@ impl SharedState {
             entry,
             &mut NoticeRouter { mailboxes: &self.mailboxes.lock(), fan_out: &self.fan_out },
         );
+        let has_unfinished_step = mesh.has_unfinished_step();
+        self.fan_out.edit(|fan_out| fan_out.finish_entry(has_unfinished_step));
+        if has_unfinished_step {
+            self.unfinished_step.notify_one();
+        }
         self.publish_summary(&mesh);
         let sequence = mesh.last_event_sequence();
         drop(mesh);
@@ -128,7 +135,7 @@ impl SharedState {
                 request.metered_nodes.remove(&node_id).map_or(shared.clone(), |excluded_peers| {
                     Arc::new(UsageQuery { excluded_peers, ..UsageQuery::clone(&shared) })
                 });
-            self.fan_out.deliver_notice(&mailbox, Notice::QueryUsage(query));
+            self.fan_out.edit(|it| it.deliver_notice(&mailbox, Notice::QueryUsage(query)));
             tokio::task::coop::consume_budget().await;
         }
         UsageResponse { reports: open.wait_for_reports().await, ..response }

@@ -10,7 +10,7 @@
 //! `Welcome` a node therefore repeats its `Ack`, `Status` and `SetEndpoints`, and whichever
 //! `OfferKeys`, `ConfirmKeys`, `RequestLease`, `RequestPeering` and `ReportIdle` still apply.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use smol_str::SmolStr;
 use crate::encoding::Encoding;
 use crate::{
     AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, NodeId,
-    NodeView, Release, Update, UsageQuery, UsageReport, WireguardKey,
+    NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery, UsageReport, WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -73,7 +73,7 @@ pub enum NodeMessage {
     ReportAddresses(Arc<AddressReport>),
     /// Answers `QueryUsage`.
     Usage(Box<UsageReport>),
-    /// Answers a `Ping`, without waiting for the disk.
+    /// Only release 0.2.0 sends this.
     Pong,
     /// Like `Ack`, but only the generations up to `stored` are on disk (R4). It needs a controller
     /// with [`crate::Capability::EarlyAcks`].
@@ -82,6 +82,8 @@ pub enum NodeMessage {
         generation: Generation,
         stored: Generation,
     },
+    /// From a node that is a proxy, once on each connection.
+    ProxyListener(Box<ProxyListener>),
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -104,6 +106,9 @@ pub enum ControllerMessage {
         /// A node whose lease has other terms renews it.
         #[serde(with = "crate::encoding::added")]
         lease_terms: Option<LeaseTerms>,
+        /// This controller's entry in [`ClusterInfo::controllers`], for a node behind a proxy.
+        #[serde(with = "crate::encoding::added")]
+        address: Option<String>,
     },
     Reject(Rejection),
     /// The node cannot replay. Unless `reason` is `NewEpoch`, it discards its lease.
@@ -136,7 +141,7 @@ pub enum ControllerMessage {
     /// Asks the node to move to this less loaded controller. The connection stays usable.
     Redirect {
         address: String,
-        /// The node stays if that controller is farther.
+        /// A node of release 0.2.0 would then stay if that controller is farther.
         #[serde(with = "crate::encoding::added")]
         is_optional: bool,
     },
@@ -153,8 +158,16 @@ pub enum ControllerMessage {
     },
     /// Answers a heartbeat while the controller has no leader or cannot write its log.
     Detached,
-    /// Asks for a `Pong` at once.
+    /// Only release 0.2.0 sends this.
     Ping,
+    /// Replaces the last offer (R30).
+    Proxies(Arc<ProxyOffer>),
+    /// Ends the answer to a `Hello` or a `Heartbeat` that came through a proxy: the node has every
+    /// generation that the controller had by then.
+    Current {
+        /// The time until the proxy's other nodes send their heartbeats.
+        heartbeat_delay: Duration,
+    },
 }
 
 impl ControllerMessage {
@@ -207,6 +220,9 @@ pub struct Hello {
     /// The chunks of an interrupted transfer, to which the first view on this connection can refer.
     #[serde(with = "crate::encoding::added")]
     pub held_chunks: Vec<ChunkId>,
+    /// The addresses of the node's interfaces, by which it is offered proxies.
+    #[serde(with = "crate::encoding::added")]
+    pub lan_addresses: Vec<IpAddr>,
 }
 
 impl Hello {

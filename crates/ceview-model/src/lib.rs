@@ -8,6 +8,7 @@ pub mod control;
 pub mod encoding;
 mod ids;
 mod prompt;
+mod proxy;
 mod record;
 mod release;
 mod rules;
@@ -21,7 +22,8 @@ pub use address_report::{
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, NodeId, WireguardKey,
 };
-pub use prompt::Prompt;
+pub use prompt::{Prompt, PromptCause};
+pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
 pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{

@@ -10,7 +10,19 @@ use crate::IdentityKey;
 /// a new number.
 const TYPE: [u8; 4] = 0x90u32.to_le_bytes();
 const BODY_SIZE: usize = 24;
-const NO_SUBJECT: u16 = u16::MAX;
+const RECOVERY: u16 = u16::MAX;
+/// Release 0.2.0 takes any index past its list of controllers for a recovery.
+const LATENESS: u16 = u16::MAX - 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PromptCause {
+    /// The sender serves nodes again.
+    Recovery,
+    /// The controller with this index, or the node's proxy to it, has gone silent.
+    Silence(u16),
+    /// The cluster works, and has not heard from the node when it should have.
+    Lateness,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prompt {
@@ -18,8 +30,7 @@ pub struct Prompt {
     pub time: (u64, u64),
     /// The index of the sender in [`crate::control::ClusterInfo::controllers`].
     pub sender_index: u16,
-    /// The index of the controller that has gone silent, or `None` if the sender has recovered.
-    pub subject_index: Option<u16>,
+    pub cause: PromptCause,
 }
 
 impl Prompt {
@@ -29,8 +40,12 @@ impl Prompt {
 
     pub fn encode(self, key: IdentityKey) -> Vec<u8> {
         let (epoch, clock) = (self.time.0.to_le_bytes(), self.time.1.to_le_bytes());
-        let indexes =
-            [self.sender_index, self.subject_index.unwrap_or(NO_SUBJECT)].map(u16::to_le_bytes);
+        let cause = match self.cause {
+            PromptCause::Recovery => RECOVERY,
+            PromptCause::Lateness => LATENESS,
+            PromptCause::Silence(index) => index,
+        };
+        let indexes = [self.sender_index, cause].map(u16::to_le_bytes);
         let mut datagram = [&TYPE[..], &epoch, &clock, indexes.as_flattened()].concat();
         datagram.extend(*compute_tag(&datagram, key).as_bytes());
         datagram
@@ -40,11 +55,15 @@ impl Prompt {
         let (body, tag) = datagram.split_at_checked(BODY_SIZE)?;
         let (epoch, rest) = body.strip_prefix(&TYPE)?.split_first_chunk()?;
         let (clock, rest) = rest.split_first_chunk()?;
-        let (&[sender_index, subject_index], []) = rest.as_chunks() else { return None };
+        let (&[sender_index, cause], []) = rest.as_chunks() else { return None };
         let prompt = Self {
             time: (u64::from_le_bytes(*epoch), u64::from_le_bytes(*clock)),
             sender_index: u16::from_le_bytes(sender_index),
-            subject_index: Some(u16::from_le_bytes(subject_index)).filter(|&it| it != NO_SUBJECT),
+            cause: match u16::from_le_bytes(cause) {
+                RECOVERY => PromptCause::Recovery,
+                LATENESS => PromptCause::Lateness,
+                index => PromptCause::Silence(index),
+            },
         };
         (compute_tag(body, key) == *tag).then_some(prompt)
     }
@@ -62,21 +81,22 @@ mod tests {
     #[test]
     fn a_prompt_keeps_the_bytes_of_release_0_2_0() {
         let key = IdentityKey([7; 32]);
-        for (subject_index, bytes) in [(Some(4), [4, 0]), (None, [255, 255])] {
+        for (cause, bytes) in [
+            (PromptCause::Silence(4), [4, 0]),
+            (PromptCause::Recovery, [255, 255]),
+            (PromptCause::Lateness, [254, 255]),
+        ] {
             let time = [1, 0, 0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0];
             let body = [&[0x90, 0, 0, 0][..], &time, &[3, 0], &bytes].concat();
             let expected = [&body[..], blake3::keyed_hash(&key.0, &body).as_bytes()].concat();
-            assert_eq!(
-                Prompt { time: (1, 2), sender_index: 3, subject_index }.encode(key),
-                expected
-            );
+            assert_eq!(Prompt { time: (1, 2), sender_index: 3, cause }.encode(key), expected);
         }
     }
 
     #[test]
     fn only_an_unchanged_prompt_for_the_same_key_decodes() {
         let (prompt, key) = (
-            Prompt { time: (3, 4000), sender_index: 2, subject_index: Some(1) },
+            Prompt { time: (3, 4000), sender_index: 2, cause: PromptCause::Silence(1) },
             IdentityKey([7; 32]),
         );
         let datagram = prompt.encode(key);

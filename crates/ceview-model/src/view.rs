@@ -238,6 +238,11 @@ impl Operation {
         }
     }
 
+    /// Returns whether this is a step of a rotation or of a renumber, for which nobody waits (R32).
+    pub fn is_transition_step(&self) -> bool {
+        matches!(self, Self::SetAddresses(..) | Self::SetKeys(..) | Self::SetKeyRequest(_))
+    }
+
     /// Writes the field that this operation sets, if any, into `record`.
     pub fn edit_record(&self, record: &mut NodeRecord) {
         match self {

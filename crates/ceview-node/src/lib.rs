@@ -19,7 +19,8 @@ pub use client::{ClientConfig, ClientError, ClientEvent, ControlClient};
 pub use key_ring::{KeyPair, SecretKeys};
 pub use lease::{ClockReading, StoredLease};
 pub use link::{
-    ConnectionInfo, DialFailure, DialRequest, HeartbeatSettings, LinkAction, LinkConfig, LinkExit,
+    ConnectionInfo, DialFailure, DialRequest, DialTarget, HeartbeatSettings, LinkAction,
+    LinkConfig, LinkExit,
 };
 pub use node::{Node, Now};
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};

@@ -1,117 +1,62 @@
-//! Keeps a node connected to one of the controllers. The caller owns the sockets.
+//! Keeps a node connected to one of the controllers, directly or through a proxy. The caller owns the sockets.
 
 mod backoff;
+mod io;
 mod liveness;
+mod proxies;
 mod selector;
 mod transfer;
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::control::{ClusterInfo, Rejection};
-use ceview_model::{IdentityKey, Prompt};
+use ceview_model::{Prompt, PromptCause, ProxyCandidate, ProxyOffer};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::backoff::Backoff;
 pub(crate) use self::backoff::FailureKind;
+pub use self::io::{
+    ConnectionInfo, DialFailure, DialRequest, DialTarget, LinkAction, LinkConfig, LinkExit,
+};
 pub use self::liveness::HeartbeatSettings;
-use self::liveness::Liveness;
 pub(crate) use self::liveness::MessageKind;
+use self::liveness::{Liveness, PROXY_TIMEOUT};
+use self::proxies::ProxySelector;
 use self::selector::ControllerSelector;
 use self::transfer::Transfer;
-use crate::{ControlClient, KeyPair};
+use crate::ControlClient;
 
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A welcomed connection that lasts this long resets the backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(2);
-
-/// How a node reaches the controllers, and how peers reach it.
-#[derive(Clone, Debug)]
-pub struct LinkConfig {
-    pub is_metered: bool,
-    /// The address to which the tunnel's socket is bound.
-    pub listen: SocketAddr,
-    /// The endpoints to publish instead of `listen`.
-    pub advertise: Vec<SocketAddr>,
-    /// The token's controllers, for a node that was away while every known one moved.
-    pub fallback_controllers: Vec<String>,
-    /// Random, and different for each run. Jitter and the choice of a controller derive from it.
-    pub seed: u64,
-}
-
-/// I/O that the caller performs, in order.
-#[derive(Debug)]
-pub enum LinkAction {
-    /// Replaces the dial in progress, if any. An open connection stays open meanwhile.
-    Dial(Box<DialRequest>),
-    CancelDial,
-    /// Closes the open connection.
-    Close,
-    /// Resolves each controller's address, for [`crate::Node::handle_resolved_controllers`].
-    ResolveControllers(Arc<ClusterInfo>),
-    /// Times a TCP handshake with each controller, for [`crate::Node::handle_round_trips`].
-    MeasureRoundTrips(Arc<ClusterInfo>),
-    LogWarning(String),
-    /// Ends the node, which cannot continue without an operator.
-    Exit(LinkExit),
-}
-
-#[derive(Debug)]
-pub enum LinkExit {
-    /// A node without a view found a controller that its token does not trust.
-    UntrustedController(String),
-    Rejected(Rejection),
-}
-
-#[derive(Debug)]
-pub struct DialRequest {
-    /// A `host:port`.
-    pub address: String,
-    pub cluster: Arc<ClusterInfo>,
-    pub keys: KeyPair,
-    pub handshake_timeout: Duration,
-}
-
-/// A connection whose TLS handshake has finished.
-#[derive(Clone, Copy, Debug)]
-pub struct ConnectionInfo {
-    pub tls_key: IdentityKey,
-    pub local: SocketAddr,
-    pub remote: SocketAddr,
-    /// The duration of the TCP handshake as the process saw it.
-    pub round_trip_time: Duration,
-    /// The same without the wait for a thread.
-    pub min_round_trip_time: Duration,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DialFailure {
-    /// The name did not resolve, or no packet came back.
-    Unreachable,
-    /// The port is closed, or the connection ended during the handshake.
-    Refused,
-    HandshakeTimeout,
-    UntrustedCertificate,
-    /// The host's other nodes have too many handshakes in progress with this controller.
-    HostBusy,
-}
+/// The nodes that learn of a proxy together spread their handshakes over this time.
+const PROXY_MOVE_JITTER: Duration = Duration::from_secs(2);
+const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 
 struct OpenConnection {
-    address: String,
+    /// Unknown through a proxy, until the `Welcome`.
+    controller: Option<String>,
+    proxy: Option<ProxyCandidate>,
     info: ConnectionInfo,
     liveness: Liveness,
     opened_at: Instant,
     is_heartbeat_due: bool,
-    unanswered_ping_count: u8,
+}
+
+impl OpenConnection {
+    fn is_stable(&self, now: Instant) -> bool {
+        self.liveness.is_welcomed() && now >= self.opened_at + STABLE_CONNECTION_AGE
+    }
 }
 
 struct Dial {
-    address: String,
+    targets: Vec<DialTarget>,
+    proxy: Option<ProxyCandidate>,
     started_at: Instant,
+    /// When a node without a working connection gives up on the proxy.
+    deadline: Option<Instant>,
     /// The dial continues although the open connection works.
     is_move: bool,
 }
@@ -121,16 +66,20 @@ pub(crate) struct ControlLink {
     pub actions: VecDeque<LinkAction>,
     pub transfer: Transfer,
     random: Xoshiro256PlusPlus,
-    selector: ControllerSelector,
+    controllers: ControllerSelector,
+    proxies: ProxySelector,
     backoff: Backoff,
     open: Option<OpenConnection>,
     dial: Option<Dial>,
     /// `None` once the node has stopped dialing for good.
     dials_at: Option<Instant>,
-    /// The controller to dial next, whether or not the open connection works.
+    /// The controller to which the open connection's has redirected the node.
     move_target: Option<String>,
+    /// Until when a node that has lost its connection tries proxies. The controllers themselves
+    /// come next, and after each failure of those a proxy again.
+    proxy_deadline: Option<Instant>,
     handshake_timeout: Duration,
-    local_ip: Option<IpAddr>,
+    is_proxy: bool,
     /// The `time` of the newest [`Prompt`].
     prompt_time: (u64, u64),
     /// Why the last connection or attempt failed, until a controller serves the node.
@@ -144,14 +93,16 @@ impl ControlLink {
             config,
             actions: VecDeque::new(),
             transfer: Transfer::default(),
-            selector: ControllerSelector::default(),
+            controllers: ControllerSelector::default(),
+            proxies: ProxySelector::default(),
             backoff: Backoff::default(),
             open: None,
             dial: None,
             dials_at: Some(now),
             move_target: None,
+            proxy_deadline: None,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
-            local_ip: None,
+            is_proxy: false,
             prompt_time: (0, 0),
             error: None,
         }
@@ -159,6 +110,15 @@ impl ControlLink {
 
     pub fn get_connection(&self) -> Option<&ConnectionInfo> {
         self.open.as_ref().map(|open| &open.info)
+    }
+
+    /// Returns the `host:port` of the controller at the other end of the open connection.
+    pub fn get_controller(&self) -> Option<&String> {
+        self.open.as_ref()?.controller.as_ref()
+    }
+
+    pub fn get_proxy(&self) -> Option<ProxyCandidate> {
+        self.open.as_ref()?.proxy
     }
 
     pub fn get_error(&self) -> Option<&str> {
@@ -172,8 +132,8 @@ impl ControlLink {
     pub fn poll_timeout(&self, client: &ControlClient) -> Option<Instant> {
         let liveness = self.open.as_ref().map(|open| &open.liveness);
         let times = [
-            self.get_dial_time().filter(|_| client.get_tls_keys().is_some()),
-            self.get_measurement_time(client),
+            self.get_dial_time(client).filter(|_| client.get_tls_keys().is_some()),
+            self.dial.as_ref().and_then(|dial| dial.deadline),
             liveness.and_then(Liveness::get_heartbeat_time),
             liveness.map(Liveness::get_expiry),
         ];
@@ -189,54 +149,59 @@ impl ControlLink {
         } else if is_due(liveness.and_then(Liveness::get_heartbeat_time)) {
             self.request_heartbeat(now);
         }
-        if is_due(self.get_dial_time()) {
+        let is_failing = is_due(self.open.as_ref().and_then(|it| it.liveness.get_failover_time()));
+        if let Some(Dial { proxy: Some(_), deadline, .. }) = self.dial
+            && (is_due(deadline) || is_failing)
+        {
+            self.actions.push_back(LinkAction::CancelDial);
+            self.handle_dial_failure(0, DialFailure::Unreachable, "timed out", now);
+        }
+        if is_due(self.get_dial_time(client)) {
             self.start_dial(client, now);
         }
-        if is_due(self.get_measurement_time(client)) {
-            self.selector.schedule_measurement(&mut self.random, now);
-            self.actions.push_back(LinkAction::MeasureRoundTrips(client.cluster().clone()));
-        }
-    }
-
-    /// Ends the dial in progress if it is an optional move to a controller that proves farther.
-    pub fn decline_dial(&mut self, round_trip_time: Duration, now: Instant) -> bool {
-        let (Some(open), Some(dial)) = (&self.open, &self.dial) else { return false };
-        self.selector.record_round_trip(&dial.address, round_trip_time);
-        let is_declined = dial.is_move
-            && !self.selector.is_overloaded(&open.address, now)
-            && self.selector.is_farther(&dial.address, &open.address);
-        self.dial.take_if(|_| is_declined).is_some()
     }
 
     /// Makes the dial in progress the open connection, in place of any other.
     pub fn open_connection(&mut self, info: ConnectionInfo, now: Instant) {
-        let address = self.dial.take().expect("only a dial opens a connection").address;
-        self.take_connection(now);
-        let previous_ip = self.local_ip.replace(info.local.ip());
-        if previous_ip
-            .is_some_and(|ip| ip.is_ipv4() == info.local.is_ipv4() && ip != info.local.ip())
-        {
-            self.selector.clear_round_trips();
-        }
-        self.selector.record_round_trip(&address, info.min_round_trip_time);
-        self.selector.schedule_first_measurement(&mut self.random, now);
+        let mut dial = self.dial.take().expect("only a dial opens a connection");
+        let previous = self.take_connection(now);
+        previous
+            .iter()
+            .filter(|_| !dial.is_move)
+            .for_each(|it| self.blame_connection(it, true, now));
         self.handshake_timeout = MIN_HANDSHAKE_TIMEOUT;
         let settings = HeartbeatSettings::new(self.config.is_metered);
-        let liveness = Liveness::new(settings, info.round_trip_time, self.random.random(), now);
+        // The controller aligns the heartbeats of a proxy's nodes, which jitter would undo.
+        let jitter = if dial.proxy.is_some() { 0.0 } else { self.random.random() };
+        let mut liveness = Liveness::new(settings, info.round_trip_time, jitter, now);
+        if dial.proxy.is_some() {
+            let deadline =
+                dial.deadline.or(previous.and_then(|it| it.liveness.get_failover_time()));
+            liveness.set_proxy_deadline(deadline.unwrap_or(now + PROXY_TIMEOUT));
+        }
+        let address = dial.targets.swap_remove(info.target_index).address;
         self.open = Some(OpenConnection {
-            address,
+            controller: dial.proxy.is_none().then_some(address),
+            proxy: dial.proxy,
             info,
             liveness,
             opened_at: now,
             is_heartbeat_due: false,
-            unanswered_ping_count: 0,
         });
+        self.postpone_proxy_move(now);
     }
 
-    pub fn handle_dial_failure(&mut self, failure: DialFailure, cause: &str, now: Instant) {
+    /// `target_index` is that of the target that came nearest to success.
+    pub fn handle_dial_failure(
+        &mut self,
+        target_index: usize,
+        failure: DialFailure,
+        cause: &str,
+        now: Instant,
+    ) {
         let Some(dial) = self.dial.take() else { return };
         let kind = match failure {
-            // Another controller may be free.
+            // The node has waited for its turn, and the next attempt does so again.
             DialFailure::HostBusy => return,
             DialFailure::Unreachable => FailureKind::Unreachable,
             DialFailure::Refused | DialFailure::UntrustedCertificate => FailureKind::Refused,
@@ -246,9 +211,20 @@ impl ControlLink {
                 FailureKind::Refused
             }
         };
+        if let Some(proxy) = dial.proxy {
+            return self.proxies.record_failure(proxy, dial.is_move, self.config.is_metered, now);
+        }
+        let address = &dial.targets[target_index].address;
+        self.controllers.record_failure(address);
         if !(dial.is_move && self.open.is_some()) {
             // The delay counts from the start of the attempt, so none follows a timeout.
-            self.record_failure(kind, &dial.address, cause, dial.started_at, now);
+            self.record_failure(
+                kind,
+                format!("controller={address}: {cause}"),
+                dial.started_at,
+                now,
+            );
+            self.proxy_deadline = self.dials_at.map(|time| time.max(now) + PROXY_TIMEOUT);
         }
     }
 
@@ -261,38 +237,60 @@ impl ControlLink {
         now: Instant,
     ) {
         client.handle_disconnect();
-        if let Some(open) = self.take_connection(now) {
-            self.actions.push_back(LinkAction::Close);
-            self.record_failure(kind, &open.address, cause, now, now);
+        let Some(open) = self.take_connection(now) else { return };
+        self.actions.push_back(LinkAction::Close);
+        // A proxy closes its sessions when it changes controllers, which is no fault.
+        if open.proxy.is_none() || !open.is_stable(now) || kind == FailureKind::Unreachable {
+            self.blame_connection(&open, false, now);
+        }
+        let path = match (open.proxy, open.controller) {
+            (Some(proxy), _) => format!("proxy={}", proxy.address),
+            (None, controller) => format!("controller={}", controller.unwrap_or_default()),
+        };
+        self.record_failure(kind, format!("{path}: {cause}"), now, now);
+        let unanswered_since = open.liveness.get_probe_time().unwrap_or(now);
+        let deadline = *self.proxy_deadline.get_or_insert(unanswered_since + PROXY_TIMEOUT);
+        if open.proxy.is_some() {
+            // A proxy must not be able to cause a long backoff.
+            self.dials_at = self.dials_at.map(|time| time.min(now + MAX_PROXIED_BACKOFF));
+        }
+        if let Some(dial) = self.dial.as_mut().filter(|dial| dial.proxy.is_some()) {
+            dial.deadline = Some(deadline);
         }
     }
 
     pub fn stop_dialing(&mut self) {
         self.dials_at = None;
         self.cancel_dial(|_| true);
+        self.set_proxy_enabled(false);
     }
 
     /// Records a message that `client` has accepted.
     pub fn record_received(&mut self, client: &ControlClient, kind: MessageKind, now: Instant) {
         let Some(open) = &mut self.open else { return };
         open.liveness.record_received(kind, now);
-        let is_prompted = open.liveness.is_prompted();
         if client.is_established() {
             self.error = None;
             self.transfer.discard_held_chunks();
-            if now >= open.opened_at + STABLE_CONNECTION_AGE {
+            if open.is_stable(now) {
                 self.backoff = Backoff::default();
             }
+            if !open.liveness.is_awaiting_reply() {
+                self.proxy_deadline = None;
+            }
         }
-        // The controller was only slow.
-        self.cancel_dial(|dial| !dial.is_move && !is_prompted);
+        self.cancel_needless_dial(now);
+    }
+
+    /// Records the controller that a `Welcome` names.
+    pub fn record_controller(&mut self, address: &Option<String>) {
+        let open = self.open.as_mut().filter(|open| open.proxy.is_some());
+        open.into_iter().for_each(|open| open.controller.clone_from(address));
     }
 
     pub fn record_progress(&mut self, now: Instant) {
-        if let Some(open) = &mut self.open {
-            open.liveness.record_progress(now);
-            self.cancel_dial(|dial| !dial.is_move);
-        }
+        self.open.iter_mut().for_each(|open| open.liveness.record_progress(now));
+        self.cancel_needless_dial(now);
     }
 
     pub fn record_sent(&mut self, now: Instant) {
@@ -305,118 +303,117 @@ impl ControlLink {
 
     /// Makes a heartbeat due. The node dials another controller if it gets no answer.
     pub fn request_heartbeat(&mut self, now: Instant) {
-        if let Some(open) = self.open.as_mut().filter(|open| open.liveness.is_welcomed()) {
+        if let Some(open) = self.open.as_mut().filter(|open| open.liveness.can_probe()) {
             open.liveness.record_probe(now);
             open.is_heartbeat_due = true;
         }
-    }
-
-    pub fn handle_ping(&mut self) {
-        if let Some(open) = &mut self.open {
-            open.unanswered_ping_count = open.unanswered_ping_count.saturating_add(1);
-        }
-    }
-
-    pub fn take_pong(&mut self) -> bool {
-        let open = self.open.as_mut().filter(|open| open.unanswered_ping_count > 0);
-        open.map(|open| open.unanswered_ping_count -= 1).is_some()
     }
 
     pub fn take_heartbeat(&mut self) -> bool {
         self.open.as_mut().is_some_and(|open| std::mem::take(&mut open.is_heartbeat_due))
     }
 
-    /// Handles a controller's statement that the node's own does not report, or that it is back.
+    /// Handles a controller's statement that the node's path may have failed, or that it is back.
     pub fn handle_prompt(&mut self, client: &ControlClient, datagram: &[u8], now: Instant) {
         let prompt =
             client.keys().iter().find_map(|pair| Prompt::decode(datagram, pair.identity_key));
         let Some(prompt) = prompt.filter(|prompt| prompt.time > self.prompt_time) else { return };
         self.prompt_time = prompt.time;
-        let get_address = |index| client.cluster().controllers.get(usize::from(index));
-        let (sender, subject) =
-            (get_address(prompt.sender_index), prompt.subject_index.and_then(get_address));
+        let controllers = &client.cluster().controllers;
+        let sender = controllers.get(usize::from(prompt.sender_index));
         if let Some(open) = &mut self.open {
             // The node has moved, and the sender has not heard of that yet.
-            if subject.is_some_and(|address| *address != open.address)
-                && client.cluster().controllers.contains(&open.address)
+            if let PromptCause::Silence(index) = prompt.cause
+                && open.controller.as_ref().is_none_or(|address| {
+                    controllers.contains(address)
+                        && controllers.get(usize::from(index)) != Some(address)
+                })
             {
                 return;
             }
-            open.liveness.record_prompt(now);
+            open.liveness.record_prompt(prompt.cause, now);
             self.request_heartbeat(now);
         } else {
             // A dial that is this old is probably waiting for the controller that failed.
             self.cancel_dial(|dial| {
-                Some(&dial.address) != sender && now >= dial.started_at + MIN_HANDSHAKE_TIMEOUT / 2
+                Some(&dial.targets[0].address) != sender
+                    && now >= dial.started_at + MIN_HANDSHAKE_TIMEOUT / 2
             });
-            self.move_target = sender.cloned().filter(|_| self.dial.is_none());
         }
+        self.controllers.prefer_controller(sender);
         self.dials_at = self.dials_at.map(|time| time.min(now));
     }
 
-    /// Moves to `address` once a connection to it is open, unless it is optional and farther.
-    pub fn handle_redirect(&mut self, address: String, is_optional: bool, now: Instant) {
-        let Some(open) = self.open.as_ref().filter(|open| open.address != address) else { return };
-        if !is_optional {
-            self.selector.record_overload(&open.address, now);
-        }
-        let is_declined = is_optional && self.selector.is_farther(&address, &open.address);
-        if self.dial.is_none() && !is_declined {
+    /// Moves to `address` once a connection to it is open.
+    pub fn handle_redirect(&mut self, address: String) {
+        if self.dial.is_none() && self.get_controller().is_some_and(|current| *current != address) {
             self.move_target = Some(address);
         }
     }
 
-    /// Returns whether another controller can be significantly nearer.
-    pub fn record_round_trip(&mut self, round_trip_time: Duration) -> bool {
-        let Some(open) = &self.open else { return false };
-        self.selector.record_round_trip(&open.address, round_trip_time);
-        self.selector.get_measurement_time(&open.address).is_some()
+    pub fn handle_proxy_offer(&mut self, offer: &ProxyOffer, now: Instant) {
+        self.proxies.set_candidates(&offer.candidates);
+        self.postpone_proxy_move(now);
+        self.set_proxy_enabled(offer.is_proxy);
     }
 
-    pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Instant) {
-        round_trips.iter().for_each(|(address, it)| self.selector.record_round_trip(address, *it));
-        let reachable: Vec<_> = round_trips.into_iter().map(|(address, _)| address).collect();
-        if let Some(open) = self.open.as_ref().filter(|_| self.dial.is_none()) {
-            self.move_target = self.selector.find_nearer_controller(
-                &reachable,
-                &open.address,
-                &mut self.random,
-                now,
-            );
+    fn set_proxy_enabled(&mut self, is_enabled: bool) {
+        if std::mem::replace(&mut self.is_proxy, is_enabled) != is_enabled {
+            self.actions.push_back(LinkAction::SetProxyEnabled(is_enabled));
         }
     }
 
-    fn get_dial_time(&self) -> Option<Instant> {
+    fn postpone_proxy_move(&mut self, now: Instant) {
+        self.proxies.postpone_move(now + PROXY_MOVE_JITTER.mul_f64(self.random.random()));
+    }
+
+    fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
         let dials_at = self.dials_at.filter(|_| self.dial.is_none())?;
-        match &self.open {
-            Some(open) if self.move_target.is_none() => {
-                Some(open.liveness.get_failover_time()?.max(dials_at))
-            }
-            _ => Some(dials_at),
-        }
-    }
-
-    fn get_measurement_time(&self, client: &ControlClient) -> Option<Instant> {
-        let open = self.open.as_ref()?;
-        let can_move = client.is_established() && client.cluster().controllers.len() > 1;
-        self.selector.get_measurement_time(&open.address).filter(|_| can_move)
+        let Some(open) = self.open.as_ref().filter(|_| self.move_target.is_none()) else {
+            return Some(dials_at);
+        };
+        // A node leaves for a proxy only with nothing in flight, so the move delays no update.
+        let move_time =
+            || self.proxies.get_move_time(open.proxy).filter(|_| client.is_established());
+        Some(open.liveness.get_failover_time().or_else(move_time)?.max(dials_at))
     }
 
     fn start_dial(&mut self, client: &ControlClient, now: Instant) {
         let Some(keys) = client.get_tls_keys().cloned() else { return };
-        let (cluster, is_move) = (client.cluster().clone(), self.move_target.is_some());
-        let address = self.move_target.take().or_else(|| {
-            let fallback = (self.config.fallback_controllers.iter())
-                .filter(|it| self.backoff.has_failures() && !cluster.controllers.contains(it));
-            let current = self.open.as_ref().map(|open| open.address.as_str());
-            let controllers = cluster.controllers.iter().chain(fallback);
-            self.selector.select_controller(controllers, current, &mut self.random)
-        });
-        let Some(address) = address else { return self.stop_dialing() };
-        self.dial = Some(Dial { address: address.clone(), started_at: now, is_move });
+        let cluster = client.cluster().clone();
+        let is_working =
+            self.open.as_ref().is_some_and(|it| it.liveness.get_failover_time().is_none());
+        let is_move = is_working || self.move_target.is_some();
+        // A proxy that has gone silent may be hostile, and so may the next one.
+        let deadline = self.proxy_deadline.filter(|&time| now < time && !is_working);
+        let can_use_proxy = self.move_target.is_none() && (is_working || deadline.is_some());
+        let proxy = self.proxies.select_proxy(self.get_proxy(), now).filter(|_| can_use_proxy);
+        let targets = match self.move_target.take().or(proxy.map(|it| it.address.to_string())) {
+            Some(address) => vec![DialTarget { address, delay: Duration::ZERO }],
+            None => {
+                let fallback = (self.config.fallback_controllers.iter())
+                    .filter(|it| self.backoff.has_failures() && !cluster.controllers.contains(it));
+                let direct = self.open.as_ref().filter(|open| open.proxy.is_none());
+                let current = direct.and_then(|open| open.controller.as_ref());
+                let controllers = cluster.controllers.iter().chain(fallback);
+                self.controllers.list_targets(controllers, current, &mut self.random)
+            }
+        };
+        if targets.is_empty() {
+            return self.stop_dialing();
+        }
+        let deadline = deadline.filter(|_| proxy.is_some());
+        self.dial =
+            Some(Dial { targets: targets.clone(), proxy, started_at: now, deadline, is_move });
         let handshake_timeout = self.handshake_timeout;
-        let request = DialRequest { address, cluster, keys, handshake_timeout };
+        let request = DialRequest { targets, cluster, keys, handshake_timeout };
         self.actions.push_back(LinkAction::Dial(Box::new(request)));
+    }
+
+    /// Cancels a failover from a controller that was only slow.
+    fn cancel_needless_dial(&mut self, now: Instant) {
+        let failover_time = self.open.as_ref().and_then(|open| open.liveness.get_failover_time());
+        self.cancel_dial(|dial| !dial.is_move && failover_time.is_none_or(|time| time > now));
     }
 
     fn cancel_dial(&mut self, predicate: impl FnOnce(&mut Dial) -> bool) {
@@ -427,25 +424,35 @@ impl ControlLink {
 
     fn take_connection(&mut self, now: Instant) -> Option<OpenConnection> {
         let open = self.open.take()?;
-        if open.liveness.is_welcomed() && now >= open.opened_at + STABLE_CONNECTION_AGE {
+        if open.is_stable(now) {
             self.backoff.reset_delay();
-            self.selector.restart_round(&open.address);
+            self.controllers.clear_failures();
         }
+        open.proxy.inspect(|&proxy| self.proxies.record_service(proxy, now - open.opened_at));
         Some(open)
+    }
+
+    /// Makes the proxy or the controller of `open` the last choice. `is_replaced` says that another
+    /// path has worked meanwhile.
+    fn blame_connection(&mut self, open: &OpenConnection, is_replaced: bool, now: Instant) {
+        match (open.proxy, &open.controller) {
+            (Some(proxy), _) => {
+                self.proxies.record_failure(proxy, is_replaced, self.config.is_metered, now)
+            }
+            (None, address) => address.iter().for_each(|it| self.controllers.record_failure(it)),
+        }
     }
 
     fn record_failure(
         &mut self,
         kind: FailureKind,
-        address: &str,
-        cause: &str,
+        error: String,
         delay_start: Instant,
         now: Instant,
     ) {
         let max_delay = self.backoff.record_failure(kind, self.config.is_metered);
         let delay = max_delay.mul_f64(self.random.random_range(0.25..1.0));
         self.dials_at = self.dials_at.map(|_| delay_start + delay);
-        let error = format!("controller={address}: {cause}");
         if self.backoff.poll_warning(kind, now) {
             self.actions.push_back(LinkAction::LogWarning(error.clone()));
         }

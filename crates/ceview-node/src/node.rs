@@ -63,6 +63,8 @@ pub struct Node {
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
     second_address: Option<IpAddr>,
+    /// Whether the open connection has been told where this node is a proxy, if it has been one.
+    is_proxy_listener_sent: Option<bool>,
     saves_timestamp_at: Option<Instant>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
@@ -92,6 +94,7 @@ impl Node {
             idle_timeout: None,
             controller_addresses: Vec::new(),
             second_address: None,
+            is_proxy_listener_sent: None,
             saves_timestamp_at: None,
             peers_by_name: None,
         };

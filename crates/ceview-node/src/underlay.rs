@@ -2,8 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use ceview_model::NodeView;
 use ceview_model::control::ClusterInfo;
+use ceview_model::{NodeView, ProxyListener, is_public_address};
 use ceview_tunnel::relay::NetworkFault;
 use smol_str::{SmolStr, format_smolstr};
 
@@ -15,9 +15,42 @@ pub(crate) fn select_local_addresses(
     connection: &ConnectionInfo,
     second_address: Option<IpAddr>,
 ) -> Vec<SocketAddr> {
-    if !config.advertise.is_empty() {
-        config.advertise.clone()
-    } else if config.listen.ip().is_unspecified() {
+    match config.advertise.is_empty() {
+        true => list_interface_addresses(config, connection, second_address),
+        false => config.advertise.clone(),
+    }
+}
+
+/// Returns the addresses by which the node is matched with proxies, and at which it is one.
+pub(crate) fn list_lan_addresses(
+    config: &LinkConfig,
+    connection: &ConnectionInfo,
+    second_address: Option<IpAddr>,
+) -> Vec<SocketAddr> {
+    let list_interfaces = || list_interface_addresses(config, connection, second_address);
+    config.lan_address.map_or_else(list_interfaces, |address| vec![address])
+}
+
+/// Most hosts have a global IPv6 address behind a firewall, so one is public only if it is
+/// advertised. A metered link serves no other site.
+pub(crate) fn build_proxy_listener(
+    config: &LinkConfig,
+    lan_addresses: Vec<SocketAddr>,
+) -> ProxyListener {
+    let addresses = config.advertise.iter().chain(lan_addresses.iter().filter(|it| it.is_ipv4()));
+    let mut public_addresses = Vec::from_iter(
+        addresses.copied().filter(|it| is_public_address(it.ip()) && !config.is_metered),
+    );
+    public_addresses.dedup();
+    ProxyListener { lan_addresses, public_addresses, observed_address: None }
+}
+
+fn list_interface_addresses(
+    config: &LinkConfig,
+    connection: &ConnectionInfo,
+    second_address: Option<IpAddr>,
+) -> Vec<SocketAddr> {
+    if config.listen.ip().is_unspecified() {
         let addresses = std::iter::once(connection.local.ip()).chain(second_address);
         let mut endpoints: Vec<_> = addresses
             .filter(|address| address.is_ipv4() || config.listen.is_ipv6())

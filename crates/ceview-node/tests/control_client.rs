@@ -128,6 +128,7 @@ impl Harness {
             peering_idle_timeout: Duration::MAX,
             release: self.controller_release.clone(),
             lease_terms: self.lease_terms,
+            address: None,
         });
     }
 
@@ -364,6 +365,7 @@ fn controller_without_a_required_capability_gets_no_session() {
         peering_idle_timeout: Duration::MAX,
         release: Release::default(),
         lease_terms: None,
+        address: None,
     });
     assert!(error.unwrap_err().to_string().contains("upgrade the controllers"));
     assert!(harness.check_forwarding().is_err());

@@ -4,6 +4,7 @@
 //! end gets a [`MessageStream`] of the messages in [`ceview_model::control`].
 
 mod authority;
+mod client_kind;
 mod file_lock;
 mod frame;
 mod identity;
@@ -15,6 +16,7 @@ pub mod tls;
 mod token;
 
 pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
+pub use client_kind::ClientKind;
 pub use file_lock::retry_while_locked;
 pub use frame::{Frame, FrameError, MessageStream, StreamEvent};
 pub use identity::{ChannelBinding, IdentityKeyPair};
@@ -25,7 +27,6 @@ pub use node_tls::{
 };
 pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, create_frame_queue,
-    is_relay_connection,
 };
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{

@@ -25,6 +25,8 @@ use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
 pub const NODE_PROTOCOL: &str = "ceview-node/2";
 /// Accepted only to tell an agent of release 0.1.0 to upgrade.
 const OBSOLETE_NODE_PROTOCOL: &str = "ceview-node/1";
+/// Carries the frames of `ceview-proxy`. A proxy authenticates as the node that it is.
+pub(crate) const PROXY_PROTOCOL: &str = "ceview-proxy/1";
 /// The limit on a frame from a node that is not yet authorized.
 pub const MAX_HELLO_FRAME_BYTES: usize = 12 << 10;
 /// The limit on a frame from an authorized node.
@@ -60,7 +62,7 @@ impl NodeAcceptor {
     pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
         let mut config =
             tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
-        config.alpn_protocols.push(OBSOLETE_NODE_PROTOCOL.into());
+        config.alpn_protocols.extend([PROXY_PROTOCOL.into(), OBSOLETE_NODE_PROTOCOL.into()]);
         Self(Arc::new(config).into())
     }
 
@@ -75,14 +77,31 @@ impl NodeAcceptor {
         if tls::check_protocol(connection, OBSOLETE_NODE_PROTOCOL).is_ok() {
             return Err(Box::pin(reject_obsolete_agent(tls_stream)).await);
         }
-        tls::check_protocol(connection, NODE_PROTOCOL)?;
-        let identity_key = (connection.peer_certificates())
-            .and_then(|certificates| parse_spki(certificates.first()?))
-            .ok_or(HandshakeError::WrongProtocol(NODE_PROTOCOL))?;
+        let identity_key = get_client_key(connection, NODE_PROTOCOL)?;
         let binding = export_binding(connection)?;
         let stream = MessageStream::new(tls_stream, MAX_HELLO_FRAME_BYTES);
         Ok(AcceptedNode { stream, identity_key, binding })
     }
+
+    /// Accepts the uplink of a proxy, and returns a key that the client holds.
+    pub async fn accept_proxy(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(server::TlsStream<TcpStream>, IdentityKey), HandshakeError> {
+        let tls_stream = Box::pin(self.0.accept(socket)).await.map_err(classify_error)?;
+        let identity_key = get_client_key(tls_stream.get_ref().1, PROXY_PROTOCOL)?;
+        Ok((tls_stream, identity_key))
+    }
+}
+
+fn get_client_key(
+    connection: &rustls::CommonState,
+    protocol: &'static str,
+) -> Result<IdentityKey, HandshakeError> {
+    tls::check_protocol(connection, protocol)?;
+    (connection.peer_certificates())
+        .and_then(|certificates| parse_spki(certificates.first()?))
+        .ok_or(HandshakeError::WrongProtocol(protocol))
 }
 
 /// Runs the node's side of the handshake. Nodes with the same trust anchors can share one.
@@ -104,17 +123,37 @@ impl NodeConnector {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let mut config = Arc::new(rustls::ClientConfig::clone(&self.0));
-        Arc::make_mut(&mut config).client_auth_cert_resolver =
-            Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.to_certified_key().into()));
-        let tls_stream =
-            Box::pin(TlsConnector::from(config).connect(tls::get_controller_name(), io))
-                .await
-                .map_err(classify_error)?;
-        tls::check_protocol(tls_stream.get_ref().1, NODE_PROTOCOL)?;
+        let tls_stream = self.connect_tls(io, identity, NODE_PROTOCOL).await?;
         let binding = export_binding(tls_stream.get_ref().1)?;
         let stream = MessageStream::new(tls_stream, MAX_CONTROLLER_FRAME_BYTES);
         Ok(ConnectedController { stream, binding })
+    }
+
+    /// Opens the uplink of a proxy, under the same conditions as [`Self::connect`].
+    pub async fn connect_as_proxy<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        io: S,
+        identity: &IdentityKeyPair,
+    ) -> Result<client::TlsStream<S>, HandshakeError> {
+        self.connect_tls(io, identity, PROXY_PROTOCOL).await
+    }
+
+    async fn connect_tls<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        io: S,
+        identity: &IdentityKeyPair,
+        protocol: &'static str,
+    ) -> Result<client::TlsStream<S>, HandshakeError> {
+        let mut config = rustls::ClientConfig::clone(&self.0);
+        config.alpn_protocols = vec![protocol.into()];
+        config.client_auth_cert_resolver =
+            Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.to_certified_key().into()));
+        let handshake =
+            TlsConnector::from(Arc::new(config)).connect(tls::get_controller_name(), io);
+        let tls_stream =
+            Box::pin(handshake).await.map_err(|it| HandshakeError::from_io(it, protocol))?;
+        tls::check_protocol(tls_stream.get_ref().1, protocol)?;
+        Ok(tls_stream)
     }
 }
 

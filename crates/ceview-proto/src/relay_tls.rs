@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use rustls::server::{Acceptor, WebPkiClientVerifier};
+use rustls::server::WebPkiClientVerifier;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
@@ -17,7 +17,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use crate::HandshakeError;
 use crate::tls::{self, ReplaceableCertificate};
 
-const RELAY_PROTOCOL: &str = "ceview-relay/1";
+pub(crate) const RELAY_PROTOCOL: &str = "ceview-relay/1";
 
 /// Holds a full-size packet with its WireGuard and relay headers.
 const MAX_FRAME_SIZE: usize = 2048;
@@ -32,32 +32,6 @@ const MAX_QUEUE_LENGTH: usize = 512;
 const RESERVED_QUEUE_LENGTH: usize = 16;
 /// Bounds the frames that all stalled connections of a process hold.
 static SHARED_CAPACITY: Semaphore = Semaphore::const_new(16_384);
-
-const PEEK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Waits for the TLS ClientHello, without consuming it, and returns whether it asks for the relay.
-/// The caller applies a timeout.
-pub async fn is_relay_connection(socket: &TcpStream) -> io::Result<bool> {
-    let mut buffer = vec![0; 2048];
-    loop {
-        let length = socket.peek(&mut buffer).await?;
-        match offers_relay_protocol(&buffer[..length]) {
-            None if length > 0 && length < buffer.len() => {
-                tokio::time::sleep(PEEK_RETRY_INTERVAL).await;
-            }
-            is_offered => return Ok(is_offered == Some(true)),
-        }
-    }
-}
-
-/// Returns `None` if `bytes` are only the start of a ClientHello.
-fn offers_relay_protocol(mut bytes: &[u8]) -> Option<bool> {
-    let mut acceptor = Acceptor::default();
-    acceptor.read_tls(&mut bytes).ok()?;
-    let Ok(accepted) = acceptor.accept() else { return Some(false) };
-    let is_relay = |name| name == RELAY_PROTOCOL.as_bytes();
-    Some(accepted?.client_hello().alpn().is_some_and(|mut names| names.any(is_relay)))
-}
 
 pub struct RelayStream<S>(Box<TlsStream<S>>);
 

@@ -29,7 +29,7 @@ async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
     let ((acceptor, anchors), (client, server)) =
         (build_acceptor(SystemTime::now()), connect_sockets().await);
     let accept = async {
-        assert!(is_relay_connection(&server).await.unwrap());
+        assert_eq!(ClientKind::peek(&server).await.unwrap(), ClientKind::Relay);
         acceptor.accept(server).await.unwrap()
     };
     let (client, server) = tokio::join!(RelayStream::connect(client, &anchors), accept);
@@ -70,13 +70,13 @@ async fn an_oversized_frame_ends_the_connection() {
 async fn other_protocols_are_not_taken_for_the_relay() {
     let (mut client, server) = connect_sockets().await;
     client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-    assert!(!is_relay_connection(&server).await.unwrap());
+    assert_eq!(ClientKind::peek(&server).await.unwrap(), ClientKind::Node);
 
     let ((client, server), identity) = (connect_sockets().await, IdentityKeyPair::generate());
     let connector = NodeConnector::new(&build_acceptor(SystemTime::now()).1).unwrap();
     tokio::select! {
         _ = connector.connect(client, &identity) => panic!("the server has not answered"),
-        is_relay = is_relay_connection(&server) => assert!(!is_relay.unwrap()),
+        kind = ClientKind::peek(&server) => assert_eq!(kind.unwrap(), ClientKind::Node),
     }
 }
 

@@ -42,6 +42,12 @@ struct Shared {
 #[derive(Clone)]
 pub struct Uplink(Arc<Mutex<Shared>>);
 
+impl PartialEq for Uplink {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 /// Ends the streams when [`Uplink::run`] returns or is cancelled.
 struct CloseGuard<'a>(&'a Uplink);
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    AddressReport, ChangeId, Endpoints, Generation, Identity, IdentityKey, InstanceId, NodeId,
-    Release, RuleDelta, RuleSet, WireguardKey,
+    AddressReport, ChangeId, ControlPath, Endpoints, Generation, Identity, IdentityKey, InstanceId,
+    NodeId, ProxyListener, Release, RuleDelta, RuleSet, WireguardKey,
 };
 use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
@@ -114,6 +114,9 @@ pub enum Report {
         generation: Generation,
         stored: Generation,
     },
+    /// Follows each `Online`.
+    Path(ControlPath),
+    ProxyListener(Arc<ProxyListener>),
 }
 
 impl Report {

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
 use ceview_model::{
-    Addresses, Endpoints, Generation, Keys, NodeId, NodeRecord, Operation, Selector, WireguardKey,
+    Addresses, ControlPath, Endpoints, Generation, Keys, NodeId, NodeRecord, Operation,
+    ProxyListener, Selector, WireguardKey,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -261,6 +262,14 @@ impl Members {
 
     pub fn set_status(&mut self, node_id: NodeId, status: NodeStatus) {
         self.nodes[node_id].status = status;
+    }
+
+    pub fn set_path(&mut self, node_id: NodeId, path: ControlPath) {
+        self.nodes[node_id].path = path;
+    }
+
+    pub fn set_proxy_listener(&mut self, node_id: NodeId, listener: Arc<ProxyListener>) {
+        self.nodes[node_id].proxy_listener = Some(listener);
     }
 
     /// Stores `endpoints` under the next version, and returns them.

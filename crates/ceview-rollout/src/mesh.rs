@@ -27,6 +27,7 @@ mod reports;
 mod revocations;
 mod rotations;
 mod rule_changes;
+mod sessions;
 mod tokens;
 
 mod version_2;

@@ -237,6 +237,8 @@ impl Session {
             }
             // Usage is never committed.
             NodeMessage::Usage(_) => None,
+            // The caller reports a listener, together with the node's source address.
+            NodeMessage::ProxyListener(_) => None,
             NodeMessage::Pong => None,
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));

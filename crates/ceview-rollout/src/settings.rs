@@ -44,6 +44,11 @@ pub struct Settings {
     pub prepeer_large_group_size: u32,
     /// Keys older than this are rotated without an operator.
     pub key_lifetime: Option<Duration>,
+    /// Nodes with these tags carry other nodes' control sessions (R30). Empty by default, because a
+    /// proxy opens a TCP port; set it for site servers, which takes most of the controllers' packets
+    /// away (`journal/proxies.md`).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub proxy_tags: BTreeSet<SmolStr>,
 }
 
 impl Default for Settings {
@@ -61,6 +66,7 @@ impl Default for Settings {
             prepeer_small_group_size: 64,
             prepeer_large_group_size: 1024,
             key_lifetime: None,
+            proxy_tags: BTreeSet::new(),
         }
     }
 }
@@ -71,11 +77,13 @@ impl Settings {
         let format = format_duration;
         let by_tag = self.offline_deadline_by_tag.iter();
         let by_tag: Vec<_> = by_tag.map(|(tag, &it)| format!("{tag}={}", format(it))).collect();
-        let start_tags: Vec<_> = self.offline_start_tags.iter().map(SmolStr::as_str).collect();
+        let format_tags = |tags: &BTreeSet<SmolStr>| {
+            format!("[{}]", Vec::from_iter(tags.iter().map(SmolStr::as_str)).join(","))
+        };
         vec![
             ("offline_deadline", format(self.offline_deadline)),
             ("offline_deadline_by_tag", format!("[{}]", by_tag.join(","))),
-            ("offline_start_tags", format!("[{}]", start_tags.join(","))),
+            ("offline_start_tags", format_tags(&self.offline_start_tags)),
             ("overlap", self.is_overlapping.to_string()),
             ("step_timeout", format(self.step_timeout)),
             ("drain", format(self.drain)),
@@ -85,6 +93,7 @@ impl Settings {
             ("prepeer_small_group_size", self.prepeer_small_group_size.to_string()),
             ("prepeer_large_group_size", self.prepeer_large_group_size.to_string()),
             ("key_lifetime", self.key_lifetime.map_or("none".into(), format)),
+            ("proxy_tags", format_tags(&self.proxy_tags)),
         ]
     }
 
@@ -132,7 +141,11 @@ pub(crate) fn validate_settings(settings: &Settings) -> Result<(), Refusal> {
             return Err(Refusal::invalid(message));
         }
     }
-    let mut tags = settings.offline_deadline_by_tag.keys().chain(&settings.offline_start_tags);
+    let mut tags = settings
+        .offline_deadline_by_tag
+        .keys()
+        .chain(&settings.offline_start_tags)
+        .chain(&settings.proxy_tags);
     tags.try_for_each(|tag| ceview_policy::validate_tag(tag).map_err(Refusal::invalid))
 }
 

@@ -74,6 +74,11 @@ impl<Waiter> Batcher<Waiter> {
         self.items.push((item, waiter));
     }
 
+    /// Sends the next batch early even if it is empty, because each entry advances the state machine.
+    pub fn request_batch(&mut self) {
+        self.next_batch_times.1 = self.next_batch_times.0;
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         match (&self.in_flight, self.health) {
             (Some(_), Health::Stalled) => None,

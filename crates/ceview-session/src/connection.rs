@@ -1,16 +1,17 @@
 //! An admitted node's session with its timers and limits.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::{
     ANSWER_TIMEOUT, ChunkId, ControllerMessage, IdentityProof, NodeMessage,
 };
-use ceview_model::{Head, NodeId};
+use ceview_model::{ControlPath, Head, NodeId, ProxyListener, ProxyOffer};
 use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
 
-use crate::pings::Pings;
-use crate::{ChunkStore, Health, Receipt, ReceiptId};
+use crate::{ChunkStore, Health, ProxyDirectory, Receipt, ReceiptId, Route};
 
 /// In each `REPORT_WINDOW`, one node may commit this many reports. A hub that returns asks for a
 /// peering with thousands of nodes, so this slows a node down and does not refuse it.
@@ -18,8 +19,6 @@ const MAX_REPORTS_PER_WINDOW: usize = 4096;
 const REPORT_WINDOW: Duration = Duration::from_secs(1);
 /// A node can decline a redirect, and pays for the bytes of each.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_secs(60);
-/// Linux delays a TCP ACK by 40 ms, and retransmits a lone segment only after 200 ms.
-const LOSS_PROBE_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the caller has to close a connection.
 #[derive(Debug, thiserror::Error)]
@@ -37,21 +36,22 @@ pub enum CloseReason {
 }
 
 /// What a connection has to know about its replica.
-#[derive(Clone, Copy, Debug)]
-pub struct ReplicaStatus {
+#[derive(Clone, Copy)]
+pub struct ReplicaStatus<'a> {
     /// A head up to which the connection has been given every notice.
     pub head: Head,
     pub health: Health,
     /// The replica has no leader, or cannot write its log.
     pub is_detached: bool,
+    pub proxies: &'a ProxyDirectory,
 }
 
 /// What a `Hello` says about the connection.
 #[derive(Default)]
 pub(crate) struct NodeOptions {
     pub heartbeat_timeout: Duration,
-
     pub held_chunks: Vec<ChunkId>,
+    pub lan_addresses: Vec<IpAddr>,
 }
 
 /// A socket that holds bytes which the node's TCP has not acknowledged.
@@ -78,9 +78,15 @@ pub struct Connection {
     /// The socket's count at the last check for progress.
     acknowledged_byte_count: u64,
     redirects_at: Instant,
-    pings: Pings,
-    /// When to check that the node's TCP has the last update.
-    probes_loss_at: Option<Instant>,
+    route: Route,
+    /// When the unacknowledged update was sent, and what its acknowledgement confirms.
+    timed_update: Option<(Instant, Option<ReceiptId>)>,
+    /// The shortest time until an acknowledgement. The kernel's round trip would be too short behind
+    /// a proxy.
+    round_trip_time: Duration,
+    receipt: Option<Receipt>,
+    /// The version of the directory, and the offer that the node has from it.
+    proxy_offer: (Option<u64>, Option<Arc<ProxyOffer>>),
 }
 
 impl Connection {
@@ -88,9 +94,10 @@ impl Connection {
         session: Session,
         output: SessionOutput,
         options: NodeOptions,
+        route: Route,
         now: Instant,
     ) -> Self {
-        Self {
+        let mut connection = Self {
             session,
             output,
             reports: VecDeque::new(),
@@ -100,9 +107,19 @@ impl Connection {
             unsent: VecDeque::new(),
             acknowledged_byte_count: 0,
             redirects_at: now,
-            pings: Pings::default(),
-            probes_loss_at: None,
-        }
+            route,
+            timed_update: Some((now, None)),
+            round_trip_time: Duration::MAX,
+            receipt: None,
+            proxy_offer: (None, None),
+        };
+        let path = ControlPath {
+            proxy_id: route.proxy.map(|proxy| proxy.node_id),
+            has_frequent_heartbeats: !connection.is_metered(),
+        };
+        connection.output.reports.push(Report::Path(path));
+        connection.confirm_answer(now);
+        connection
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -114,14 +131,8 @@ impl Connection {
         self.options.heartbeat_timeout > ANSWER_TIMEOUT
     }
 
-    /// Asks the node to confirm the messages so far, for [`Self::take_receipt`].
-    pub fn request_receipt(&mut self, id: ReceiptId, now: Instant) {
-        self.pings.receipt_id = Some(id);
-        self.send_ping(now);
-    }
-
     pub fn take_receipt(&mut self) -> Option<Receipt> {
-        self.pings.receipt.take()
+        self.receipt.take()
     }
 
     /// Returns whether the caller stops reading, because reports wait for the next window.
@@ -129,15 +140,24 @@ impl Connection {
         !self.reports.is_empty()
     }
 
-    pub fn handle_notice(&mut self, notice: Notice, now: Instant) -> Result<(), CloseReason> {
-        let is_delta = matches!(notice, Notice::Delta { .. });
-        self.session.handle_notice(notice, &mut self.output)?;
-        if is_delta {
-            self.probes_loss_at =
-                self.pings.round_trip_time.map(|it| now + it * 5 / 4 + LOSS_PROBE_DELAY);
+    /// Takes the results of [`crate::Mailbox::take_notices`].
+    pub fn handle_notices(
+        &mut self,
+        notices: impl Iterator<Item = Notice>,
+        receipt_id: Option<ReceiptId>,
+        now: Instant,
+    ) -> Result<(), CloseReason> {
+        let mut has_delta = false;
+        for notice in notices {
+            has_delta |= matches!(notice, Notice::Delta { .. });
+            self.session.handle_notice(notice, &mut self.output)?;
         }
+        if !has_delta {
+            return Ok(());
+        }
+        self.timed_update = Some((now, receipt_id));
         let silence_timeout = self.session.get_silence_timeout(self.options.heartbeat_timeout);
-        if is_delta && silence_timeout < self.options.heartbeat_timeout {
+        if silence_timeout < self.options.heartbeat_timeout {
             self.offline_at = self.offline_at.min(now + silence_timeout);
         }
         Ok(())
@@ -148,7 +168,7 @@ impl Connection {
     pub fn handle_message(
         &mut self,
         message: NodeMessage,
-        replica: ReplicaStatus,
+        replica: ReplicaStatus<'_>,
         verify: impl Fn(&IdentityProof) -> bool,
         take_redirect: impl FnOnce() -> Option<ControllerMessage>,
         now: Instant,
@@ -156,25 +176,28 @@ impl Connection {
         if matches!(&message, NodeMessage::OfferKeys(offer) if !verify(&offer.identity)) {
             return Err(CloseReason::InvalidProof);
         }
-        if message == NodeMessage::Pong {
-            self.pings.handle_pong(now);
-        }
         let is_heartbeat = message == NodeMessage::Heartbeat;
         self.offline_at = now + self.options.heartbeat_timeout;
         if is_heartbeat && replica.health == Health::Stalled {
             return Err(CloseReason::Stalled);
         }
-        if is_heartbeat && replica.is_detached {
-            self.output.messages.push(ControllerMessage::Detached);
-        } else {
-            self.session.handle_message(message, replica.head, &mut self.output)?;
+        match message {
+            NodeMessage::Heartbeat if replica.is_detached => {
+                self.output.messages.push(ControllerMessage::Detached)
+            }
+            NodeMessage::ProxyListener(listener) => self.report_listener(*listener),
+            message => {
+                self.session.handle_message(message, replica.head, &mut self.output)?;
+                if is_heartbeat {
+                    self.confirm_answer(now);
+                }
+            }
         }
         self.offline_at = now + self.session.get_silence_timeout(self.options.heartbeat_timeout);
-        if self.pings.needs_sample(is_heartbeat) {
-            self.send_ping(now);
-        }
-        self.probes_loss_at.take_if(|_| !self.session.is_ack_pending());
+        self.record_acknowledgement(now);
+        self.update_proxy_offer(replica.proxies);
         if is_heartbeat
+            && self.route.proxy.is_none()
             && self.redirects_at <= now
             && let Some(redirect) = take_redirect()
         {
@@ -190,11 +213,7 @@ impl Connection {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        if self.is_throttled() {
-            self.report_window.0 + REPORT_WINDOW
-        } else {
-            self.probes_loss_at.map_or(self.offline_at, |time| time.min(self.offline_at))
-        }
+        if self.is_throttled() { self.report_window.0 + REPORT_WINDOW } else { self.offline_at }
     }
 
     /// An early call is harmless. `read_progress` returns `None` if everything is acknowledged.
@@ -203,10 +222,6 @@ impl Connection {
         read_progress: impl Fn() -> Option<SendProgress>,
         now: Instant,
     ) -> Result<(), CloseReason> {
-        // The node's TCP reports the gap before a later segment, which triggers a retransmission.
-        if self.probes_loss_at.take_if(|time| *time <= now).is_some() && read_progress().is_some() {
-            self.send_ping(now);
-        }
         if now < self.offline_at || self.is_throttled() {
             return Ok(());
         }
@@ -251,9 +266,44 @@ impl Connection {
         self.reports.pop_front_if(|_| *count < MAX_REPORTS_PER_WINDOW).inspect(|_| *count += 1)
     }
 
-    fn send_ping(&mut self, now: Instant) {
-        self.pings.record_ping(now);
-        self.output.messages.push(ControllerMessage::Ping);
+    /// Ends the answer to a `Hello` or a heartbeat that came through a proxy.
+    fn confirm_answer(&mut self, now: Instant) {
+        if let Some(proxy) = self.route.proxy {
+            self.output.messages.pop_if(|message| *message == ControllerMessage::Heartbeat);
+            let heartbeat_delay = proxy.get_heartbeat_delay(now);
+            self.output.messages.push(ControllerMessage::Current { heartbeat_delay });
+        }
+    }
+
+    fn record_acknowledgement(&mut self, now: Instant) {
+        let is_acknowledged = !self.session.is_ack_pending();
+        if let Some((sent_at, receipt_id)) = self.timed_update.take_if(|_| is_acknowledged) {
+            self.round_trip_time = self.round_trip_time.min(now - sent_at);
+            let round_trip_time = self.round_trip_time;
+            self.receipt = receipt_id.map(|id| Receipt { id, received_at: now, round_trip_time });
+        }
+    }
+
+    fn report_listener(&mut self, mut listener: ProxyListener) {
+        listener.lan_addresses.truncate(ProxyListener::MAX_ADDRESS_COUNT);
+        listener.public_addresses.truncate(ProxyListener::MAX_ADDRESS_COUNT);
+        listener.observed_address = Some(self.route.remote_address);
+        self.output.reports.push(Report::ProxyListener(Arc::new(listener)));
+    }
+
+    /// A node starts each connection with the offer from its last one, so the first is always sent.
+    fn update_proxy_offer(&mut self, proxies: &ProxyDirectory) {
+        let (version, sent_offer) = &mut self.proxy_offer;
+        let addresses = &self.options.lan_addresses;
+        if addresses.is_empty() || version.replace(proxies.version()) == Some(proxies.version()) {
+            return;
+        }
+        let offer =
+            proxies.build_offer(self.session.node_id(), addresses, self.route.remote_address);
+        if sent_offer.as_deref() != Some(&offer) {
+            let offer = sent_offer.insert(Arc::new(offer)).clone();
+            self.output.messages.push(ControllerMessage::Proxies(offer));
+        }
     }
 
     pub fn close(self, now: Instant) -> OfflineTimer {

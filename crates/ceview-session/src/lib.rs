@@ -2,21 +2,29 @@
 //!
 //! A [`Negotiation`] takes a node from its `Hello` to a [`Connection`], whose reports the replica's
 //! one [`Batcher`] turns into Raft commands. A closed connection leaves an [`OfflineTimer`].
+//! Notices reach a connection through its [`Mailbox`], which the replica's [`FanOut`] releases.
 //! The controller and the simulation drive the same types.
 
 mod batcher;
 mod chunks;
 mod connection;
+mod fan_out;
+mod mailbox;
 mod negotiation;
 mod pacer;
-mod pings;
 mod prompter;
+mod proxy_directory;
 mod redirects;
+mod route;
 
 pub use batcher::{BatchItem, Batcher, Health};
 pub use chunks::ChunkStore;
 pub use connection::{CloseReason, Connection, OfflineTimer, ReplicaStatus, SendProgress};
+pub use fan_out::FanOut;
+pub use mailbox::{Mailbox, MailboxClosed, UsageSupport};
 pub use negotiation::{Negotiation, NegotiationStep};
-pub use pacer::{Pacer, Priority, Receipt, ReceiptId};
+pub use pacer::{Receipt, ReceiptId};
 pub use prompter::{AddressedPrompt, Prompter};
+pub use proxy_directory::ProxyDirectory;
 pub use redirects::Redirects;
+pub use route::{ProxyRoute, Route};

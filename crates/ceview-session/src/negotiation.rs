@@ -2,13 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use ceview_model::IdentityKey;
-use ceview_model::NodeId;
 use ceview_model::control::{ControllerMessage, Hello, IdentityProof, NodeMessage, Rejection};
+use ceview_model::{IdentityKey, NodeId, ProxyListener};
 use ceview_rollout::{Admission, AdmissionRequest, Refusal, Resync};
 
 use crate::connection::NodeOptions;
-use crate::{BatchItem, CloseReason, Connection};
+use crate::{BatchItem, CloseReason, Connection, Route};
 
 /// An enrollment or a resync takes two rounds, and catching up takes one more.
 const MAX_ROUND_COUNT: usize = 5;
@@ -31,6 +30,7 @@ pub enum NegotiationStep {
 pub struct Negotiation {
     request: AdmissionRequest,
     options: NodeOptions,
+    route: Route,
     round_count: usize,
     has_caught_up: bool,
     /// The node that was asked to resync, and the report that its answer completes.
@@ -48,6 +48,7 @@ impl Negotiation {
     pub fn new(
         message: NodeMessage,
         tls_key: IdentityKey,
+        route: Route,
         verify: impl Fn(&IdentityProof) -> bool,
     ) -> Result<Self, CloseReason> {
         let NodeMessage::Hello(mut hello) = message else {
@@ -56,12 +57,14 @@ impl Negotiation {
         if hello.proofs.len() > Hello::MAX_PROOF_COUNT || !hello.proofs.iter().all(verify) {
             return Err(CloseReason::InvalidProof);
         }
+        hello.lan_addresses.truncate(ProxyListener::MAX_ADDRESS_COUNT);
         Ok(Self {
             options: NodeOptions {
                 heartbeat_timeout: hello.heartbeat_timeout.min(Hello::MAX_HEARTBEAT_TIMEOUT),
-
                 held_chunks: std::mem::take(&mut hello.held_chunks),
+                lan_addresses: std::mem::take(&mut hello.lan_addresses),
             },
+            route,
             request: AdmissionRequest::new(*hello, tls_key),
             round_count: 0,
             has_caught_up: false,
@@ -77,8 +80,8 @@ impl Negotiation {
         self.round_count += 1;
         match admission {
             Admission::Accept(session, output) => {
-                let connection =
-                    Connection::new(session, output, std::mem::take(&mut self.options), now);
+                let options = std::mem::take(&mut self.options);
+                let connection = Connection::new(session, output, options, self.route, now);
                 NegotiationStep::Accept(Box::new(connection))
             }
             _ if self.round_count >= MAX_ROUND_COUNT => {

@@ -1,11 +1,11 @@
 //! Tells nodes of a controller's failure or return, which their own timers would find late (R29).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Endpoints, NodeId, Prompt};
-use ceview_rollout::{Mesh, ReplicaId};
+use ceview_model::{Endpoints, Generation, NodeId, Prompt, PromptCause};
+use ceview_rollout::{ChangeKind, Mesh, Node, ReplicaId};
 
 use crate::Health;
 use crate::batcher::MAX_BATCH_INTERVAL;
@@ -15,6 +15,14 @@ const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::fr
 /// The delay before each round of prompts. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 5] = [40, 400, 1000, 2000, 4000];
+/// The rounds before this one spare the nodes of proxies, which change controllers by themselves.
+/// Later ones also reach a node that has moved to a second failed controller.
+const FIRST_LATE_ROUND_INDEX: usize = 2;
+/// When a metered node that has not acknowledged a rule change or a revocation is prompted.
+const LATE_ACK_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(2500)];
+/// Changes that start within this time share one series of prompts.
+const MIN_LATE_ACK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_RECENT_CHANGE_COUNT: usize = 64;
 
 #[derive(Debug)]
 pub struct AddressedPrompt {
@@ -32,6 +40,12 @@ pub struct Prompter {
     /// The index and time of the next round for the nodes of a replica, or for the offline nodes.
     /// A finished series has no time.
     rounds: BTreeMap<Option<ReplicaId>, (usize, Option<Instant>)>,
+    /// The generation up to which changes have their checks, and when the last ones were scheduled.
+    checked: (Generation, Option<Instant>),
+    /// For each of `LATE_ACK_DELAYS`: when to look for the nodes that owe these generations.
+    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; 2],
+    /// The proxies that this replica has stopped hearing since the last poll.
+    silent_proxies: Vec<NodeId>,
 }
 
 impl Prompter {
@@ -43,7 +57,15 @@ impl Prompter {
             health: Health::Stalled,
             last_batches: BTreeMap::new(),
             rounds: BTreeMap::new(),
+            checked: (Generation(0), None),
+            ack_checks: Default::default(),
+            silent_proxies: Vec::new(),
         }
+    }
+
+    /// Prompts the nodes whose sessions `proxy_id` carries to this replica.
+    pub fn record_silent_proxy(&mut self, proxy_id: NodeId) {
+        self.silent_proxies.push(proxy_id);
     }
 
     /// Returns the prompts to send now. `silent_leader` is the address of a leader that this replica
@@ -55,6 +77,7 @@ impl Prompter {
         silent_leader: Option<&str>,
         now: Instant,
     ) -> Vec<AddressedPrompt> {
+        let silent_proxies = std::mem::take(&mut self.silent_proxies);
         let has_changed = std::mem::replace(&mut self.health, health) != health;
         if health == Health::Stalled {
             return Vec::new();
@@ -74,10 +97,59 @@ impl Prompter {
                 *round = schedule_round(round.0 + 1, now);
             }
         }
-        due_rounds
-            .into_iter()
-            .flat_map(|(target, index)| self.build_prompts(mesh, target, index))
-            .collect()
+        let mut prompts = Vec::new();
+        for (target, index) in due_rounds {
+            let is_late = index >= FIRST_LATE_ROUND_INDEX;
+            let cause = match target.filter(|&it| it != self.replica) {
+                None => Some(PromptCause::Recovery),
+                Some(_) if is_late && silent_leader.is_none() => Some(PromptCause::Lateness),
+                Some(replica) => find_index(mesh, replica).map(PromptCause::Silence),
+            };
+            let is_shared = cause != Some(PromptCause::Recovery);
+            let nodes = (mesh.iter_nodes().filter(|node| node.replica == target))
+                .filter(|node| is_late || !is_shared || node.path.proxy_id.is_none())
+                .filter(|node| !is_shared || self.is_sender(node, index));
+            prompts.extend(self.build_prompts(mesh, cause.unwrap_or(PromptCause::Recovery), nodes));
+        }
+        if let Some(index) = find_index(mesh, self.replica).filter(|_| !silent_proxies.is_empty()) {
+            let nodes = mesh.iter_nodes().filter(|node| {
+                node.replica == Some(self.replica)
+                    && node.path.proxy_id.is_some_and(|id| silent_proxies.contains(&id))
+            });
+            prompts.extend(self.build_prompts(mesh, PromptCause::Silence(index), nodes));
+        }
+        self.schedule_ack_checks(mesh, now);
+        for index in 0..self.ack_checks.len() {
+            if let Some((_, generations)) = self.ack_checks[index].pop_front_if(|it| it.0 <= now)
+                && silent_leader.is_none()
+            {
+                let nodes = (mesh.list_unacknowledged_nodes(&generations).into_iter())
+                    .filter(|node| node.replica.is_some() && !node.path.has_frequent_heartbeats)
+                    .filter(|node| self.is_sender(node, index));
+                prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes));
+            }
+        }
+        prompts
+    }
+
+    /// A controller can work for the cluster while some of its nodes cannot reach it, and a proxy can
+    /// stall. A metered node would notice either only at its next heartbeat.
+    fn schedule_ack_checks(&mut self, mesh: &Mesh, now: Instant) {
+        if self.checked.1.is_some_and(|time| now < time + MIN_LATE_ACK_INTERVAL) {
+            return;
+        }
+        let is_urgent = |kind| matches!(kind, ChangeKind::Policy | ChangeKind::Revocation);
+        // A change can complete past a silent node, so the open ones are not enough.
+        let newest = mesh.iter_changes().rev().take(MAX_RECENT_CHANGE_COUNT);
+        let generations = (newest.chain(mesh.iter_open_changes()))
+            .filter_map(|change| change.generation.filter(|_| is_urgent(change.kind)));
+        let generations = Vec::from_iter(generations.filter(|&it| it > self.checked.0));
+        self.checked = (mesh.head().generation, (!generations.is_empty()).then_some(now));
+        if !generations.is_empty() {
+            for (checks, delay) in self.ack_checks.iter_mut().zip(LATE_ACK_DELAYS) {
+                checks.push_back((now + delay, generations.clone()));
+            }
+        }
     }
 
     fn detect_silent_replicas(&mut self, mesh: &Mesh, silent_leader: Option<&str>, now: Instant) {
@@ -101,31 +173,26 @@ impl Prompter {
         }
     }
 
-    fn build_prompts(
-        &self,
-        mesh: &Mesh,
-        target: Option<ReplicaId>,
-        round_index: usize,
-    ) -> Vec<AddressedPrompt> {
-        let find_index = |replica: ReplicaId| {
-            let index = mesh.cluster().controllers.iter().position(|it| replica.has_address(it))?;
-            u16::try_from(index).ok()
-        };
-        let Some(sender_index) = find_index(self.replica) else { return Vec::new() };
-        let subject_index = target.filter(|&it| it != self.replica).and_then(find_index);
-        let prompt =
-            Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index, subject_index };
+    /// The reporting replicas share the nodes, differently in each round. All of them prompt a node
+    /// behind a NAT, which passes only some relays' datagrams.
+    fn is_sender(&self, node: &Node, round_index: usize) -> bool {
         let is_reporting = |&&replica: &&ReplicaId| {
             replica == self.replica || !self.rounds.contains_key(&Some(replica))
         };
-        let senders: Vec<_> = self.last_batches.keys().filter(is_reporting).collect();
-        // The replicas share the nodes of a silent one. A NAT passes only some relays' datagrams.
-        let is_shared = target.is_some_and(|it| it != self.replica);
-        let is_sender = |node_id: NodeId| {
-            *senders[(node_id.0 as usize + round_index) % senders.len()] == self.replica
-        };
-        (mesh.iter_nodes().filter(|node| node.replica == target && node.is_member()))
-            .filter(|node| !is_shared || node.endpoints.relay.is_some() || is_sender(node.id()))
+        let mut senders = self.last_batches.keys().filter(is_reporting);
+        let index = (node.id().0 as usize + round_index) % senders.clone().count();
+        node.endpoints.relay.is_some() || senders.nth(index) == Some(&self.replica)
+    }
+
+    fn build_prompts<'a>(
+        &self,
+        mesh: &Mesh,
+        cause: PromptCause,
+        nodes: impl Iterator<Item = &'a Node>,
+    ) -> Vec<AddressedPrompt> {
+        let Some(sender_index) = find_index(mesh, self.replica) else { return Vec::new() };
+        let prompt = Prompt { time: (mesh.head().epoch, mesh.now().0), sender_index, cause };
+        (nodes.filter(|node| node.is_member()))
             .filter_map(|node| {
                 Some(AddressedPrompt {
                     node_id: node.id(),
@@ -135,6 +202,12 @@ impl Prompter {
             })
             .collect()
     }
+}
+
+/// Returns the index of `replica` in the cluster's list of controllers.
+fn find_index(mesh: &Mesh, replica: ReplicaId) -> Option<u16> {
+    let index = mesh.cluster().controllers.iter().position(|it| replica.has_address(it))?;
+    u16::try_from(index).ok()
 }
 
 fn schedule_round(index: usize, now: Instant) -> (usize, Option<Instant>) {

@@ -1,37 +1,41 @@
-//! Moves nodes off a replica that has more than its share.
+//! Moves direct connections off a replica that has more than its share (R31).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ceview_model::control::ControllerMessage;
 use ceview_rollout::{Mesh, ReplicaId};
 
 /// Each move costs a TLS handshake, which competes with fan-out.
-const MAX_MOVES_PER_INTERVAL: u32 = 500;
-/// An imbalance below this, or below a tenth of the mean, is not worth the handshakes.
-const MIN_IMBALANCE: u32 = 8;
-/// Up to this multiple of the mean load, a replica keeps the nodes to which it is nearest.
-const MAX_LOAD_FACTOR: u32 = 2;
+const MAX_MOVES_PER_INTERVAL: u32 = 250;
+/// An excess below this, or below a sixth of the mean, is not worth the handshakes.
+const MIN_EXCESS: u32 = 8;
 
 /// The redirects for the next nodes that send a heartbeat.
 #[derive(Debug, Default)]
 pub struct Redirects {
     addresses: Vec<String>,
-    is_optional: bool,
 }
 
 impl Redirects {
     /// The interval at which the caller replaces the plan.
-    pub const INTERVAL: Duration = Duration::from_secs(2);
+    pub const INTERVAL: Duration = Duration::from_secs(1);
 
     pub fn new(replica: ReplicaId, mesh: &Mesh) -> Self {
-        let loads: Vec<_> = mesh.iter_replica_loads().collect();
-        Self::from_loads(replica, &loads, &mesh.cluster().controllers)
+        let mut loads = BTreeMap::from_iter(mesh.iter_replica_sequences().map(|(id, _)| (id, 0)));
+        for node in mesh.iter_nodes().filter(|node| node.path.proxy_id.is_none()) {
+            node.replica
+                .and_then(|id| loads.get_mut(&id))
+                .into_iter()
+                .for_each(|count| *count += 1);
+        }
+        Self::from_loads(replica, &Vec::from_iter(loads), &mesh.cluster().controllers)
     }
 
     pub fn take_message(&mut self) -> Option<ControllerMessage> {
         self.addresses
             .pop()
-            .map(|address| ControllerMessage::Redirect { address, is_optional: self.is_optional })
+            .map(|address| ControllerMessage::Redirect { address, is_optional: false })
     }
 
     fn from_loads(replica: ReplicaId, loads: &[(ReplicaId, u32)], addresses: &[String]) -> Self {
@@ -48,10 +52,10 @@ impl Redirects {
         };
         let mean = serving.iter().map(|&(_, count)| count).sum::<u32>() / serving.len() as u32;
         let total_deficit: u32 = serving.iter().map(|&(_, count)| mean.saturating_sub(count)).sum();
-        if total_deficit < MIN_IMBALANCE.max(mean / 10) {
+        let excess = own_count.saturating_sub(mean);
+        if excess < MIN_EXCESS.max(mean / 6) || total_deficit == 0 {
             return Self::default();
         }
-        let excess = own_count.saturating_sub(mean);
         // Half at a time, because the counts lag behind the moves.
         let move_count = u64::from(excess.div_ceil(2).min(MAX_MOVES_PER_INTERVAL));
         let shares = serving.iter().flat_map(|&(address, count)| {
@@ -59,7 +63,7 @@ impl Redirects {
                 move_count * u64::from(mean.saturating_sub(count)) / u64::from(total_deficit);
             std::iter::repeat_n(address.clone(), share as usize)
         });
-        Self { addresses: shares.collect(), is_optional: own_count <= MAX_LOAD_FACTOR * mean }
+        Self { addresses: shares.collect() }
     }
 }
 
@@ -76,8 +80,7 @@ mod tests {
             Redirects::from_loads(replicas[index], &loads, &addresses)
         };
         assert_eq!(plan(0, [300, 300, 0]).addresses, vec!["c:1"; 50]);
-        assert!(plan(0, [300, 300, 0]).is_optional && !plan(0, [500, 50, 50]).is_optional);
         assert!(plan(2, [300, 300, 0]).addresses.is_empty());
-        assert!(plan(0, [210, 200, 190]).addresses.is_empty());
+        assert!(plan(0, [225, 225, 150]).addresses.is_empty());
     }
 }

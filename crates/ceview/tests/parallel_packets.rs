@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use ceview_agent::hooks::{NodeEvent, Observer, PacketHandler};
 use ceview_agent::platform::{
-    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, ReceiveBuffer, Transmit,
+    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, ReceiveBuffer,
+    StreamListener, Transmit,
 };
 use ceview_agent::{Host, NodeConfig, NodeHandle, PacketBatch};
 use ceview_model::control::PeerTarget;
@@ -63,6 +64,10 @@ impl Platform for SlowPlatform {
         remote: SocketAddr,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         OperatingSystem.connect_tcp(source, remote)
+    }
+
+    fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {
+        OperatingSystem.listen_tcp(address)
     }
 
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite {

@@ -27,13 +27,11 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(dialed: Dialed, node: &mut Node, now: Now) -> Self {
-        let Dialed { controller, tls_key, local, remote, round_trip_time } = dialed;
+        let Dialed { controller, target_index, tls_key, local, remote, round_trip_time } = dialed;
         let binding = controller.binding;
         let mut connection =
             Self { stream: controller.stream, binding, last_message_at: now.instant };
-        let min_round_trip_time =
-            connection.read_statistics().map_or(round_trip_time, |it| it.min_round_trip_time);
-        let info = ConnectionInfo { tls_key, local, remote, round_trip_time, min_round_trip_time };
+        let info = ConnectionInfo { target_index, tls_key, local, remote, round_trip_time };
         connection
             .stream
             .queue(&node.handle_connect(info, now, |pair| create_proof(pair, &binding)));
@@ -89,7 +87,7 @@ impl Connection {
         self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
     }
 
-    pub fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
+    fn read_statistics(&self) -> std::io::Result<StreamStatistics> {
         self.stream.get_ref().get_ref().0.read_statistics()
     }
 }

@@ -1,4 +1,4 @@
-//! Opens one TLS connection to one controller.
+//! Opens one TLS connection to the first of several controllers that accepts one.
 
 use std::collections::HashMap;
 use std::io;
@@ -9,15 +9,18 @@ use std::time::{Duration, Instant};
 
 use ceview_model::IdentityKey;
 use ceview_model::control::ClusterInfo;
-use ceview_node::KeyPair;
+use ceview_node::{DialRequest, KeyPair};
 use ceview_proto::{
     ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector, RelayStream,
 };
+use futures::StreamExt;
 use futures::future::{Either, select};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep_until, timeout};
 
 use crate::budget::CryptoBudget;
 use crate::platform::{ByteStream, Platform};
@@ -26,7 +29,8 @@ use crate::platform::{ByteStream, Platform};
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long IPv4 is tried alone before IPv6 joins it (RFC 8305).
 const SECOND_FAMILY_DELAY: Duration = Duration::from_millis(250);
-const RELAY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the connections of relays and proxies.
+const AUXILIARY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The handshakes that a host has in progress with one controller. More would only wait in the
 /// controller's queue until they time out.
 const MAX_HANDSHAKE_COUNT: usize = 96;
@@ -62,18 +66,9 @@ pub struct Dialer {
     handshake_slots: Mutex<HashMap<SocketAddr, Arc<Semaphore>>>,
 }
 
-pub struct DialRequest {
-    /// A `host:port`.
-    pub address: String,
-    pub cluster: Arc<ClusterInfo>,
-    pub keys: KeyPair,
-    pub source: Option<IpAddr>,
-    pub handshake_timeout: Duration,
-    pub platform: Arc<dyn Platform>,
-}
-
 pub struct Dialed {
     pub controller: ConnectedController<Box<dyn ByteStream>>,
+    pub target_index: usize,
     pub tls_key: IdentityKey,
     pub local: SocketAddr,
     pub remote: SocketAddr,
@@ -88,16 +83,63 @@ struct TcpConnection {
     _slot: OwnedSemaphorePermit,
 }
 
-/// What a node needs to dial any relay.
+/// What a node needs to dial any controller, proxy or relay.
 #[derive(Clone)]
-pub struct RelayDialer {
+pub struct NodeDialer {
     pub dialer: Arc<Dialer>,
     pub platform: Arc<dyn Platform>,
     pub cluster: Arc<ClusterInfo>,
     pub source: Option<IpAddr>,
 }
 
-impl RelayDialer {
+impl NodeDialer {
+    /// An error comes with the index of the target that came nearest to success.
+    pub async fn dial_session(
+        &self,
+        request: DialRequest,
+    ) -> Result<Box<Dialed>, (usize, DialError)> {
+        let (target_index, tcp) = Box::pin(self.race_targets(&request)).await?;
+        let TcpConnection { stream, remote, round_trip_time, _slot } = tcp;
+        let handshake = async {
+            let local = stream.get_local_address()?;
+            let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
+            let handshake = self.dialer.budget.run_future(async {
+                connector.connect(stream, &create_identity(&request.keys)).await
+            });
+            let handshake = timeout(request.handshake_timeout + 2 * round_trip_time, handshake);
+            let controller = handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
+            let tls_key = request.keys.identity_key;
+            Ok(Box::new(Dialed {
+                controller,
+                target_index,
+                tls_key,
+                local,
+                remote,
+                round_trip_time,
+            }))
+        };
+        handshake.await.map_err(|error| (target_index, error))
+    }
+
+    /// Opens the uplink of a proxy, and also returns its round trip.
+    pub async fn dial_uplink(
+        &self,
+        address: &str,
+        keys: &KeyPair,
+    ) -> Result<(impl AsyncRead + AsyncWrite + use<>, Duration), DialError> {
+        let tcp = self.connect_any_family(address, AUXILIARY_HANDSHAKE_TIMEOUT).await?;
+        let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
+        let identity = create_identity(keys);
+        let handshake =
+            self.dialer.budget.run_future(connector.connect_as_proxy(tcp.stream, &identity));
+        let stream = timeout(AUXILIARY_HANDSHAKE_TIMEOUT, handshake)
+            .await
+            .map_err(|_| DialError::HandshakeTimeout)??;
+        // Unlike a time taken here, the kernel's excludes the wait for a thread on a busy machine.
+        let round_trip_time = stream.get_ref().0.read_statistics()?.min_round_trip_time;
+        Ok((stream, round_trip_time))
+    }
+
     /// Also returns the controller's time since the Unix epoch.
     pub async fn dial_relay(
         &self,
@@ -105,42 +147,52 @@ impl RelayDialer {
     ) -> Result<(RelayStream<Box<dyn ByteStream>>, Duration), DialError> {
         let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
-        let handshake = timeout(RELAY_HANDSHAKE_TIMEOUT, self.dialer.budget.run_future(handshake));
+        let handshake =
+            timeout(AUXILIARY_HANDSHAKE_TIMEOUT, self.dialer.budget.run_future(handshake));
         Ok(handshake.await.map_err(|_| DialError::HandshakeTimeout)??)
     }
-}
 
-impl Dialer {
-    pub fn new(budget: CryptoBudget) -> Self {
-        Self { budget, connector: Mutex::default(), handshake_slots: Mutex::default() }
-    }
-
-    pub async fn dial(&self, request: DialRequest) -> Result<Box<Dialed>, DialError> {
-        let connector = self.get_connector(&request.cluster.trust_anchors)?;
-        let TcpConnection { stream, remote, round_trip_time, _slot } =
-            Box::pin(self.connect_any_family(&request)).await?;
-        let local = stream.get_local_address()?;
-        let handshake = self.budget.run_future(async {
-            connector
-                .connect(stream, &IdentityKeyPair::from_seed(request.keys.secrets.identity))
-                .await
-        });
-        let handshake = timeout(request.handshake_timeout + 2 * round_trip_time, handshake);
-        let controller = handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
-        Ok(Box::new(Dialed {
-            controller,
-            tls_key: request.keys.identity_key,
-            local,
-            remote,
-            round_trip_time,
-        }))
+    /// Starts each target after its delay, or at once when another has failed.
+    async fn race_targets(
+        &self,
+        request: &DialRequest,
+    ) -> Result<(usize, TcpConnection), (usize, DialError)> {
+        let (started_at, targets) = (tokio::time::Instant::now(), &request.targets);
+        let connect = async |index: usize| {
+            let result =
+                self.connect_any_family(&targets[index].address, request.handshake_timeout);
+            result.await.map(|tcp| (index, tcp)).map_err(|error| (index, error))
+        };
+        let (mut attempts, mut next_index) = (FuturesUnordered::from_iter([connect(0)]), 1);
+        let mut failure = (0, DialError::Timeout);
+        while !attempts.is_empty() {
+            let delay = targets.get(next_index).map(|target| target.delay);
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => match result {
+                    Ok(connection) => return Ok(connection),
+                    Err((_, DialError::Timeout)) => {}
+                    Err(error) => failure = error,
+                },
+                () = sleep_until(started_at + delay.unwrap_or_default()), if delay.is_some() => {}
+            }
+            if delay.is_some() {
+                attempts.push(connect(next_index));
+                next_index += 1;
+            }
+        }
+        Err(failure)
     }
 
     /// Prefers IPv4, whose headers cost a metered link less.
-    async fn connect_any_family(&self, request: &DialRequest) -> Result<TcpConnection, DialError> {
-        let resolve = timeout(request.handshake_timeout, resolve_addresses(request));
+    async fn connect_any_family(
+        &self,
+        address: &str,
+        lookup_timeout: Duration,
+    ) -> Result<TcpConnection, DialError> {
+        let resolve = timeout(lookup_timeout, self.resolve_addresses(address));
         let (first, second) = resolve.await.map_err(|_| DialError::Timeout)??;
-        let connect = |remote| self.connect_tcp(&*request.platform, request.source, remote);
+        let connect = |remote| self.dialer.connect_tcp(&*self.platform, self.source, remote);
         let Some(second) = second else { return connect(first).await };
         let (mut first, second) = (pin!(connect(first)), pin!(connect(second)));
         let (result, other) = match timeout(SECOND_FAMILY_DELAY, &mut first).await {
@@ -154,6 +206,35 @@ impl Dialer {
             Err(error) => other.await.map_err(|last| if last.is_no_route() { error } else { last }),
             connection => connection,
         }
+    }
+
+    /// Returns a random address of each family that the name has, IPv4 first.
+    async fn resolve_addresses(
+        &self,
+        address: &str,
+    ) -> io::Result<(SocketAddr, Option<SocketAddr>)> {
+        let Self { source, platform, .. } = self;
+        let remotes = platform.resolve_host(address).await?;
+        let mut choices = [true, false]
+            .into_iter()
+            .filter(|&is_ipv4| source.is_none_or(|source| source.is_ipv4() == is_ipv4))
+            .filter_map(|is_ipv4| {
+                remotes
+                    .iter()
+                    .copied()
+                    .filter(|it| it.is_ipv4() == is_ipv4)
+                    .choose(&mut rand::rng())
+            });
+        let first = choices
+            .next()
+            .ok_or_else(|| io::Error::other("it has no address of the source address's family"))?;
+        Ok((first, choices.next()))
+    }
+}
+
+impl Dialer {
+    pub fn new(budget: CryptoBudget) -> Self {
+        Self { budget, connector: Mutex::default(), handshake_slots: Mutex::default() }
     }
 
     async fn connect_tcp(
@@ -187,18 +268,6 @@ impl Dialer {
     }
 }
 
-/// Returns a random address of each family that the name has, IPv4 first.
-async fn resolve_addresses(request: &DialRequest) -> io::Result<(SocketAddr, Option<SocketAddr>)> {
-    let DialRequest { address, source, platform, .. } = request;
-    let remotes = platform.resolve_host(address).await?;
-    let mut choices = [true, false]
-        .into_iter()
-        .filter(|&is_ipv4| source.is_none_or(|source| source.is_ipv4() == is_ipv4))
-        .filter_map(|is_ipv4| {
-            remotes.iter().copied().filter(|it| it.is_ipv4() == is_ipv4).choose(&mut rand::rng())
-        });
-    let first = choices
-        .next()
-        .ok_or_else(|| io::Error::other("it has no address of the source address's family"))?;
-    Ok((first, choices.next()))
+fn create_identity(keys: &KeyPair) -> IdentityKeyPair {
+    IdentityKeyPair::from_seed(keys.secrets.identity)
 }

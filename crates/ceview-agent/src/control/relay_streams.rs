@@ -10,7 +10,7 @@ use ceview_tunnel::StreamCommand;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::dial::{DialError, RelayDialer};
+use super::dial::{DialError, NodeDialer};
 
 const INBOUND_QUEUE_LENGTH: usize = 128;
 /// The pause before the next frame may cause another dial, and that for a controller whose release
@@ -42,7 +42,7 @@ impl Default for RelayStreams {
 
 impl RelayStreams {
     /// Returns false if the command's frame was dropped.
-    pub fn run_command(&mut self, command: StreamCommand<'_>, dialer: &RelayDialer) -> bool {
+    pub fn run_command(&mut self, command: StreamCommand<'_>, dialer: &NodeDialer) -> bool {
         let (remote, frame) = match command {
             StreamCommand::Send(remote, frame) => (remote, frame),
             StreamCommand::Close(remote) => {
@@ -69,7 +69,7 @@ impl RelayStreams {
 
 /// Runs one connection, and then holds its entry until the relay may be dialed again.
 async fn run_stream(
-    dialer: RelayDialer,
+    dialer: NodeDialer,
     remote: SocketAddr,
     mut queue: FrameQueue,
     inbound: mpsc::Sender<InboundFrame>,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::StatusReport;
-use crate::control::RelayDialer;
+use crate::control::NodeDialer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,7 +35,7 @@ pub struct Check {
 /// What the node's task knows.
 pub(crate) struct Subject {
     pub status: StatusReport,
-    pub dialer: RelayDialer,
+    pub dialer: NodeDialer,
     /// The name, overlay address and direct endpoints of each peer.
     pub peers: Vec<(SmolStr, Ipv4Addr, Vec<SocketAddr>)>,
 }

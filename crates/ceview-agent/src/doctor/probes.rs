@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::Subject;
-use crate::control::{DialError, RelayDialer};
+use crate::control::{DialError, NodeDialer};
 use crate::platform::{DatagramSocket, ReceiveBuffer};
 use crate::routes::find_source_address;
 
@@ -121,7 +121,7 @@ fn find_application_source(destination: Ipv4Addr) -> Option<IpAddr> {
     socket.connect((destination, 1)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
 }
 
-async fn probe_controller(dialer: &RelayDialer, name: &str) -> Controller {
+async fn probe_controller(dialer: &NodeDialer, name: &str) -> Controller {
     let probe_path = async |remote| Path {
         remote,
         source: find_source_address(remote).ok(),
@@ -136,7 +136,7 @@ async fn probe_controller(dialer: &RelayDialer, name: &str) -> Controller {
     Controller { name: name.into(), paths }
 }
 
-async fn probe_tls(dialer: &RelayDialer, remote: SocketAddr) -> Result<TlsMeasurement, DialError> {
+async fn probe_tls(dialer: &NodeDialer, remote: SocketAddr) -> Result<TlsMeasurement, DialError> {
     let started_at = Instant::now();
     let (stream, controller_time) = dialer.dial_relay(remote).await?;
     let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

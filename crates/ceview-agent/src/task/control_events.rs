@@ -41,6 +41,7 @@ impl NodeTask {
             if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
                 self.handle_client_event(event, now);
             }
+            self.control.update_proxy(&self.node);
             // The next message may change the rules under which these packets passed.
             self.flush_output(turn);
             self.run_link_actions();
@@ -57,16 +58,8 @@ impl NodeTask {
                     self.mark_disconnected();
                 }
                 LinkAction::ResolveControllers(cluster) => self.control.start_lookup(cluster),
-                LinkAction::MeasureRoundTrips(cluster) => {
-                    let is_ipv4 = self.node.get_connection().is_none_or(|it| it.remote.is_ipv4());
-                    if self
-                        .control
-                        .read_min_round_trip()
-                        .is_some_and(|it| self.node.record_round_trip(it))
-                    {
-                        self.control.start_measurement(cluster, is_ipv4);
-                    }
-                }
+                LinkAction::SetProxyEnabled(true) => self.start_proxy(),
+                LinkAction::SetProxyEnabled(false) => self.control.stop_proxy(),
                 LinkAction::LogWarning(warning) => self.log_problem(&warning),
                 LinkAction::Exit(LinkExit::UntrustedController(cause)) => {
                     self.exit = Some(Err(AgentError::InvalidToken(cause)));
@@ -78,6 +71,16 @@ impl NodeTask {
             }
             // A new task wakes the node only after its first poll.
             self.wakers.mark_ready(Source::Control);
+        }
+    }
+
+    fn start_proxy(&mut self) {
+        let address = self.socket.local_address();
+        match self.control.start_proxy(address, self.config.is_metered, &self.node) {
+            Ok(()) => self.node.handle_proxy_started(),
+            Err(error) => self.log_problem(&format!(
+                "cannot be a proxy, because TCP address={address} is unavailable: {error}; restart the agent with another --listen port"
+            )),
         }
     }
 
@@ -133,20 +136,16 @@ impl NodeTask {
             ControlEvent::Disconnected(cause) => self.node.handle_disconnect(&cause, now),
             ControlEvent::Dialed(dialed) => {
                 self.control.open_connection(*dialed, &mut self.node, now);
-                // The node stays established if it has declined the new connection.
-                if !self.node.client().is_established() {
-                    self.update_second_address(turn);
-                    self.mark_disconnected();
-                }
+                self.update_second_address(turn);
+                self.mark_disconnected();
             }
-            ControlEvent::DialFailed(failure, cause) => {
-                self.node.handle_dial_failure(failure, &cause, now)
+            ControlEvent::DialFailed { target_index, failure, cause } => {
+                self.node.handle_dial_failure(target_index, failure, &cause, now)
             }
             ControlEvent::Resolved(addresses) => {
                 self.node.handle_resolved_controllers(addresses, now, turn.output);
                 self.update_second_address(turn);
             }
-            ControlEvent::Measured(round_trips) => self.node.handle_round_trips(round_trips, now),
         }
     }
 
@@ -186,7 +185,7 @@ impl NodeTask {
     }
 
     fn handle_welcome(&mut self, incarnation: u32) {
-        let Some(controller) = self.node.get_connection().map(|it| it.remote) else { return };
+        let Some(controller) = self.node.get_controller_address() else { return };
         self.is_connected = true;
         self.has_cut_off_notice = false;
         self.notify_observer(NodeEvent::Connected { controller, incarnation });

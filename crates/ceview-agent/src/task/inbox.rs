@@ -36,18 +36,8 @@ impl Inbox {
         let ControllerMessage::Update(update) = message else { return false };
         let mut operations = update.deltas.iter().flat_map(|(_, delta)| delta.iter());
         // An update without operations costs little, unless it would force earlier ones.
-        (!update.deltas.is_empty() || !self.0.is_empty()) && operations.all(is_transition_step)
-    }
-}
-
-fn is_transition_step(operation: &Operation) -> bool {
-    match operation {
-        Operation::SetAddresses(..) | Operation::SetKeys(..) | Operation::SetKeyRequest(_) => true,
-        Operation::EditRules(_)
-        | Operation::AddPeer(_)
-        | Operation::RemovePeer(_)
-        | Operation::SetIdentity(..)
-        | Operation::SetCutOff(..) => false,
+        (!update.deltas.is_empty() || !self.0.is_empty())
+            && operations.all(Operation::is_transition_step)
     }
 }
 

@@ -33,11 +33,9 @@ impl NodeTask {
             lease_remaining_ms: client
                 .get_lease_expiry(now.boot_ms)
                 .map(|expiry| expiry - now.boot_ms),
-            controller: self
-                .node
-                .get_connection()
-                .filter(|_| self.is_connected)
-                .map(|connection| connection.remote),
+            controller: self.node.get_controller_address().filter(|_| self.is_connected),
+            proxy: self.node.get_proxy().filter(|_| self.is_connected).map(|proxy| proxy.address),
+            proxied_session_count: self.control.count_proxied_sessions(),
             error: self.describe_errors(),
             network_error: client.get_network_error(),
             listen: self.socket.local_address(),
@@ -62,7 +60,7 @@ impl NodeTask {
         let peers = client.view().into_iter().flat_map(|view| view.peers.values());
         Subject {
             status: self.build_report(now),
-            dialer: self.control.create_relay_dialer(client.cluster()),
+            dialer: self.control.create_dialer(client.cluster()),
             peers: peers.map(describe_peer).collect(),
         }
     }

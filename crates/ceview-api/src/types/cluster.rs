@@ -84,4 +84,7 @@ pub struct Settings {
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>)]
     pub key_lifetime: Option<Duration>,
+    /// Nodes with these tags carry other nodes' control sessions.
+    #[serde(default)]
+    pub proxy_tags: BTreeSet<String>,
 }

@@ -69,6 +69,7 @@ fn apply_patch(
         prepeer_small_group_size: settings.prepeer_small_group_size,
         prepeer_large_group_size: settings.prepeer_large_group_size,
         key_lifetime: settings.key_lifetime,
+        proxy_tags: settings.proxy_tags.iter().map(|tag| qualify_tag(tag)).collect(),
     })
 }
 
@@ -89,5 +90,6 @@ fn describe_settings(settings: &rollout::Settings) -> Settings {
         prepeer_small_group_size: settings.prepeer_small_group_size,
         prepeer_large_group_size: settings.prepeer_large_group_size,
         key_lifetime: settings.key_lifetime,
+        proxy_tags: settings.proxy_tags.iter().map(|tag| tag.to_string()).collect(),
     }
 }

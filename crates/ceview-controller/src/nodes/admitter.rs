@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use ceview_rollout::{Admission, AdmissionRequest, ReplicaId};
+use ceview_session::Mailbox;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::mailbox::Mailbox;
 use crate::state::SharedState;
 
 /// Bounds the time for which admissions delay the next entry to a few milliseconds.

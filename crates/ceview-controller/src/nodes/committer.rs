@@ -1,5 +1,6 @@
 //! Proposes the batches of the replica's [`Batcher`].
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
@@ -10,6 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::raft::{MAX_COMMAND_BYTES, Replica};
+use crate::state::SharedState;
 
 /// A full queue stops connections from reading, which pushes back on their nodes.
 const QUEUE_CAPACITY: usize = 49_152;
@@ -28,10 +30,14 @@ pub struct Committer {
 
 impl Committer {
     /// Also returns the future that serves the queue.
-    pub fn new(replica: Replica, replica_id: ReplicaId) -> (Self, impl Future<Output = ()>) {
+    pub fn new(
+        replica: Replica,
+        state: Arc<SharedState>,
+        replica_id: ReplicaId,
+    ) -> (Self, impl Future<Output = ()>) {
         let (queue, items) = mpsc::channel(QUEUE_CAPACITY);
         let (health_sender, health) = watch::channel(Health::Stalled);
-        (Self { queue, health }, commit_batches(replica, replica_id, items, health_sender))
+        (Self { queue, health }, commit_batches(replica, state, replica_id, items, health_sender))
     }
 
     pub fn get_health(&self) -> Health {
@@ -60,6 +66,7 @@ impl Committer {
 
 async fn commit_batches(
     replica: Replica,
+    state: Arc<SharedState>,
     replica_id: ReplicaId,
     mut queue: mpsc::Receiver<QueueItem>,
     health: watch::Sender<Health>,
@@ -92,6 +99,7 @@ async fn commit_batches(
                 }
             }
             Some((item, waiter)) = queue.recv(), if is_empty => batcher.push_item(item, waiter),
+            () = state.unfinished_step.notified() => batcher.request_batch(),
             Some(()) = timer => {}
         }
     }

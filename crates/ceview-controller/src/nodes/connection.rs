@@ -6,42 +6,44 @@ use std::time::Instant;
 
 use anyhow::bail;
 use ceview_model::control::NodeMessage;
-use ceview_proto::{
-    AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent, StreamStatistics,
-};
+use ceview_proto::{AcceptedNode, ChannelBinding, ControllerSideStream, StreamEvent};
 use ceview_rollout::{Notice, Report};
-use ceview_session::{Connection, OfflineTimer, ReplicaStatus, SendProgress};
+use ceview_session::{Connection, Mailbox, MailboxClosed, OfflineTimer, ReplicaStatus};
 use futures::future::OptionFuture;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::sleep_until;
 
 use super::Server;
-use crate::mailbox::{Mailbox, MailboxClosed};
+use super::socket::SessionSocket;
 
 /// No further message is encoded while this much waits for the socket.
 const MAX_QUEUED_BYTES: usize = 16 << 10;
 
-pub struct ConnectionTask {
+pub struct ConnectionTask<S> {
     connection: Connection,
-    stream: ControllerSideStream,
+    stream: ControllerSideStream<S>,
     binding: ChannelBinding,
     mailbox: Arc<Mailbox>,
     notices: Vec<Notice>,
+    /// A heartbeat arrived while the send queue was full.
+    has_unanswered_heartbeat: bool,
 }
 
-impl ConnectionTask {
-    pub fn new(node: AcceptedNode, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
+impl<S: SessionSocket> ConnectionTask<S> {
+    pub fn new(node: AcceptedNode<S>, connection: Connection, mailbox: Arc<Mailbox>) -> Self {
         Self {
             connection,
             stream: node.stream,
             binding: node.binding,
             mailbox,
             notices: Vec::new(),
+            has_unanswered_heartbeat: false,
         }
     }
 
     /// Serves the node until the connection ends, and then reports it offline unless it returns.
-    pub async fn run(mut self: Box<Self>, server: &Server, permit: OwnedSemaphorePermit) {
+    /// `permit` is for the connection's file descriptor.
+    pub async fn run(mut self: Box<Self>, server: &Server, permit: Option<OwnedSemaphorePermit>) {
         let node_id = self.connection.node_id();
         let Err(reason) = self.exchange_messages(server).await;
         tracing::debug!(%node_id, %reason, "closed a node connection");
@@ -66,6 +68,10 @@ impl ConnectionTask {
         let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
         loop {
             self.dispatch_output(server).await;
+            if self.can_queue() && std::mem::take(&mut self.has_unanswered_heartbeat) {
+                self.handle_message(server, NodeMessage::Heartbeat)?;
+                continue;
+            }
             let deadline = self.connection.poll_timeout().into();
             if deadline != timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
@@ -79,7 +85,8 @@ impl ConnectionTask {
                     StreamEvent::Closed => bail!("the node closed the connection"),
                 },
                 () = &mut timer => {
-                    self.connection.handle_timeout(|| read_send_progress(&self.stream), Instant::now())?;
+                    let socket = self.stream.get_ref().get_ref().0;
+                    self.connection.handle_timeout(|| socket.read_send_progress(), Instant::now())?;
                 }
             }
         }
@@ -90,11 +97,9 @@ impl ConnectionTask {
     }
 
     fn handle_notices(&mut self) -> anyhow::Result<()> {
-        let receipt_id = self.mailbox.take(&mut self.notices)?;
-        let now = Instant::now();
-        self.notices.drain(..).try_for_each(|notice| self.connection.handle_notice(notice, now))?;
+        let receipt_id = self.mailbox.take_notices(&mut self.notices)?;
+        self.connection.handle_notices(self.notices.drain(..), receipt_id, Instant::now())?;
         self.notices.shrink_to(4);
-        receipt_id.into_iter().for_each(|id| self.connection.request_receipt(id, now));
         Ok(())
     }
 
@@ -109,12 +114,16 @@ impl ConnectionTask {
             head: server.state.head(),
             health: server.committer.get_health(),
             is_detached: server.replica.is_detached(),
+            proxies: &server.proxies.read(),
         };
-        if self.can_queue() {
+        // The answer to a heartbeat advances the node to the head, so it cannot wait for the pacer.
+        if message == NodeMessage::Heartbeat {
+            if !self.can_queue() {
+                self.has_unanswered_heartbeat = true;
+                self.connection.record_heartbeat(Instant::now());
+                return Ok(());
+            }
             self.handle_notices()?;
-        } else if message == NodeMessage::Heartbeat {
-            self.connection.record_heartbeat(Instant::now());
-            return Ok(());
         }
         let verify = |proof: &_| self.binding.verify_proof(proof);
         let take_redirect = || server.redirects.lock().take_message();
@@ -129,7 +138,7 @@ impl ConnectionTask {
 
     async fn dispatch_output(&mut self, server: &Server) {
         if let Some(receipt) = self.connection.take_receipt() {
-            server.state.fan_out.handle_receipt(receipt);
+            server.state.fan_out.edit(|fan_out| fan_out.handle_receipt(receipt));
         }
         while self.stream.get_queued_bytes() < MAX_QUEUED_BYTES
             && let Some(message) = self.connection.poll_message(&server.chunks)
@@ -141,14 +150,6 @@ impl ConnectionTask {
             server.committer.queue_report(self.connection.node_id(), report).await;
         }
     }
-}
-
-fn read_send_progress(stream: &ControllerSideStream) -> Option<SendProgress> {
-    let statistics = StreamStatistics::read(stream.get_ref().get_ref().0).ok()?;
-    statistics.has_unacked_data.then(|| SendProgress {
-        acknowledged_byte_count: statistics.acked_byte_count,
-        acknowledged_at: Instant::now() - statistics.ack_idle_time,
-    })
 }
 
 /// Fails if the server stops.

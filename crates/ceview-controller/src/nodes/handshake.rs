@@ -1,57 +1,74 @@
-//! Takes a connection from TCP to an admitted session: TLS, and then each [`NegotiationStep`].
+//! Takes a connection from its first byte to an admitted session: TLS, and then each [`NegotiationStep`].
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Context;
-use ceview_model::control::{ControllerMessage, NodeMessage};
+use ceview_model::control::{ControllerMessage, NodeMessage, Rejection};
 use ceview_proto::{AcceptedNode, MAX_NODE_FRAME_BYTES};
-use ceview_session::{Negotiation, NegotiationStep};
-use tokio::net::TcpStream;
+use ceview_session::{Mailbox, Negotiation, NegotiationStep, Route, UsageSupport};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::Server;
 use super::connection::ConnectionTask;
-use crate::mailbox::{Mailbox, UsageSupport};
+use super::socket::SessionSocket;
 
-pub async fn admit_node(
+/// `handshake_permit` is held until the first decision, and `connection_permit` until the end.
+pub async fn serve_node<S: SessionSocket>(
     server: &Server,
-    socket: TcpStream,
-    permit: OwnedSemaphorePermit,
-) -> anyhow::Result<ConnectionTask> {
-    socket.set_nodelay(true)?;
-    let hello = timeout(Negotiation::HELLO_TIMEOUT, receive_hello(server, socket));
-    let (node, negotiation) = hello.await.context("no Hello")??;
-    let steps = timeout(Negotiation::TIMEOUT, run_negotiation(server, node, negotiation, permit));
-    steps.await.context("admission timed out")?
+    socket: S,
+    route: Route,
+    handshake_permit: impl Send,
+    connection_permit: Option<OwnedSemaphorePermit>,
+) {
+    // A future reserves space for each place that an unboxed connection moves through.
+    match Box::pin(admit_node(server, socket, route, handshake_permit)).await.map(Box::new) {
+        Ok(connection) => connection.run(server, connection_permit).await,
+        Err(error) => {
+            tracing::debug!(address = %route.remote_address, %error, "did not admit a node")
+        }
+    }
 }
 
-async fn receive_hello(
+async fn admit_node<S: SessionSocket>(
     server: &Server,
-    socket: TcpStream,
-) -> anyhow::Result<(AcceptedNode, Negotiation)> {
+    socket: S,
+    route: Route,
+    permit: impl Send,
+) -> anyhow::Result<ConnectionTask<S>> {
+    let hello = timeout(Negotiation::HELLO_TIMEOUT, receive_hello(server, socket, route));
+    let (node, negotiation) = hello.await.context("no Hello")??;
+    let steps = run_negotiation(server, node, negotiation, Arc::new(Mailbox::new(route)), permit);
+    timeout(Negotiation::TIMEOUT, steps).await.context("admission timed out")?
+}
+
+async fn receive_hello<S: SessionSocket>(
+    server: &Server,
+    socket: S,
+    route: Route,
+) -> anyhow::Result<(AcceptedNode<S>, Negotiation)> {
     let mut node = server.acceptor.accept(socket).await?;
     let hello = receive_message(&mut node).await?;
     let negotiation =
-        Negotiation::new(hello, node.identity_key, |it| node.binding.verify_proof(it))?;
+        Negotiation::new(hello, node.identity_key, route, |it| node.binding.verify_proof(it))?;
     Ok((node, negotiation))
 }
 
-async fn receive_message(node: &mut AcceptedNode) -> anyhow::Result<NodeMessage> {
+async fn receive_message<S: SessionSocket>(
+    node: &mut AcceptedNode<S>,
+) -> anyhow::Result<NodeMessage> {
     node.stream.receive().await?.context("the node closed the connection")
 }
 
-async fn run_negotiation(
+async fn run_negotiation<S: SessionSocket>(
     server: &Server,
-    mut node: AcceptedNode,
+    mut node: AcceptedNode<S>,
     mut negotiation: Negotiation,
-    permit: OwnedSemaphorePermit,
-) -> anyhow::Result<ConnectionTask> {
-    // The loopback interface has no queue to overflow.
-    let is_paced =
-        !node.stream.get_ref().get_ref().0.peer_addr()?.ip().to_canonical().is_loopback();
-    let (mailbox, mut permit) = (Arc::new(Mailbox::new(is_paced)), Some(permit));
+    mailbox: Arc<Mailbox>,
+    permit: impl Send,
+) -> anyhow::Result<ConnectionTask<S>> {
+    let mut permit = Some(permit);
     let mut step = NegotiationStep::Admit;
     loop {
         step = match step {
@@ -60,6 +77,10 @@ async fn run_negotiation(
                 // Handshakes then start no faster than nodes are admitted.
                 drop(permit.take());
                 negotiation.handle_admission(admission, Instant::now())
+            }
+            // The node should try another controller, and not wait for this one's next leader.
+            NegotiationStep::CatchUp if server.replica.is_detached() => {
+                NegotiationStep::Reject(Rejection::Unavailable)
             }
             NegotiationStep::CatchUp => {
                 server.replica.ensure_linearizable().await?;

@@ -4,16 +4,24 @@ mod admitter;
 mod committer;
 mod connection;
 mod handshake;
+mod socket;
+mod uplink;
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_proto::{NodeAcceptor, is_relay_connection};
+use ceview_model::NodeId;
+use ceview_proto::{ClientKind, NodeAcceptor};
 use ceview_rollout::ReplicaId;
-use ceview_session::{AddressedPrompt, ChunkStore, Health, Prompter, Redirects};
-use parking_lot::Mutex;
-use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc};
+use ceview_session::{
+    AddressedPrompt, ChunkStore, Health, Prompter, ProxyDirectory, Redirects, Route,
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::raft::Replica;
 use crate::relay::RelayListener;
@@ -23,9 +31,12 @@ use committer::Committer;
 
 /// Admission control (R13): further clients wait in the kernel's accept queue.
 const MAX_HANDSHAKE_COUNT: usize = 512;
+/// These cost fewer packets, and wait longer for each other's round trips.
+const MAX_PROXIED_HANDSHAKE_COUNT: usize = 1024;
 /// File descriptors that node connections leave for Raft, storage and the API.
 const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A longer burst could overflow the interface's queue.
 pub(crate) const PROMPTS_PER_MILLISECOND: usize = 64;
@@ -41,6 +52,15 @@ struct Server {
     admitter: Admitter,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
+    proxies: RwLock<ProxyDirectory>,
+    /// The permits for the uplinks of each proxy.
+    uplinks: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+    /// Apart from those of direct connections, so that proxies cannot block the fallback.
+    proxied_handshakes: Arc<Semaphore>,
+    /// The proxies whose nodes have yet to be prompted.
+    silent_proxies: Mutex<Vec<NodeId>>,
+    /// Runs the sessions.
+    runtime: Handle,
 }
 
 /// Accepts nodes on `listener` until the future is dropped. `advertised_address` is this
@@ -55,7 +75,7 @@ pub(crate) async fn serve(
     advertised_address: String,
 ) {
     let replica_id = ReplicaId::new(&advertised_address, rand::random());
-    let (committer, commit_loop) = Committer::new(replica.clone(), replica_id);
+    let (committer, commit_loop) = Committer::new(replica.clone(), state.clone(), replica_id);
     let (admitter, admit_loop) = Admitter::new(state.clone(), replica_id);
     let server = Arc::new(Server {
         acceptor,
@@ -67,24 +87,36 @@ pub(crate) async fn serve(
         admitter,
         redirects: Mutex::default(),
         chunks: ChunkStore::default(),
+        proxies: RwLock::default(),
+        uplinks: Mutex::default(),
+        proxied_handshakes: Arc::new(Semaphore::new(MAX_PROXIED_HANDSHAKE_COUNT)),
+        silent_proxies: Mutex::default(),
+        runtime: Handle::current(),
     });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(commit_loop);
     tasks.spawn(admit_loop);
     let state = server.state.clone();
     tasks.spawn(async move { state.fan_out.run_timer().await });
-    tasks.spawn(plan_redirects(server.clone()));
+    tasks.spawn(survey_nodes(server.clone()));
     tasks.spawn(send_prompts(server.clone(), prompts));
     tasks.spawn(accept_connections(listener, server));
     tasks.join_all().await;
 }
 
-async fn plan_redirects(server: Arc<Server>) {
+/// Keeps the redirects and the directory of proxies up to date.
+async fn survey_nodes(server: Arc<Server>) {
     loop {
-        let (state, replica_id) = (server.state.clone(), server.replica_id);
-        let plan = tokio::task::spawn_blocking(move || Redirects::new(replica_id, &state.read()));
-        let Ok(redirects) = plan.await else { return };
-        *server.redirects.lock() = redirects;
+        let server = server.clone();
+        let survey = tokio::task::spawn_blocking(move || {
+            let mesh = server.state.clone_mesh();
+            *server.redirects.lock() = Redirects::new(server.replica_id, &mesh);
+            let directory = server.proxies.read().build_successor(&mesh);
+            directory.into_iter().for_each(|directory| *server.proxies.write() = directory);
+        });
+        if survey.await.is_err() {
+            return;
+        }
         tokio::time::sleep(Redirects::INTERVAL).await;
     }
 }
@@ -94,6 +126,7 @@ async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>)
     loop {
         tokio::time::sleep(Prompter::INTERVAL).await;
         let (health, now) = (server.committer.get_health(), Instant::now());
+        server.silent_proxies.lock().drain(..).for_each(|id| prompter.record_silent_proxy(id));
         let leader = server.replica.find_silent_leader();
         let prompts = server
             .state
@@ -114,6 +147,7 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
     let max_connection_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
     let connections = Arc::new(Semaphore::new(max_connection_count));
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let mut warns_at = Instant::now();
     loop {
         let handshake_permit = handshakes.clone().acquire_owned().await.expect("never closed");
         let (socket, address) = match listener.accept().await {
@@ -126,27 +160,52 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
         };
         // Closing at once sends the node to another controller.
         let Ok(connection_permit) = connections.clone().try_acquire_owned() else {
-            tracing::debug!(max_connection_count, "refused a node at the open-file limit");
+            if Instant::now() >= warns_at {
+                warns_at = Instant::now() + REFUSAL_WARNING_INTERVAL;
+                tracing::warn!(
+                    max_connection_count,
+                    "refusing nodes at the open-file limit; raise it, or set proxy_tags"
+                );
+            }
             continue;
         };
-        let server = server.clone();
-        tokio::spawn(async move {
-            let is_relay = tokio::time::timeout(CLIENT_HELLO_TIMEOUT, is_relay_connection(&socket));
-            let Ok(Ok(is_relay)) = Box::pin(is_relay).await else { return };
-            // The relay needs no majority.
-            if is_relay {
-                return server.relay.adopt_connection(socket, address, connection_permit);
-            } else if server.committer.get_health() == Health::Stalled {
-                return;
-            }
-            // A future reserves space for each place that an unboxed connection moves through.
-            let admitted = Box::pin(handshake::admit_node(&server, socket, handshake_permit))
+        tokio::spawn(serve_client(
+            server.clone(),
+            socket,
+            address,
+            handshake_permit,
+            connection_permit,
+        ));
+    }
+}
+
+async fn serve_client(
+    server: Arc<Server>,
+    socket: TcpStream,
+    address: SocketAddr,
+    handshake_permit: OwnedSemaphorePermit,
+    connection_permit: OwnedSemaphorePermit,
+) {
+    let kind = Box::pin(tokio::time::timeout(CLIENT_HELLO_TIMEOUT, ClientKind::peek(&socket)));
+    let (Ok(Ok(kind)), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
+    match kind {
+        // The relay needs no majority.
+        ClientKind::Relay => server.relay.adopt_connection(socket, address, connection_permit),
+        _ if server.committer.get_health() == Health::Stalled => {}
+        ClientKind::Node => {
+            let route = Route { remote_address: address.ip().to_canonical(), proxy: None };
+            handshake::serve_node(&server, socket, route, handshake_permit, Some(connection_permit))
                 .await
-                .map(Box::new);
-            match admitted {
-                Ok(connection) => connection.run(&server, connection_permit).await,
-                Err(error) => tracing::debug!(%address, %error, "did not admit a node"),
-            }
-        });
+        }
+        ClientKind::Proxy => {
+            let (Ok(socket), runtime) = (socket.into_std(), server.relay.runtime().clone()) else {
+                return;
+            };
+            runtime.spawn(async move {
+                let Err(error) = uplink::serve_proxy(&server, socket, handshake_permit).await;
+                tracing::debug!(%address, %error, "closed the uplink of a proxy");
+                drop(connection_permit);
+            });
+        }
     }
 }

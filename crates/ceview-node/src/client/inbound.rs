@@ -91,6 +91,7 @@ impl ControlClient {
                     peering_idle_timeout,
                     release,
                     lease_terms,
+                    address: _,
                 },
             ) => {
                 if !release.capabilities.contains_all(Capabilities::REQUIRED) {
@@ -158,6 +159,8 @@ impl ControlClient {
                 | Message::QueryUsage(_)
                 | Message::Redirect { .. }
                 | Message::Detached
+                | Message::Proxies(_)
+                | Message::Current { .. }
                 | Message::Ping,
             ) => {
                 return Ok(None);

@@ -49,6 +49,7 @@ impl ControlClient {
                 KeySuccession { wireguard_key: pair.wireguard_key, chain: pair.chain.clone() }
             }),
             held_chunks: Vec::new(),
+            lan_addresses: Vec::new(),
         }))
     }
 

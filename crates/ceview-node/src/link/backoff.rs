@@ -26,6 +26,7 @@ pub(crate) enum FailureKind {
 pub(super) struct Backoff {
     failure_count: u32,
     refusal_count: u32,
+    persistent_count: u32,
     last_warning: Option<Warning>,
 }
 
@@ -41,17 +42,18 @@ impl Backoff {
     }
 
     pub fn reset_delay(&mut self) {
-        (self.failure_count, self.refusal_count) = (0, 0);
+        (self.failure_count, self.refusal_count, self.persistent_count) = (0, 0, 0);
     }
 
     /// Counts a failure, and returns the upper bound of the delay before the next attempt.
     pub fn record_failure(&mut self, kind: FailureKind, is_metered: bool) -> Duration {
         self.refusal_count += u32::from(kind == FailureKind::Refused);
+        self.persistent_count += u32::from(kind == FailureKind::Persistent);
         let doubling_count =
             self.refusal_count.saturating_sub(FAST_REFUSAL_COUNT) / REFUSALS_PER_DOUBLING;
         let limit = Duration::from_secs(match (kind, is_metered) {
-            (FailureKind::Persistent, true) => 600,
-            (FailureKind::Persistent, false) => 60,
+            (FailureKind::Persistent, true) => (2 << self.persistent_count.min(9)).min(600),
+            (FailureKind::Persistent, false) => (1 << self.persistent_count.min(6)).min(60),
             (FailureKind::Refused, true) => 4 << doubling_count.min(5),
             (FailureKind::Unreachable, true) => 4,
             (_, false) => 2,
@@ -85,7 +87,9 @@ mod tests {
     fn an_outage_of_the_link_does_not_lengthen_the_delay_after_a_refusal() {
         let mut backoff = Backoff::default();
         (0..10_000).for_each(|_| _ = backoff.record_failure(FailureKind::Unreachable, true));
-        assert_eq!(backoff.record_failure(FailureKind::Refused, true), Duration::from_secs(4));
+        for kind in [FailureKind::Refused, FailureKind::Persistent] {
+            assert_eq!(backoff.record_failure(kind, true), Duration::from_secs(4), "kind={kind:?}");
+        }
     }
 
     #[test]

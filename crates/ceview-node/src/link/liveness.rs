@@ -1,13 +1,24 @@
 //! When to send a heartbeat, to dial another controller, and to close a connection.
+//!
+//! On a direct connection any byte shows that the controller works. A proxy can release old bytes
+//! as slowly as it likes, so through one only the answer to the last heartbeat counts.
 
 use std::time::{Duration, Instant};
 
+use ceview_model::PromptCause;
 use ceview_model::control::ANSWER_TIMEOUT;
 
 /// The timeout for a heartbeat's reply on a link without delay. It covers a busy controller.
 const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The same timeout once another controller has reported this one silent.
 const PROMPTED_REPLY_TIMEOUT: Duration = Duration::from_millis(80);
+/// The same timeout after a prompt that names no controller.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long a node relies on proxies without a sign that it is current. With the heartbeat interval,
+/// this bounds what a hostile proxy can delay.
+pub(super) const PROXY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A proxy must not lengthen its own timeouts by answering slowly.
+const MAX_PROXIED_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// The timeout for the reply to a `Hello`, which can wait for a commit.
 const ADMISSION_REPLY_TIMEOUT: Duration = Duration::from_millis(4500);
 
@@ -30,7 +41,11 @@ pub(crate) enum MessageKind {
     Welcome,
     /// An update or a heartbeat, after which the node is at the controller's head.
     Head,
-    /// Answers a heartbeat, and refutes no prompt.
+    /// Ends the answer to a `Hello` or a heartbeat through a proxy.
+    Current {
+        heartbeat_delay: Duration,
+    },
+    /// Answers a heartbeat, and confirms a prompt.
     Detached,
     /// Refutes no prompt, because a controller without a leader sends these too.
     Other,
@@ -45,8 +60,10 @@ pub(super) struct Liveness {
     last_sent: Instant,
     /// When the unanswered heartbeat, or the `Hello`, was sent.
     probe_sent_at: Option<Instant>,
-    /// When a prompt arrived that the controller has not refuted by answering.
-    prompted_at: Option<Instant>,
+    /// When a prompt takes effect, unless the controller refutes it by answering.
+    prompt_deadline: Option<Instant>,
+    /// Set on a connection through a proxy: when the next heartbeat is due.
+    proxied_heartbeat_at: Option<Instant>,
     round_trip_time: Duration,
     is_welcomed: bool,
     /// A part of a message has arrived.
@@ -71,12 +88,22 @@ impl Liveness {
             last_head_received: now,
             last_sent: now,
             probe_sent_at: Some(now),
-            prompted_at: None,
+            prompt_deadline: None,
+            proxied_heartbeat_at: None,
             round_trip_time,
             is_welcomed: false,
             is_receiving: false,
             ack_pending_since: None,
         }
+    }
+
+    /// Marks a new connection as one through a proxy, which has to answer the `Hello` by `deadline`.
+    pub fn set_proxy_deadline(&mut self, deadline: Instant) {
+        (self.proxied_heartbeat_at, self.prompt_deadline) = (Some(self.last_sent), Some(deadline));
+    }
+
+    fn is_proxied(&self) -> bool {
+        self.proxied_heartbeat_at.is_some()
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -87,25 +114,54 @@ impl Liveness {
         self.probe_sent_at.is_some()
     }
 
+    /// Returns since when the node has waited for an answer.
+    pub fn get_probe_time(&self) -> Option<Instant> {
+        self.probe_sent_at
+    }
+
+    /// A proxied connection has one heartbeat in flight, so that an answer shows which one it is for.
+    pub fn can_probe(&self) -> bool {
+        self.is_welcomed && !(self.is_proxied() && self.is_awaiting_reply())
+    }
+
     pub fn record_received(&mut self, kind: MessageKind, now: Instant) {
+        let was_welcomed = self.is_welcomed;
+        self.is_welcomed |= kind == MessageKind::Welcome;
+        (self.last_received, self.is_receiving) = (now, false);
+        let is_answer = matches!(kind, MessageKind::Current { .. } | MessageKind::Detached);
+        if self.is_proxied() && !is_answer {
+            return;
+        }
         // The answer to a `Hello` can wait for a commit, so it is no measure of the link.
-        if let Some(sent_at) = self.probe_sent_at.filter(|_| self.is_welcomed) {
+        if let Some(sent_at) = self.probe_sent_at.filter(|_| was_welcomed) {
             self.round_trip_time = (self.round_trip_time * 3 + (now - sent_at)) / 4;
         }
-        self.is_welcomed |= kind == MessageKind::Welcome;
+        if let Some((time, sent_at)) = self.proxied_heartbeat_at.as_mut().zip(self.probe_sent_at) {
+            *time = sent_at + self.settings.interval;
+            // A metered node keeps its own, longer interval.
+            if let MessageKind::Current { heartbeat_delay } = kind
+                && self.settings.timeout <= ANSWER_TIMEOUT
+            {
+                *time = (now + heartbeat_delay.min(self.settings.interval)).min(*time);
+            }
+        }
         if kind != MessageKind::Other {
             self.last_head_received = now;
         }
         self.probe_sent_at = (!self.is_welcomed).then_some(now);
-        self.prompted_at =
-            self.prompted_at.filter(|_| matches!(kind, MessageKind::Detached | MessageKind::Other));
-        (self.last_received, self.is_receiving) = (now, false);
+        self.prompt_deadline = match kind {
+            MessageKind::Detached => self.prompt_deadline.map(|_| now),
+            MessageKind::Other => self.prompt_deadline,
+            MessageKind::Welcome | MessageKind::Head | MessageKind::Current { .. } => None,
+        };
     }
 
     /// Records that bytes of an incomplete message have arrived.
     pub fn record_progress(&mut self, now: Instant) {
-        self.probe_sent_at = self.probe_sent_at.map(|_| now);
-        (self.last_received, self.prompted_at, self.is_receiving) = (now, None, true);
+        (self.last_received, self.is_receiving) = (now, true);
+        if !self.is_proxied() {
+            (self.probe_sent_at, self.prompt_deadline) = (self.probe_sent_at.map(|_| now), None);
+        }
     }
 
     pub fn record_sent(&mut self, now: Instant) {
@@ -118,12 +174,18 @@ impl Liveness {
         self.last_sent = now;
     }
 
-    pub fn is_prompted(&self) -> bool {
-        self.prompted_at.is_some()
+    pub fn record_prompt(&mut self, cause: PromptCause, now: Instant) {
+        let timeout = match cause {
+            PromptCause::Lateness => LATE_REPLY_TIMEOUT,
+            PromptCause::Recovery | PromptCause::Silence(_) => PROMPTED_REPLY_TIMEOUT,
+        };
+        let deadline = now + timeout + 2 * self.get_bounded_round_trip();
+        self.prompt_deadline = Some(self.prompt_deadline.map_or(deadline, |it| it.min(deadline)));
     }
 
-    pub fn record_prompt(&mut self, now: Instant) {
-        self.prompted_at.get_or_insert(now);
+    fn get_bounded_round_trip(&self) -> Duration {
+        let limit = if self.is_proxied() { MAX_PROXIED_ROUND_TRIP } else { Duration::MAX };
+        self.round_trip_time.min(limit)
     }
 
     pub fn set_ack_pending(&mut self, is_ack_pending: bool, now: Instant) {
@@ -131,31 +193,30 @@ impl Liveness {
             (is_ack_pending || self.is_receiving).then(|| self.ack_pending_since.unwrap_or(now));
     }
 
-    /// Updates and their acks replace heartbeats. Other messages do not, because a heartbeat also
+    /// On a direct connection, updates and their acks replace heartbeats. Other messages do not, because a heartbeat also
     /// advances the node over the generations that do not affect it (R3).
     pub fn get_heartbeat_time(&self) -> Option<Instant> {
-        let regular_time = match self.probe_sent_at {
+        let direct_time = match self.probe_sent_at {
             Some(_) => self.last_sent + self.settings.interval,
             None => self.last_sent.min(self.last_head_received) + self.settings.interval,
         };
+        let regular_time = self.proxied_heartbeat_at.unwrap_or(direct_time);
         // A slow disk or link must not look like a lost link.
         let answer_time =
             self.ack_pending_since.map(|since| since.max(self.last_sent) + ANSWER_TIMEOUT / 2);
-        self.is_welcomed.then(|| answer_time.map_or(regular_time, |time| time.min(regular_time)))
+        self.can_probe().then(|| answer_time.map_or(regular_time, |time| time.min(regular_time)))
     }
 
     /// Returns the time from which the node dials another controller, while keeping this one.
     pub fn get_failover_time(&self) -> Option<Instant> {
         // A redial costs a metered node as much as ten heartbeats, so its timeout is longer.
-        let timeout = match self.is_welcomed {
-            true => BASE_REPLY_TIMEOUT.max(self.settings.interval / 5),
-            false => ADMISSION_REPLY_TIMEOUT,
+        let metered_timeout = self.settings.interval / 5;
+        let timeout = match (self.is_proxied(), self.is_welcomed) {
+            (true, _) => PROXY_TIMEOUT.max(metered_timeout),
+            (false, true) => BASE_REPLY_TIMEOUT.max(metered_timeout) + 4 * self.round_trip_time,
+            (false, false) => ADMISSION_REPLY_TIMEOUT + 4 * self.round_trip_time,
         };
-        let times = [
-            self.probe_sent_at.map(|time| time + timeout + 4 * self.round_trip_time),
-            self.prompted_at.map(|time| time + PROMPTED_REPLY_TIMEOUT + 2 * self.round_trip_time),
-        ];
-        times.into_iter().flatten().min()
+        self.probe_sent_at.map(|time| time + timeout).into_iter().chain(self.prompt_deadline).min()
     }
 
     pub fn get_expiry(&self) -> Instant {
@@ -210,13 +271,33 @@ mod tests {
     fn only_an_answer_with_the_head_refutes_a_prompt() {
         let now = Instant::now();
         let mut liveness = create_welcomed(true, Duration::ZERO, now);
-        liveness.record_prompt(now);
-        for kind in [MessageKind::Detached, MessageKind::Other] {
-            liveness.record_received(kind, now);
-            assert_eq!(liveness.get_failover_time(), Some(now + PROMPTED_REPLY_TIMEOUT));
-        }
+        liveness.record_prompt(PromptCause::Silence(0), now);
+        liveness.record_received(MessageKind::Other, now);
+        assert_eq!(liveness.get_failover_time(), Some(now + PROMPTED_REPLY_TIMEOUT));
+        liveness.record_received(MessageKind::Detached, now);
+        assert_eq!(liveness.get_failover_time(), Some(now));
         liveness.record_received(MessageKind::Head, now);
         assert_eq!(liveness.get_failover_time(), None);
+    }
+
+    #[test]
+    fn a_proxy_cannot_postpone_the_failover_with_old_messages_or_slow_answers() {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let mut liveness = Liveness::new(HeartbeatSettings::new(false), Duration::ZERO, 0.0, start);
+        liveness.set_proxy_deadline(at(700));
+        liveness.record_received(MessageKind::Welcome, at(10));
+        assert_eq!(liveness.get_failover_time(), Some(at(700)));
+        for probe_ms in [2000, 4000, 6000] {
+            let heartbeat_delay = Duration::from_millis(1800);
+            liveness.record_received(MessageKind::Current { heartbeat_delay }, at(probe_ms - 50));
+            assert_eq!(liveness.get_heartbeat_time(), Some(at(probe_ms)));
+            liveness.record_probe(at(probe_ms));
+            liveness.record_received(MessageKind::Head, at(probe_ms + 500));
+            liveness.record_progress(at(probe_ms + 1500));
+            assert_eq!(liveness.get_heartbeat_time(), None);
+            assert_eq!(liveness.get_failover_time(), Some(at(probe_ms) + PROXY_TIMEOUT));
+        }
     }
 
     #[test]

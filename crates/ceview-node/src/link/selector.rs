@@ -1,132 +1,69 @@
-//! Chooses the controller to dial: at random among the nearest, and the others when those fail.
+//! Orders the controllers of one dial, which race for the TCP connection.
+//!
+//! The nearer of two random controllers wins. That favors the near ones, gives none more than twice
+//! its share, and takes neither measurements nor moves (R31).
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
-/// A smaller difference between two round trips is not worth a handshake. A node whose controller
-/// is nearer than this measures no other.
-const MIN_GAIN: Duration = Duration::from_millis(12);
-const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_MEASUREMENT_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-/// How long a node does not return by itself to a controller that shed it.
-const OVERLOAD_DURATION: Duration = Duration::from_secs(3600);
+use super::DialTarget;
 
+/// The first controller's lead over the second. A smaller difference between their round trips does
+/// not decide, so equally near controllers get equal shares.
+const LEAD_TIME: Duration = Duration::from_millis(10);
+/// Each further controller joins the race this much later.
+const FALLBACK_DELAY: Duration = Duration::from_millis(300);
+const MAX_TARGET_COUNT: usize = 5;
+
+#[derive(Default)]
 pub(super) struct ControllerSelector {
-    /// The controllers that have been dialed since all of them last were.
-    tried: Vec<String>,
-    /// The shortest round trip to each controller since the node's address last changed. Queues
-    /// only lengthen a sample, so the minimum is the best estimate.
-    round_trips: BTreeMap<String, Duration>,
-    /// The controller that last shed the node, and until when the node avoids it.
-    overloaded: Option<(String, Instant)>,
-    measures_at: Option<Instant>,
-    measurement_interval: Duration,
-}
-
-impl Default for ControllerSelector {
-    fn default() -> Self {
-        Self {
-            tried: Vec::new(),
-            round_trips: BTreeMap::new(),
-            overloaded: None,
-            measures_at: None,
-            measurement_interval: MIN_MEASUREMENT_INTERVAL,
-        }
-    }
+    /// The controllers that have failed this node, the latest last.
+    failed: Vec<String>,
+    /// A controller that has said in a prompt that it works.
+    preferred: Option<String>,
 }
 
 impl ControllerSelector {
-    /// Returns each of `controllers` once before it repeats one, and `current` only if it is alone.
-    pub fn select_controller<'a>(
+    /// Lists `current` only if it is alone.
+    pub fn list_targets<'a>(
         &mut self,
-        controllers: impl Iterator<Item = &'a String> + Clone,
-        current: Option<&str>,
+        controllers: impl Iterator<Item = &'a String>,
+        current: Option<&'a String>,
         random: &mut Xoshiro256PlusPlus,
-    ) -> Option<String> {
-        let others = controllers.filter(|address| Some(address.as_str()) != current);
-        if others.clone().all(|address| self.tried.contains(address)) {
-            self.tried.clear();
-        }
-        let untried = others.filter(|address| !self.tried.contains(address));
-        let address = self.select_nearest(untried, random).or(current.map(String::from))?;
-        self.tried.push(address.clone());
-        Some(address)
-    }
-
-    /// Makes `address`, which has served the node, the last choice after a failure.
-    pub fn restart_round(&mut self, address: &str) {
-        self.tried = vec![address.into()];
-    }
-
-    pub fn record_round_trip(&mut self, address: &str, round_trip_time: Duration) {
-        let shortest = self.round_trips.entry(address.into()).or_insert(round_trip_time);
-        *shortest = round_trip_time.min(*shortest);
-    }
-
-    pub fn clear_round_trips(&mut self) {
-        self.round_trips.clear();
-    }
-
-    pub fn record_overload(&mut self, address: &str, now: Instant) {
-        self.overloaded = Some((address.into(), now + OVERLOAD_DURATION));
-    }
-
-    pub fn is_overloaded(&self, address: &str, now: Instant) -> bool {
-        self.overloaded
-            .as_ref()
-            .is_some_and(|(overloaded, until)| overloaded == address && now < *until)
-    }
-
-    /// Returns whether `address` is known to be significantly farther than `other`.
-    pub fn is_farther(&self, address: &str, other: &str) -> bool {
-        let round_trips = self.round_trips.get(address).zip(self.round_trips.get(other));
-        round_trips.is_some_and(|(&first, &second)| first > second + MIN_GAIN.max(second / 4))
-    }
-
-    /// Returns a controller to which a node on `current` should move.
-    pub fn find_nearer_controller(
-        &self,
-        controllers: &[String],
-        current: &str,
-        random: &mut Xoshiro256PlusPlus,
-        now: Instant,
-    ) -> Option<String> {
-        let is_candidate = |address: &&String| {
-            !self.is_overloaded(address, now) && self.is_farther(current, address)
+    ) -> Vec<DialTarget> {
+        let mut addresses = Vec::from_iter(controllers.filter(|&it| Some(it) != current));
+        addresses.extend(current.filter(|_| addresses.is_empty()));
+        addresses.shuffle(random);
+        let preferred = self.preferred.take();
+        let get_rank = |address: &String| {
+            let failure_index = self.failed.iter().position(|it| it == address);
+            (Some(address) != preferred.as_ref(), failure_index)
         };
-        self.select_nearest(controllers.iter().filter(is_candidate), random)
+        addresses.sort_by_key(|address| get_rank(address));
+        let has_race =
+            matches!(addresses[..], [first, second, ..] if get_rank(first) == get_rank(second));
+        let delays = (0..).map(|index: u32| match (index, has_race) {
+            (1, true) => LEAD_TIME,
+            _ => FALLBACK_DELAY * index.saturating_sub(has_race.into()),
+        });
+        let targets = addresses.into_iter().zip(delays).take(MAX_TARGET_COUNT);
+        targets.map(|(address, delay)| DialTarget { address: address.clone(), delay }).collect()
     }
 
-    /// Returns when a node on `current` measures the round trips to all controllers.
-    pub fn get_measurement_time(&self, current: &str) -> Option<Instant> {
-        self.measures_at.filter(|_| self.round_trips.get(current).is_some_and(|&it| it > MIN_GAIN))
+    pub fn record_failure(&mut self, address: &str) {
+        self.failed.retain(|failed| failed != address);
+        self.failed.push(address.into());
     }
 
-    pub fn schedule_first_measurement(&mut self, random: &mut Xoshiro256PlusPlus, now: Instant) {
-        if self.measures_at.is_none() {
-            self.schedule_measurement(random, now);
-        }
+    /// Forgets the failures from before a stable connection.
+    pub fn clear_failures(&mut self) {
+        self.failed.clear();
     }
 
-    /// The first measurements repeat soon, because they can fall into a reconnect storm.
-    pub fn schedule_measurement(&mut self, random: &mut Xoshiro256PlusPlus, now: Instant) {
-        let interval = self.measurement_interval;
-        self.measures_at = Some(now + interval.mul_f64(random.random_range(0.5..1.0)));
-        self.measurement_interval = (interval * 6).min(MAX_MEASUREMENT_INTERVAL);
-    }
-
-    fn select_nearest<'a>(
-        &self,
-        candidates: impl Iterator<Item = &'a String> + Clone,
-        random: &mut Xoshiro256PlusPlus,
-    ) -> Option<String> {
-        let is_nearest =
-            |address: &&String| !candidates.clone().any(|other| self.is_farther(address, other));
-        candidates.clone().filter(is_nearest).choose(random).cloned()
+    pub fn prefer_controller(&mut self, address: Option<&String>) {
+        self.preferred = address.cloned();
     }
 }
 
@@ -138,20 +75,26 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn near_controllers_come_first_in_random_order() {
-        let controllers = ["near-1", "near-2", "far"].map(String::from);
-        let list_choices = |seed| {
-            let (mut selector, mut random) =
-                (ControllerSelector::default(), SeedableRng::seed_from_u64(seed));
-            for (address, round_trip_ms) in controllers.iter().zip([3, 9, 33]) {
-                selector.record_round_trip(address, Duration::from_millis(round_trip_ms));
-            }
-            [(); 3].map(|()| {
-                selector.select_controller(controllers.iter(), None, &mut random).unwrap()
-            })
+    fn list_orders(prepare: impl Fn(&mut ControllerSelector)) -> Vec<String> {
+        let controllers = ["a", "b", "c"].map(String::from);
+        let format_order = |seed| {
+            let mut selector = ControllerSelector::default();
+            prepare(&mut selector);
+            let random = &mut SeedableRng::seed_from_u64(seed);
+            let targets = selector.list_targets(controllers.iter(), None, random).into_iter();
+            Vec::from_iter(targets.map(|it| format!("{}{}", it.address, it.delay.as_millis())))
         };
-        let orders: BTreeSet<_> = (0..20).map(|seed| list_choices(seed).join(" ")).collect();
-        assert_eq!(Vec::from_iter(orders), ["near-1 near-2 far", "near-2 near-1 far"]);
+        Vec::from_iter(BTreeSet::from_iter((0..50).map(|seed| format_order(seed).join(" "))))
+    }
+
+    #[test]
+    fn two_random_controllers_race_unless_one_has_failed_or_is_preferred() {
+        assert_eq!(list_orders(|_| {}).len(), 6);
+        assert_eq!(list_orders(|it| it.record_failure("a")), ["b0 c10 a300", "c0 b10 a300"]);
+        let after_two_failures =
+            list_orders(|it| ["b", "a"].into_iter().for_each(|x| it.record_failure(x)));
+        assert_eq!(after_two_failures, ["c0 b300 a600"]);
+        let after_prompt = list_orders(|it| it.prefer_controller(Some(&"b".into())));
+        assert_eq!(after_prompt, ["b0 a300 c600", "b0 c300 a600"]);
     }
 }

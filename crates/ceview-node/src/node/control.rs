@@ -2,15 +2,17 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
+use ceview_model::ProxyCandidate;
 use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage, Rejection};
 use ceview_tunnel::relay::Underlay;
 use ceview_tunnel::{DataPlane, Output};
 
 use super::{Node, Now};
 use crate::link::{FailureKind, MessageKind};
-use crate::underlay::{parse_controllers, select_local_addresses};
+use crate::underlay::{
+    build_proxy_listener, list_lan_addresses, parse_controllers, select_local_addresses,
+};
 use crate::{ClientError, ClientEvent, ConnectionInfo, DialFailure, KeyPair, LinkAction, LinkExit};
 
 impl Node {
@@ -28,10 +30,26 @@ impl Node {
         self.link.get_connection()
     }
 
-    /// Returns whether the caller closes the connection that it has just dialed, and keeps the open
-    /// one. Otherwise it calls [`Self::handle_connect`].
-    pub fn decline_dial(&mut self, min_round_trip_time: Duration, now: Now) -> bool {
-        self.link.decline_dial(min_round_trip_time, now.instant)
+    /// Returns the address of the controller at the other end of the open connection.
+    pub fn get_controller_address(&self) -> Option<SocketAddr> {
+        let remote = self.link.get_connection()?.remote;
+        if self.link.get_proxy().is_none() {
+            return Some(remote);
+        }
+        let name = self.link.get_controller()?;
+        let index = self.client.cluster().controllers.iter().position(|it| it == name)?;
+        let addresses = self.controller_addresses.get(index)?;
+        addresses.iter().find(|it| it.is_ipv4() == remote.is_ipv4()).or(addresses.first()).copied()
+    }
+
+    /// Returns the proxy that carries the open connection.
+    pub fn get_proxy(&self) -> Option<ProxyCandidate> {
+        self.link.get_proxy()
+    }
+
+    /// Answers [`LinkAction::SetProxyEnabled`]: the node accepts sessions on its tunnel's port.
+    pub fn handle_proxy_started(&mut self) {
+        self.is_proxy_listener_sent = Some(false);
     }
 
     /// Reports that the dial in progress succeeded, and returns the first message to send. The
@@ -49,12 +67,22 @@ impl Node {
         let mut message = self.client.handle_connect(info.tls_key, prove);
         if let NodeMessage::Hello(hello) = &mut message {
             hello.held_chunks = self.link.transfer.restart();
+            let addresses = list_lan_addresses(&self.link.config, &info, self.second_address);
+            hello.lan_addresses = addresses.iter().map(SocketAddr::ip).collect();
         }
+        self.is_proxy_listener_sent = self.is_proxy_listener_sent.map(|_| false);
         message
     }
 
-    pub fn handle_dial_failure(&mut self, failure: DialFailure, cause: &str, now: Now) {
-        self.link.handle_dial_failure(failure, cause, now.instant);
+    /// `target_index` is that of the target that came nearest to success.
+    pub fn handle_dial_failure(
+        &mut self,
+        target_index: usize,
+        failure: DialFailure,
+        cause: &str,
+        now: Now,
+    ) {
+        self.link.handle_dial_failure(target_index, failure, cause, now.instant);
         if failure == DialFailure::UntrustedCertificate && self.client.view().is_none() {
             let error = self.link.get_error().unwrap_or(cause).to_owned();
             self.link.actions.push_back(LinkAction::Exit(LinkExit::UntrustedController(error)));
@@ -101,15 +129,16 @@ impl Node {
         output: &mut Output,
     ) -> Result<Option<ClientEvent>, ClientError> {
         match &message {
-            ControllerMessage::Redirect { address, is_optional } => {
-                self.link.handle_redirect(address.clone(), *is_optional, now.instant)
+            ControllerMessage::Welcome { address, .. } => self.link.record_controller(address),
+            ControllerMessage::Redirect { address, .. } => {
+                self.link.handle_redirect(address.clone())
             }
+            ControllerMessage::Proxies(offer) => self.link.handle_proxy_offer(offer, now.instant),
             ControllerMessage::QueryUsage(query) => {
                 if let Some(data_plane) = &mut self.data_plane {
                     data_plane.start_usage_query(query.clone(), now.instant);
                 }
             }
-            ControllerMessage::Ping => self.link.handle_ping(),
             ControllerMessage::Heartbeat if !self.link.is_awaiting_reply() => {
                 self.run_data_plane(now, output, DataPlane::check_public_address)
             }
@@ -118,6 +147,9 @@ impl Node {
         let kind = match message {
             ControllerMessage::Welcome { .. } => MessageKind::Welcome,
             ControllerMessage::Update(_) | ControllerMessage::Heartbeat => MessageKind::Head,
+            ControllerMessage::Current { heartbeat_delay } => {
+                MessageKind::Current { heartbeat_delay }
+            }
             ControllerMessage::Detached => MessageKind::Detached,
             _ => MessageKind::Other,
         };
@@ -156,9 +188,6 @@ impl Node {
         now: Now,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
-        if self.link.take_pong() {
-            return Some(NodeMessage::Pong);
-        }
         if self.link.take_heartbeat() {
             // The client has no reports to add to it before the view has arrived.
             if !self.client.is_established() {
@@ -172,6 +201,7 @@ impl Node {
         let message = message.or_else(|| {
             Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into()))
         });
+        let message = message.or_else(|| self.poll_proxy_listener());
         message.inspect(|_| self.link.record_sent(now.instant))
     }
 
@@ -218,15 +248,14 @@ impl Node {
         }
     }
 
-    /// Reports the shortest round trip of the open connection, and returns whether
-    /// [`LinkAction::MeasureRoundTrips`] can still find a significantly nearer controller.
-    pub fn record_round_trip(&mut self, round_trip_time: Duration) -> bool {
-        self.link.record_round_trip(round_trip_time)
-    }
-
-    /// Answers [`LinkAction::MeasureRoundTrips`] with the controllers that accepted a connection.
-    pub fn handle_round_trips(&mut self, round_trips: Vec<(String, Duration)>, now: Now) {
-        self.link.handle_round_trips(round_trips, now.instant);
+    fn poll_proxy_listener(&mut self) -> Option<NodeMessage> {
+        if self.is_proxy_listener_sent != Some(false) || !self.client.is_established() {
+            return None;
+        }
+        self.is_proxy_listener_sent = Some(true);
+        let (config, connection) = (&self.link.config, self.link.get_connection()?);
+        let lan_addresses = list_lan_addresses(config, connection, self.second_address);
+        Some(NodeMessage::ProxyListener(build_proxy_listener(config, lan_addresses).into()))
     }
 
     fn poll_address_report(&mut self, now: Now) -> Option<NodeMessage> {
@@ -256,7 +285,9 @@ impl Node {
     }
 
     fn update_underlay(&mut self, now: Now, output: &mut Output) {
-        let Some(connection) = self.link.get_connection() else {
+        let Some((connection, controller)) =
+            self.link.get_connection().zip(self.get_controller_address())
+        else {
             let relays = &self.controller_addresses;
             return self.data_plane.iter_mut().for_each(|plane| plane.set_initial_relays(relays));
         };
@@ -266,7 +297,7 @@ impl Node {
                 connection,
                 self.second_address,
             ),
-            controller: connection.remote,
+            controller,
             relays: self.controller_addresses.clone(),
             is_metered: self.link.config.is_metered,
         };

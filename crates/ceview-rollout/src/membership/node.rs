@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use ceview_model::control::NodeStatus;
 use ceview_model::{
-    ChangeId, Endpoints, Generation, Identity, NodeId, NodeRecord, Release, Subject,
+    ChangeId, ControlPath, Endpoints, Generation, Identity, NodeId, NodeRecord, ProxyListener,
+    Release, Subject,
 };
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,12 @@ pub struct Node {
     /// The newest generation that took a key out of `record` (R12).
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) key_dropped_in: Generation,
+    /// That of the node's last session.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub path: ControlPath,
+    /// Where the node last listened as a proxy.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub proxy_listener: Option<Arc<ProxyListener>>,
 }
 
 impl Node {
@@ -109,6 +116,8 @@ impl Node {
             offline_since: ClusterTime::default(),
             status: NodeStatus::default(),
             token_id: None,
+            path: ControlPath::default(),
+            proxy_listener: None,
             lagging_stored: None,
             membership: Membership::Reserved,
             snapshot_generation: Generation(0),

@@ -149,6 +149,7 @@ impl AdmissionRequest {
             peering_idle_timeout: mesh.common.settings.peering_idle_timeout,
             release: own_release,
             lease_terms: Some(mesh.settings().get_lease_terms(&node.record.identity)),
+            address: mesh.cluster.controllers.iter().find(|it| replica.has_address(it)).cloned(),
         });
         output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         let mut required_ack = mesh.head().generation;

@@ -30,7 +30,10 @@ impl Mesh {
                 Report::Offline | Report::Resync(_) => {}
                 _ if !node.is_active() => {}
                 // These overwrite, so a replica that the node has left must not deliver them late.
-                Report::Status(_) | Report::SetEndpoints(_)
+                Report::Status(_)
+                | Report::SetEndpoints(_)
+                | Report::Path(_)
+                | Report::ProxyListener(_)
                     if node.replica.is_some_and(|current| current != replica) => {}
                 Report::Online => {
                     self.address_reports.record_connection(node_id);
@@ -50,6 +53,10 @@ impl Mesh {
                         self.discard_unconfirmed_report(node_id);
                     }
                     self.common.members.set_status(node_id, status.clone())
+                }
+                Report::Path(path) => self.common.members.set_path(node_id, *path),
+                Report::ProxyListener(listener) => {
+                    self.common.members.set_proxy_listener(node_id, listener.clone())
                 }
                 Report::Addresses(report) => {
                     self.record_address_report(node_id, replica, report, observer)

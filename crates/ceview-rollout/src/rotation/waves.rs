@@ -3,7 +3,7 @@
 use ceview_model::{ChangeId, NodeId, Operation};
 use roaring::RoaringBitmap;
 
-use super::{AcceptWave, KeyPhase, KeySwitch, NodeKeys, Rotations};
+use super::{AcceptWave, KeyPhase, KeySwitch, NodeKeys, Rotation, Rotations};
 use crate::change::Enforcements;
 use crate::common::Common;
 use crate::generations::Draft;
@@ -27,6 +27,20 @@ fn take_wave(ready: &mut RoaringBitmap, common: &Common) -> RoaringBitmap {
     let wave = RoaringBitmap::from_iter(node_ids[..MAX_WAVE_NODE_COUNT].iter().map(|it| it.1));
     *ready -= &wave;
     wave
+}
+
+impl Rotation {
+    fn is_accept_due(&self, common: &Common) -> bool {
+        let expects_more = || !self.generating.is_disjoint(common.members.reachable());
+        !self.offered.is_empty()
+            && self.accept_timer.is_due(common.now(), common.settings.step_timeout, expects_more())
+    }
+
+    fn is_retire_due(&self, common: &Common) -> bool {
+        let expects_more = !self.switched.is_empty();
+        !self.confirmed.is_empty()
+            && self.retire_timer.is_due(common.now(), common.settings.step_timeout, expects_more)
+    }
 }
 
 impl Rotations {
@@ -54,13 +68,15 @@ impl Rotations {
         Some(draft)
     }
 
+    /// Returns whether a step has been cut into waves, of which the next entry drafts another.
+    pub fn has_due_wave(&self, common: &Common) -> bool {
+        (self.open.values()).any(|it| it.is_accept_due(common) || it.is_retire_due(common))
+    }
+
     pub fn draft_accept_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
         let (now, step_timeout) = (common.now(), common.settings.step_timeout);
         let rotation = self.get_rotation_mut(id);
-        let expects_more = !rotation.generating.is_disjoint(common.members.reachable());
-        if rotation.offered.is_empty()
-            || !rotation.accept_timer.is_due(now, step_timeout, expects_more)
-        {
+        if !rotation.is_accept_due(common) {
             return None;
         }
         let nodes = take_wave(&mut rotation.offered, common);
@@ -121,10 +137,7 @@ impl Rotations {
 
     pub fn draft_retire_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
         let (now, rotation) = (common.now(), self.get_rotation_mut(id));
-        let expects_more = !rotation.switched.is_empty();
-        if rotation.confirmed.is_empty()
-            || !rotation.retire_timer.is_due(now, common.settings.step_timeout, expects_more)
-        {
+        if !rotation.is_retire_due(common) {
             return None;
         }
         let nodes = take_wave(&mut rotation.confirmed, common);

@@ -306,6 +306,7 @@ impl Machine {
         }
         let durable_head = client.persisted_head().unwrap_or_default();
         let link = LinkConfig {
+            lan_address: None,
             is_metered: self.is_metered,
             listen: self.attachment.get_listen_address(),
             advertise: Vec::new(),

@@ -15,7 +15,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ceview_agent::platform::{ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform};
+use ceview_agent::platform::{
+    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, StreamListener,
+};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -80,6 +82,10 @@ impl Platform for EmulatedPlatform {
             connections.push(Arc::downgrade(&stream.shared));
             Ok(Box::new(stream) as Box<dyn ByteStream>)
         })
+    }
+
+    fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {
+        OperatingSystem.listen_tcp(address)
     }
 
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite {

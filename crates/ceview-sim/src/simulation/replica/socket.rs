@@ -5,8 +5,8 @@ use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_model::{IdentityKey, InstanceId, NodeId};
 use ceview_rollout::{Refusal, Report, SessionEnd};
 use ceview_session::{
-    BatchItem, CloseReason, Connection, Negotiation, NegotiationStep, OfflineTimer, ReplicaStatus,
-    SendProgress,
+    BatchItem, CloseReason, Connection, Negotiation, NegotiationStep, OfflineTimer, ProxyDirectory,
+    ReplicaStatus, Route, SendProgress,
 };
 
 use super::Replica;
@@ -40,6 +40,7 @@ pub(super) struct Socket {
     pub commit_outcome: Option<Result<(), Refusal>>,
     slot: Slot,
     instance: InstanceId,
+    route: Route,
     stream: SharedStream,
     phase: Phase,
     /// When a node that is not admitted yet is disconnected.
@@ -96,6 +97,10 @@ impl Replica {
             commit_outcome: None,
             slot: machine.slot,
             instance: machine.instance,
+            route: Route {
+                remote_address: machine.attachment.get_local_address(machine.slot).ip(),
+                proxy: None,
+            },
             stream,
             phase: Phase::AwaitingHello(tls_key),
             deadline_ms: now_ms + Negotiation::HELLO_TIMEOUT.as_millis() as u64,
@@ -152,7 +157,8 @@ impl Replica {
             Phase::AwaitingHello(tls_key) => match socket.receive_message()?.flatten() {
                 Some(hello) => {
                     socket.deadline_ms = now_ms + Negotiation::TIMEOUT.as_millis() as u64;
-                    let negotiation = Negotiation::new(hello, tls_key, |_| true)?.into();
+                    let negotiation =
+                        Negotiation::new(hello, tls_key, socket.route, |_| true)?.into();
                     self.run_steps(environment, socket, negotiation, NegotiationStep::Admit)
                 }
                 None => Phase::AwaitingHello(tls_key),
@@ -250,13 +256,13 @@ impl Replica {
         connection: &mut Connection,
     ) -> Result<bool> {
         let (node_id, now) = (connection.node_id(), environment.get_instant());
-        for (_, notice) in self.notices.iter().filter(|notice| notice.0 == node_id) {
-            connection.handle_notice(notice.clone(), now)?;
-        }
+        let notices = self.notices.iter().filter(|notice| notice.0 == node_id);
+        connection.handle_notices(notices.map(|notice| notice.1.clone()), None, now)?;
         let status = ReplicaStatus {
             head: self.mesh.head(),
             health: self.batcher.health(),
             is_detached: self.is_detached,
+            proxies: &ProxyDirectory::default(),
         };
         loop {
             self.dispatch_output(environment, socket, connection);

@@ -1,0 +1,84 @@
+//! The proxies that a node has been offered, and how long it avoids those that failed it (R30).
+
+use std::time::{Duration, Instant};
+
+use ceview_model::ProxyCandidate;
+
+/// How long a proxy is avoided after a failure that may have been the controllers'.
+const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
+/// Each attempt on a metered link costs a dial.
+const MAX_AVOIDANCE: Duration = Duration::from_secs(600);
+const MAX_METERED_AVOIDANCE: Duration = Duration::from_secs(6 * 3600);
+
+struct Entry {
+    candidate: ProxyCandidate,
+    failure_count: u32,
+    avoided_until: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct ProxySelector {
+    entries: Vec<Entry>,
+    /// The earliest time at which the node leaves a working connection for a proxy.
+    moves_at: Option<Instant>,
+}
+
+impl ProxySelector {
+    pub fn set_candidates(&mut self, candidates: &[ProxyCandidate]) {
+        let mut previous = std::mem::take(&mut self.entries);
+        self.entries.extend(candidates.iter().map(|&candidate| {
+            let index = previous.iter().position(|entry| entry.candidate == candidate);
+            let new_entry = Entry { candidate, failure_count: 0, avoided_until: None };
+            index.map_or(new_entry, |index| previous.swap_remove(index))
+        }));
+    }
+
+    pub fn postpone_move(&mut self, time: Instant) {
+        self.moves_at = self.moves_at.max(Some(time));
+    }
+
+    /// Returns the first proxy that is not avoided, and that is better than `current`.
+    pub fn select_proxy(
+        &self,
+        current: Option<ProxyCandidate>,
+        now: Instant,
+    ) -> Option<ProxyCandidate> {
+        let mut entries = self.iter_better(current);
+        entries.find(|entry| entry.avoided_until <= Some(now)).map(|entry| entry.candidate)
+    }
+
+    /// Returns when a node with a working connection through `current` moves to a better proxy.
+    pub fn get_move_time(&self, current: Option<ProxyCandidate>) -> Option<Instant> {
+        self.iter_better(current).map(|entry| entry.avoided_until).min()?.max(self.moves_at)
+    }
+
+    /// `is_at_fault` says that the controllers were known to work, so the avoidance grows.
+    pub fn record_failure(
+        &mut self,
+        proxy: ProxyCandidate,
+        is_at_fault: bool,
+        is_metered: bool,
+        now: Instant,
+    ) {
+        let Some(entry) = self.entries.iter_mut().find(|it| it.candidate == proxy) else { return };
+        entry.failure_count += u32::from(is_at_fault);
+        let limit = if is_metered { MAX_METERED_AVOIDANCE } else { MAX_AVOIDANCE };
+        let duration = (MIN_AVOIDANCE * (1 << entry.failure_count.min(13))).min(limit);
+        entry.avoided_until = Some(now + duration);
+    }
+
+    /// Forgets the failures of a proxy that has served the node for longer than it was avoided.
+    pub fn record_service(&mut self, proxy: ProxyCandidate, duration: Duration) {
+        let entry = self.entries.iter_mut().find(|it| it.candidate == proxy);
+        entry.filter(|_| duration >= MAX_AVOIDANCE).into_iter().for_each(|it| it.failure_count = 0);
+    }
+
+    fn iter_better(&self, current: Option<ProxyCandidate>) -> impl Iterator<Item = &Entry> {
+        let is_better = move |entry: &&Entry| {
+            current.is_none_or(|it| {
+                entry.candidate.is_local && !it.is_local && entry.candidate.node_id != it.node_id
+            })
+        };
+        self.entries.iter().filter(is_better)
+    }
+}

@@ -1,0 +1,149 @@
+//! Decides which connections send next: rule changes first, transitions last, and no faster than
+//! the interface carries their packets (R31, R32).
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::{NodeId, Operation};
+use ceview_rollout::Notice;
+
+use crate::pacer::Pacer;
+use crate::{Mailbox, Receipt};
+
+/// The most packets that may be in the interface's queue, which commonly holds 1,000.
+const WINDOW: f64 = 900.0;
+/// The part of the window that a transition may fill, which is what a rule change waits behind.
+const TRANSITION_WINDOW: f64 = 450.0;
+/// Bounds the time for which the first waves of a step wait for its last one.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Changes who may talk to whom: rules, tags, revocations and cut-offs.
+    RuleChange,
+    Other,
+    /// A step of a rotation or of a renumber.
+    Transition,
+}
+
+impl From<&Notice> for Priority {
+    fn from(notice: &Notice) -> Self {
+        let Notice::Delta { delta, .. } = notice else { return Self::Other };
+        let classify = |operation: &Operation| match operation {
+            Operation::AddPeer(_) => Self::Other,
+            _ if operation.is_transition_step() => Self::Transition,
+            _ => Self::RuleChange,
+        };
+        // A renumber also translates the rules, which changes no verdict (R10).
+        if delta.iter().any(|operation| matches!(operation, Operation::SetAddresses(..))) {
+            return Self::Transition;
+        }
+        delta.iter().map(classify).min().unwrap_or(Self::Other)
+    }
+}
+
+enum Entry {
+    Direct(Arc<Mailbox>),
+    /// Stands for the proxy's entry in [`Queue::proxied`].
+    Proxy(NodeId),
+}
+
+/// First in, first out, except that the sessions of one proxy leave together, and so share packets.
+#[derive(Default)]
+struct Queue {
+    order: VecDeque<Entry>,
+    proxied: HashMap<NodeId, VecDeque<Arc<Mailbox>>>,
+}
+
+impl Queue {
+    fn push_mailbox(&mut self, mailbox: Arc<Mailbox>) {
+        let Some(proxy_id) = mailbox.get_proxy_id() else {
+            return self.order.push_back(Entry::Direct(mailbox));
+        };
+        let group = self.proxied.entry(proxy_id).or_default();
+        if group.is_empty() {
+            self.order.push_back(Entry::Proxy(proxy_id));
+        }
+        group.push_back(mailbox);
+    }
+
+    fn pop_mailbox(&mut self) -> Option<Arc<Mailbox>> {
+        let proxy_id = match self.order.pop_front()? {
+            Entry::Direct(mailbox) => return Some(mailbox),
+            Entry::Proxy(proxy_id) => proxy_id,
+        };
+        let group = self.proxied.get_mut(&proxy_id).expect("a queued proxy has a group");
+        let mailbox = group.pop_front();
+        if group.is_empty() {
+            self.proxied.remove(&proxy_id);
+        } else {
+            self.order.push_front(Entry::Proxy(proxy_id));
+        }
+        mailbox
+    }
+}
+
+/// The caller calls [`Self::release_mailboxes`] after each input, and every [`Self::INTERVAL`]
+/// while [`Self::has_backlog`].
+pub struct FanOut {
+    pacer: Pacer,
+    /// One for each [`Priority`].
+    queues: [Queue; 3],
+    /// More waves of a step follow. Transitions wait for them, so that a node gets one update.
+    is_step_unfinished: bool,
+    holds_until: Option<Instant>,
+}
+
+impl FanOut {
+    pub const INTERVAL: Duration = Duration::from_millis(1);
+
+    pub fn new(now: Instant) -> Self {
+        let (pacer, queues) = (Pacer::new(now), Default::default());
+        Self { pacer, queues, is_step_unfinished: false, holds_until: None }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.order.is_empty())
+    }
+
+    /// Never waits for a node, so a stuck one delays no other.
+    pub fn deliver_notice(&mut self, mailbox: &Arc<Mailbox>, notice: Notice) {
+        let priority = Priority::from(&notice);
+        self.is_step_unfinished |= priority == Priority::Transition;
+        if mailbox.push_notice(notice, priority) {
+            self.queues[priority as usize].push_mailbox(mailbox.clone());
+        }
+    }
+
+    /// Call after each entry, with [`ceview_rollout::Mesh::has_unfinished_step`].
+    pub fn finish_entry(&mut self, has_unfinished_step: bool) {
+        self.is_step_unfinished = has_unfinished_step;
+    }
+
+    pub fn handle_receipt(&mut self, receipt: Receipt) {
+        self.pacer.handle_receipt(receipt);
+    }
+
+    /// Wakes the connections that may send now.
+    pub fn release_mailboxes(&mut self, now: Instant) {
+        let holds_until = self.holds_until.unwrap_or(now + MAX_HOLD_TIME);
+        self.holds_until = self.is_step_unfinished.then_some(holds_until);
+        let is_holding = self.holds_until.is_some_and(|time| now < time);
+        let windows = [WINDOW, WINDOW, if is_holding { 0.0 } else { TRANSITION_WINDOW }];
+        let mut queue_length = self.pacer.estimate_queue_length(now);
+        for (queue, window) in self.queues.iter_mut().zip(windows) {
+            while queue_length < window
+                && let Some(mailbox) = queue.pop_mailbox()
+            {
+                mailbox.release(|packet_count| {
+                    queue_length += packet_count;
+                    self.pacer.record_sent(packet_count, now)
+                });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,114 @@
+use ceview_model::{Generation, Head, RuleDelta};
+
+use super::*;
+use crate::{ProxyRoute, ReceiptId, Route};
+
+fn create_mailbox(proxy_id: Option<u32>) -> Arc<Mailbox> {
+    let proxy = proxy_id.map(|id| ProxyRoute { node_id: NodeId(id), opened_at: Instant::now() });
+    Arc::new(Mailbox::new(Route { remote_address: [192, 0, 2, 1].into(), proxy }))
+}
+
+fn create_notice(priority: Priority) -> Notice {
+    let operation = match priority {
+        Priority::Transition => Operation::SetKeyRequest(Some(Generation(1))),
+        _ => Operation::EditRules(Arc::new(RuleDelta::default())),
+    };
+    Notice::Delta { head: Head::default(), delta: [operation].into() }
+}
+
+/// Returns the number of notices of a released mailbox, and their receipt.
+fn take_released(mailbox: &Mailbox) -> Option<(usize, Option<ReceiptId>)> {
+    let mut notices = Vec::new();
+    let receipt_id = mailbox.is_ready().then(|| mailbox.take_notices(&mut notices).unwrap())?;
+    Some((notices.len(), receipt_id))
+}
+
+/// Returns the milliseconds until the last packet has left, and the interface's longest queue.
+fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize) {
+    let start = Instant::now();
+    let at = |time_ms| start + Duration::from_millis(time_ms);
+    let mut fan_out = FanOut::new(start);
+    let mut mailboxes = VecDeque::from_iter((0..8000).map(|_| create_mailbox(None)));
+    mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, create_notice(Priority::RuleChange)));
+    let (mut interface, mut receipts, mut max_length) = (VecDeque::new(), VecDeque::new(), 0);
+    for now_ms in 0.. {
+        let is_due = |it: &mut (_, u64)| round_trip_ms.is_some_and(|delay| it.1 + delay <= now_ms);
+        while let Some((id, departed_ms)) = receipts.pop_front_if(is_due) {
+            let (received_at, round_trip_time) = (at(now_ms), at(now_ms) - at(departed_ms));
+            fan_out.handle_receipt(Receipt { id, received_at, round_trip_time });
+        }
+        fan_out.release_mailboxes(at(now_ms));
+        while let Some(mailbox) = mailboxes.pop_front_if(|mailbox| mailbox.is_ready()) {
+            interface.push_back(take_released(&mailbox).unwrap().1.unwrap());
+        }
+        max_length = max_length.max(interface.len());
+        let departed = interface.drain(..packets_per_ms.min(interface.len()));
+        receipts.extend(departed.map(|id| (id, now_ms + 1)));
+        if interface.is_empty() && !fan_out.has_backlog() {
+            return (now_ms + 1, max_length);
+        }
+    }
+    unreachable!("the range is unbounded")
+}
+
+#[test]
+fn a_fan_out_follows_the_interface_without_overflowing_it() {
+    let test_cases = [
+        (50, Some(3), 160),
+        (250, Some(1), 32),
+        (250, Some(30), 86),
+        (10, Some(3), 800),
+        (50, None, 395),
+    ];
+    for (packets_per_ms, round_trip_ms, max_duration_ms) in test_cases {
+        let (duration_ms, max_length) = run_fan_out(packets_per_ms, round_trip_ms);
+        let case = format!("packets_per_ms={packets_per_ms} round_trip_ms={round_trip_ms:?}");
+        assert!(duration_ms <= max_duration_ms, "{case}: duration_ms={duration_ms}");
+        assert!(max_length < 1000, "{case}: max_length={max_length}");
+    }
+}
+
+#[test]
+fn a_rule_change_does_not_wait_behind_a_transition() {
+    let now = Instant::now();
+    let mut fan_out = FanOut::new(now);
+    let mailboxes = Vec::from_iter((0..5000).map(|_| create_mailbox(None)));
+    mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, create_notice(Priority::Transition)));
+    fan_out.finish_entry(false);
+    fan_out.release_mailboxes(now);
+    assert!(mailboxes[0].is_ready() && !mailboxes[4999].is_ready());
+    fan_out.deliver_notice(&mailboxes[4999], create_notice(Priority::RuleChange));
+    fan_out.release_mailboxes(now);
+    assert_eq!(take_released(&mailboxes[4999]).map(|it| it.0), Some(2));
+}
+
+#[test]
+fn the_waves_of_a_step_leave_as_one_update_unless_they_take_too_long() {
+    for (is_finished, delay) in [(true, Duration::ZERO), (false, MAX_HOLD_TIME)] {
+        let (now, mailbox) = (Instant::now(), create_mailbox(None));
+        let mut fan_out = FanOut::new(now);
+        for _ in 0..3 {
+            fan_out.deliver_notice(&mailbox, create_notice(Priority::Transition));
+            fan_out.finish_entry(true);
+            fan_out.release_mailboxes(now);
+            assert!(!mailbox.is_ready());
+        }
+        fan_out.finish_entry(!is_finished);
+        fan_out.release_mailboxes(now + delay);
+        assert_eq!(take_released(&mailbox).map(|it| it.0), Some(3));
+    }
+}
+
+#[test]
+fn the_sessions_of_one_proxy_leave_together() {
+    let now = Instant::now();
+    let mut fan_out = FanOut::new(now);
+    let mailboxes = Vec::from_iter((0..40_000).map(|index| create_mailbox(Some(index % 400))));
+    mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, create_notice(Priority::RuleChange)));
+    fan_out.release_mailboxes(now);
+    let count_released =
+        |id| mailboxes.iter().skip(id).step_by(400).filter(|it| it.is_ready()).count();
+    let counts = Vec::from_iter((0..400).map(count_released));
+    assert!(counts.iter().filter(|&&count| count == 100).count() > 100, "counts={counts:?}");
+    assert!(counts.iter().filter(|&&count| count % 100 != 0).count() <= 1, "counts={counts:?}");
+}

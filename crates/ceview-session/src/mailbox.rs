@@ -1,0 +1,217 @@
+//! The bounded queue of notices from the state machine to one node's connection.
+
+use std::task::{Poll, Waker};
+
+use ceview_model::{NodeId, Operation};
+use ceview_rollout::Notice;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::fan_out::Priority;
+use crate::{ReceiptId, Route};
+
+/// A connection this far behind is closed. Its node loses nothing, because it can replay.
+/// One batch can bring a hub a notice for each of its peers, so the limit is above that count.
+const MAX_NOTICE_COUNT: usize = 65_536;
+const SEGMENT_BYTES: f64 = 1220.0;
+/// The framing of a message, and the two heads of an update.
+const MESSAGE_BYTES: usize = 80;
+/// TCP's own congestion window paces the remainder of a larger message.
+const MAX_BURST_PACKET_COUNT: f64 = 32.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MailboxClosed {
+    #[error("the node has a newer connection to this controller")]
+    Superseded,
+    #[error("the node is more than {MAX_NOTICE_COUNT} notices behind")]
+    Overflow,
+    #[error("this controller installed a snapshot")]
+    StateReplaced,
+    #[error("the connection ended")]
+    Disconnected,
+}
+
+pub struct Mailbox {
+    proxy_id: Option<NodeId>,
+    /// The loopback interface has no queue to overflow.
+    is_paced: bool,
+    inner: Mutex<Inner>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Pacing {
+    #[default]
+    Idle,
+    Waiting(Priority),
+    Released(Option<ReceiptId>),
+}
+
+#[derive(Default)]
+struct Inner {
+    notices: Vec<Notice>,
+    /// An estimate of what `notices` take on the wire.
+    byte_count: usize,
+    pacing: Pacing,
+    closed: Option<MailboxClosed>,
+    waker: Option<Waker>,
+    usage_support: Option<UsageSupport>,
+}
+
+/// The link of a node that answers usage queries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum UsageSupport {
+    Unmetered,
+    Metered,
+}
+
+impl Mailbox {
+    pub fn new(route: Route) -> Self {
+        let (proxy_id, is_paced) =
+            (route.proxy.map(|proxy| proxy.node_id), !route.remote_address.is_loopback());
+        Self { proxy_id, is_paced, inner: Mutex::default() }
+    }
+
+    pub(crate) fn get_proxy_id(&self) -> Option<NodeId> {
+        self.proxy_id
+    }
+
+    /// Returns whether the caller has to queue this mailbox at `priority` for [`Self::release`].
+    pub(crate) fn push_notice(&self, notice: Notice, priority: Priority) -> bool {
+        let mut inner = self.inner.lock();
+        if inner.closed.is_some() {
+            return false;
+        }
+        if inner.notices.len() >= MAX_NOTICE_COUNT {
+            drop(inner);
+            self.close(MailboxClosed::Overflow);
+            return false;
+        }
+        inner.byte_count += estimate_byte_count(&notice);
+        inner.notices.push(notice);
+        match inner.pacing {
+            Pacing::Released(_) => return false,
+            Pacing::Waiting(current) if current <= priority => return false,
+            Pacing::Idle | Pacing::Waiting(_) => inner.pacing = Pacing::Waiting(priority),
+        }
+        true
+    }
+
+    /// Wakes the connection, unless it has taken its notices meanwhile. `record_sent` gets the
+    /// number of packets that they will take.
+    pub(crate) fn release(&self, record_sent: impl FnOnce(f64) -> ReceiptId) {
+        let mut inner = self.inner.lock();
+        let Pacing::Waiting(_) = inner.pacing else { return };
+        let packet_count = (MESSAGE_BYTES + inner.byte_count) as f64 / SEGMENT_BYTES;
+        let packet_count = if self.proxy_id.is_some() { packet_count } else { packet_count.ceil() };
+        let receipt_id = (self.is_paced && inner.byte_count > 0)
+            .then(|| record_sent(packet_count.min(MAX_BURST_PACKET_COUNT)));
+        inner.pacing = Pacing::Released(receipt_id);
+        wake_connection(inner);
+    }
+
+    pub fn set_usage_support(&self, support: UsageSupport) {
+        self.inner.lock().usage_support = Some(support);
+    }
+
+    /// Returns `None` also if the connection has ended.
+    pub fn get_usage_support(&self) -> Option<UsageSupport> {
+        let inner = self.inner.lock();
+        inner.usage_support.filter(|_| inner.closed.is_none())
+    }
+
+    /// `Superseded` outranks the other reasons, because it decides who reports the node offline.
+    pub fn close(&self, reason: MailboxClosed) {
+        let mut inner = self.inner.lock();
+        inner.notices = Vec::new();
+        inner.closed = inner.closed.filter(|&it| it == MailboxClosed::Superseded).or(Some(reason));
+        wake_connection(inner);
+    }
+
+    /// Moves the queued notices into `notices`, which must be empty. Returns what the node's
+    /// acknowledgement of them confirms.
+    pub fn take_notices(
+        &self,
+        notices: &mut Vec<Notice>,
+    ) -> Result<Option<ReceiptId>, MailboxClosed> {
+        let mut inner = self.inner.lock();
+        std::mem::swap(&mut inner.notices, notices);
+        inner.byte_count = 0;
+        match (inner.closed, std::mem::take(&mut inner.pacing)) {
+            (Some(reason), _) => Err(reason),
+            (None, Pacing::Released(receipt_id)) => Ok(receipt_id),
+            (None, Pacing::Idle | Pacing::Waiting(_)) => Ok(None),
+        }
+    }
+
+    /// Returns whether the mailbox is released or closed.
+    pub fn is_ready(&self) -> bool {
+        self.inner.lock().is_ready()
+    }
+
+    pub async fn wait_until_ready(&self) {
+        self.wait_until(Inner::is_ready).await
+    }
+
+    /// Waits until the node has a newer connection to this controller.
+    pub async fn wait_until_superseded(&self) {
+        self.wait_until(|inner| inner.closed == Some(MailboxClosed::Superseded)).await
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&Inner) -> bool) {
+        std::future::poll_fn(|context| {
+            let mut inner = self.inner.lock();
+            if condition(&inner) {
+                return Poll::Ready(());
+            }
+            inner.waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Inner {
+    fn is_ready(&self) -> bool {
+        self.closed.is_some() || matches!(self.pacing, Pacing::Released(_))
+    }
+}
+
+fn wake_connection(mut inner: MutexGuard<'_, Inner>) {
+    let waker = inner.waker.take();
+    drop(inner);
+    waker.into_iter().for_each(Waker::wake);
+}
+
+/// Returns the typical size of what `notice` makes a session send, without encoding it.
+fn estimate_byte_count(notice: &Notice) -> usize {
+    let estimate_operation = |operation: &Operation| match operation {
+        Operation::EditRules(delta) => 40 * (delta.added.len() + delta.removed.len()),
+        Operation::AddPeer(_) => 120,
+        Operation::SetKeys(..) | Operation::SetIdentity(..) => 70,
+        Operation::SetAddresses(..) => 14,
+        Operation::RemovePeer(_) | Operation::SetCutOff(..) | Operation::SetKeyRequest(_) => 5,
+    };
+    match notice {
+        Notice::Delta { delta, .. } => 5 + delta.iter().map(estimate_operation).sum::<usize>(),
+        Notice::Presence(_) | Notice::IdentityRequired(_) => 0,
+        _ => 30,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::Context;
+
+    use super::*;
+
+    #[test]
+    fn a_newer_connection_ends_the_wait_of_a_closed_one() {
+        let mailbox = Mailbox::new(Route { remote_address: [192, 0, 2, 1].into(), proxy: None });
+        let context = &mut Context::from_waker(Waker::noop());
+        mailbox.close(MailboxClosed::Disconnected);
+        let mut superseded = pin!(mailbox.wait_until_superseded());
+        assert!(superseded.as_mut().poll(context).is_pending());
+        mailbox.close(MailboxClosed::Superseded);
+        assert!(superseded.poll(context).is_ready());
+    }
+}
