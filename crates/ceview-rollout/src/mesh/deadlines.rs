@@ -151,9 +151,10 @@ impl Mesh {
         let has_earlier_instance =
             |&id: &NodeId| self.common.members[id].get_earlier_lease_end(now).is_some();
         let duplicated = iter_ids(&unresponsive).filter(has_earlier_instance).collect();
-        let overdue = self.rule_changes.iter().filter(|it| now >= self.changes.get(it.id).deadline);
-        let flows = match overdue.last().filter(|_| !past_grace.is_empty()) {
-            Some(newest) => self.index_open_flows(Generation(0)..=newest.generation, &|_| true),
+        let overdue = self.iter_open_changes().filter(|change| now >= change.deadline);
+        let newest = overdue.filter_map(|change| self.get_awaited_generation(change)).max();
+        let flows = match newest.filter(|_| !past_grace.is_empty()) {
+            Some(newest) => self.index_open_flows(Generation(0)..=newest, &|_| true),
             None => OpenFlowIndex::default(),
         };
         Sweep { unresponsive, past_grace, duplicated, flows }
@@ -162,13 +163,12 @@ impl Mesh {
     /// Returns the nodes that change `id` cuts off now, and how many it will if none answers.
     fn find_late_nodes(&self, id: ChangeId, sweep: &Sweep) -> (RoaringBitmap, u64) {
         let change = self.changes.get(id);
-        let is_overdue = self.now() >= change.deadline && !sweep.past_grace.is_empty();
-        let Some(generation) = change.generation.filter(|_| is_overdue) else {
+        if self.now() < change.deadline || sweep.past_grace.is_empty() {
             return (RoaringBitmap::new(), 0);
-        };
-        let mut awaited = match change.kind {
-            // Thousands of these can wait for one site, so none builds its list of responses.
-            ChangeKind::Policy => {
+        }
+        let mut awaited = match self.get_awaited_generation(change) {
+            // Thousands of rule changes can wait for one site, so none builds its list of responses.
+            Some(generation) => {
                 let mut ends = sweep.flows.list_ends(generation, self.deadlines.is_explicit(id));
                 for node in sweep.duplicated.iter().map(|&node_id| &self.common.members[node_id]) {
                     if self.find_earlier_instance_hold(id, node).is_some() {
@@ -177,7 +177,7 @@ impl Mesh {
                 }
                 ends
             }
-            _ => {
+            None => {
                 let is_due = |response: &&PendingResponse| {
                     self.deadlines.get_deadline(change, response).is_some_and(|it| self.now() >= it)
                 };

@@ -82,7 +82,9 @@ impl Mesh {
         let change = self.get_change(id).ok()?;
         let recovery = self.common.members.recovery().first_generation();
         let generation = match change.kind {
-            ChangeKind::Policy | ChangeKind::Revocation => change.generation?.max(recovery),
+            ChangeKind::Policy | ChangeKind::Revocation => {
+                change.generation.or(self.get_awaited_generation(change))?.max(recovery)
+            }
             ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
         };
         let is_current_awaited = node.acked < generation && node.is_leased(self.now());

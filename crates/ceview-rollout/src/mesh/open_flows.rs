@@ -38,18 +38,24 @@ impl Mesh {
         flows
     }
 
-    /// Returns an empty index unless `change` is a rule change that has started and is open.
+    /// Returns the newest generation whose removals the open rule change `change` waits for. A
+    /// queued one waits for them all, which matters only if an operator gave it a deadline.
+    pub(super) fn get_awaited_generation(&self, change: &Change) -> Option<Generation> {
+        if change.kind != ChangeKind::Policy || change.state >= ChangeState::Complete {
+            return None;
+        }
+        change
+            .generation
+            .or(self.deadlines.is_explicit(change.id).then_some(self.head().generation))
+    }
+
     pub(super) fn index_flows_of(
         &self,
         change: &Change,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> OpenFlowIndex {
-        match (change.kind, change.generation) {
-            (ChangeKind::Policy, Some(generation)) if change.state < ChangeState::Complete => {
-                self.index_open_flows(Generation(0)..=generation, is_included)
-            }
-            _ => OpenFlowIndex::default(),
-        }
+        let index_until = |last| self.index_open_flows(Generation(0)..=last, is_included);
+        self.get_awaited_generation(change).map(index_until).unwrap_or_default()
     }
 
     pub(crate) fn index_open_flows(

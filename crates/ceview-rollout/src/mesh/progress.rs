@@ -107,11 +107,11 @@ impl Mesh {
         // A flow between two revoked nodes outlives their peering.
         let is_revoked = !self.common.members[node_id].is_member();
         let is_included = |id: NodeId| is_revoked || scope.contains(id.0);
-        let may_await = |change: &&Change| match change.generation {
-            Some(generation) if change.kind == ChangeKind::Policy => {
+        let may_await = |change: &&Change| match self.get_awaited_generation(change) {
+            Some(generation) => {
                 self.common.members.may_enforce_older(node_id, generation, self.now())
             }
-            generation => generation.is_some(),
+            None => change.generation.is_some(),
         };
         let flows = self.index_open_flows(Generation(0)..=self.head().generation, &is_included);
         let responses = self.iter_open_changes().filter(may_await).flat_map(|change| {
@@ -129,7 +129,14 @@ impl Mesh {
         flows: &OpenFlowIndex,
         is_included: &dyn Fn(NodeId) -> bool,
     ) -> Vec<PendingResponse> {
-        let mut responses = match self.changes.get(id).kind {
+        let change = self.changes.get(id);
+        let mut responses = match change.kind {
+            ChangeKind::Policy if change.generation.is_none() => {
+                let since = change.deadline - self.deadlines.get_duration(id);
+                let ends = self.get_awaited_generation(change).map(|it| flows.list_ends(it, true));
+                let to_response = |end| PendingResponse::new(end, ResponseKind::Ack, since);
+                iter_ids(&ends.unwrap_or_default()).map(to_response).collect()
+            }
             ChangeKind::Policy => self.rule_changes.list_pending_responses(
                 id,
                 flows,

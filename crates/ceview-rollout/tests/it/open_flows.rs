@@ -66,9 +66,12 @@ fn a_pair_that_acknowledges_one_removal_keeps_only_the_later_ones_open() {
 
 #[test]
 fn only_a_deadline_that_an_operator_gave_applies_to_an_earlier_removal() {
-    for deadline in [None, Some(20 * SECOND)] {
+    let cases = [None, Some(20 * SECOND)].map(|deadline| [(deadline, true), (deadline, false)]);
+    for (deadline, is_overlapping) in cases.into_iter().flatten() {
         let mut fleet = isolate_pair();
-        fleet.edit_settings(|settings| settings.offline_deadline = 20 * SECOND);
+        fleet.edit_settings(|settings| {
+            (settings.offline_deadline, settings.is_overlapping) = (20 * SECOND, is_overlapping)
+        });
         let removal = allow_services(&mut fleet, &[], Some(3600 * SECOND));
         let later = allow_services(&mut fleet, &[], deadline);
         let (_, reason) = fleet.mesh.predict_cut_off(fleet.get_id("scanner-1")).unwrap();
