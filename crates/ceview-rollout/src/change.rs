@@ -80,7 +80,7 @@ pub struct Change {
 }
 
 impl Change {
-    /// An automatic rotation has none, until an operator sets one (R18).
+    /// A change that no operator submitted has none, until an operator sets one (R18).
     pub fn has_deadline(&self) -> bool {
         self.deadline < ClusterTime::default() + NO_DEADLINE
     }

@@ -29,7 +29,7 @@ use crate::{Action, Command, FormatVersion, Mesh, Node, Notice, Observer, Refusa
 
 /// Each predicate names one way in which version 3 behaves differently.
 impl FormatVersion {
-    /// Deadlines follow [`lateness`], and an automatic rotation has one.
+    /// Deadlines follow [`lateness`], and a change that no operator submitted has one.
     pub(crate) fn counts_lateness_for_each_change(self) -> bool {
         self <= Self::V3
     }

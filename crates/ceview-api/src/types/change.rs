@@ -62,8 +62,8 @@ pub struct Change {
     pub enforced_unix_ms: Option<u64>,
     pub ended_unix_ms: Option<u64>,
     /// An estimate, which time without a controller majority postpones. Null once the change has
-    /// ended, while a renumber waits for the operator, and for an automatic rotation until an
-    /// operator sets one.
+    /// ended, while a renumber waits for the operator, and for a change that no operator submitted
+    /// until one sets it.
     pub deadline_unix_ms: Option<u64>,
 }
 

@@ -6,6 +6,7 @@ use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::SWEEP_INTERVAL;
+use crate::change::NO_DEADLINE;
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
@@ -90,6 +91,12 @@ impl Mesh {
         let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
         let deadline = self.deadlines.get_deadline(change, response)?;
         Some(deadline.max(self.deadlines.responsiveness.predict_grace_end(node, &self.common)))
+    }
+
+    /// Returns the deadline of a change that no operator submitted, for which only leases cut
+    /// nodes off. `None` leaves it at its default.
+    pub(super) fn get_automatic_deadline(&self) -> Option<Duration> {
+        (!self.common.version.counts_lateness_for_each_change()).then_some(NO_DEADLINE)
     }
 
     pub(crate) fn set_deadline(&mut self, id: ChangeId, duration: Duration) {

@@ -235,6 +235,7 @@ impl Mesh {
                     Membership::Removed,
                     &actor,
                     format!("replace {name}"),
+                    self.get_automatic_deadline(),
                     observer,
                 );
                 let successor = self.insert_reserved(identity, addresses);

@@ -1,5 +1,7 @@
 //! Starts and completes revocations.
 
+use std::time::Duration;
+
 use ceview_model::{ChangeId, NodeId};
 use smol_str::SmolStr;
 
@@ -20,6 +22,7 @@ impl Mesh {
             Membership::Revoked,
             actor,
             format!("revoke {name}"),
+            None,
             observer,
         ))
     }
@@ -36,6 +39,7 @@ impl Mesh {
             Membership::Removed,
             actor,
             format!("remove {name}"),
+            None,
             observer,
         );
         for address in self.common.members[node_id].record.addresses.iter() {
@@ -51,9 +55,10 @@ impl Mesh {
         membership: Membership,
         actor: &SmolStr,
         description: String,
+        deadline: Option<Duration>,
         observer: &mut dyn Observer,
     ) -> ChangeId {
-        let id = self.save_change(ChangeKind::Revocation, actor, description, None);
+        let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
         self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);

@@ -6,7 +6,6 @@ use ceview_model::{ChangeId, NodeId};
 use roaring::RoaringBitmap;
 use smol_str::SmolStr;
 
-use crate::change::NO_DEADLINE;
 use crate::events::format_quantity;
 use crate::{ChangeKind, ClusterTime, Mesh, Node, NodeSelection, Observer, Refusal};
 
@@ -79,16 +78,12 @@ impl Mesh {
         }
     }
 
-    /// No operator has agreed to a cut-off, so only leases end the wait for offline nodes (R18).
     fn save_automatic_rotation(
         &mut self,
         description: String,
         deadline_of_version_3: Option<Duration>,
     ) -> ChangeId {
-        let deadline = match self.common.version.counts_lateness_for_each_change() {
-            true => deadline_of_version_3,
-            false => Some(NO_DEADLINE),
-        };
+        let deadline = self.get_automatic_deadline().or(deadline_of_version_3);
         self.save_change(ChangeKind::KeyRotation, &AUTOMATIC_ACTOR.into(), description, deadline)
     }
 

@@ -72,9 +72,12 @@ impl Mesh {
             *self.deadlines.get_lateness_mut(id) = Arc::default();
             let change = self.changes.get(id);
             let automatic_durations = [Duration::ZERO, self.settings().offline_deadline];
-            if (change.kind, change.actor.as_str()) == (ChangeKind::KeyRotation, AUTOMATIC_ACTOR)
-                && automatic_durations.contains(&self.deadlines.get_duration(id))
-            {
+            let is_automatic = match change.kind {
+                ChangeKind::KeyRotation => change.actor == AUTOMATIC_ACTOR,
+                ChangeKind::Revocation => change.description.starts_with("replace "),
+                ChangeKind::Policy | ChangeKind::Renumber => false,
+            };
+            if is_automatic && automatic_durations.contains(&self.deadlines.get_duration(id)) {
                 self.set_deadline(id, NO_DEADLINE);
             }
         }

@@ -52,7 +52,7 @@ impl Renumber {
 
     /// Returns whether the retirement would have to wait even if every node had answered (R18).
     pub fn awaits_operator_or_drain(&self, common: &Common) -> bool {
-        self.awaits_approval || self.get_hold(common).is_some()
+        self.awaits_operator(common) || self.get_hold(common).is_some()
     }
 
     pub fn get_hold(&self, common: &Common) -> Option<Hold> {

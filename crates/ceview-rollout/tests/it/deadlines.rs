@@ -304,6 +304,22 @@ fn an_automatic_rotation_has_no_deadline_until_an_operator_sets_one() {
 }
 
 #[test]
+fn a_replacement_waits_for_an_offline_peer_without_a_deadline() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    // The leases that the nodes already hold outlast this default deadline.
+    fleet.edit_settings(|settings| settings.offline_deadline = 20 * SECOND);
+    let token = fleet.create_token(TokenScope::Replace { name: "server-1".into() });
+    fleet.enroll_with("server-1", token).unwrap();
+    fleet.run_for(40 * SECOND);
+    let &Change { id, .. } = fleet.mesh.iter_open_changes().next().unwrap();
+    assert_eq!((fleet.list_awaited(id), list_cut_off(&fleet, id)), (vec!["scanner-1"], vec![]));
+    fleet.bring_online("scanner-1");
+    fleet.run_for(SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+#[test]
 fn an_outage_that_reaches_most_nodes_in_turn_cuts_off_none_without_approval() {
     let names: Vec<_> = (0..104).map(|index| format!("gateway-{index}")).collect();
     let mut fleet = Fleet::new(&names.iter().map(String::as_str).collect::<Vec<_>>());

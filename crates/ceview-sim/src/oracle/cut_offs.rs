@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use ceview_model::NodeId;
+use ceview_model::{Generation, NodeId};
 use ceview_rollout::{ChangeKind, CutOffReason, Mesh, NodeState};
 
 use crate::Operation;
@@ -18,8 +18,14 @@ pub(super) struct CutOffs {
 }
 
 impl CutOffs {
-    /// `operation` is the one that the last entry applied, if any.
-    pub fn check_entry(&mut self, mesh: &Mesh, operation: Option<&Operation>) -> Result<()> {
+    /// `operation` is the one that the last entry applied, if any. `get_joined` returns the
+    /// generation of a node's last enrollment or resync, whose snapshot is in no backlog.
+    pub fn check_entry(
+        &mut self,
+        mesh: &Mesh,
+        operation: Option<&Operation>,
+        get_joined: impl Fn(NodeId) -> Generation,
+    ) -> Result<()> {
         match operation {
             Some(Operation::StageRenumber(_)) => self.awaits_approval = true,
             Some(Operation::ApproveRetire | Operation::Abort(ChangeKind::Renumber)) => {
@@ -44,7 +50,9 @@ impl CutOffs {
         }
         let active = || mesh.iter_nodes().filter(|node| node.is_active());
         let responsive = active().filter(|node| {
-            node.get_state(mesh.now()) == NodeState::Live && mesh.count_backlog(node.id()) == 0
+            node.get_state(mesh.now()) == NodeState::Live
+                && mesh.count_backlog(node.id()) == 0
+                && node.acked >= get_joined(node.id())
         });
         self.responsive = responsive.map(|node| node.id()).collect();
         self.active = active().map(|node| node.id()).collect();

@@ -136,11 +136,11 @@ impl Oracle {
             }
         }
         self.holds.check_entry(mesh, new_operation)?;
-        self.cut_offs.check_entry(mesh, new_operation)?;
         self.exposed_keys.check_ended_rotations(mesh)?;
         let last_change = self.last_change;
         self.follow_changes(mesh)?;
         self.follow_members(mesh, last_change);
+        self.cut_offs.check_entry(mesh, new_operation, |node_id| self.members[&node_id].joined)?;
         self.instances.follow_mesh(mesh);
         self.restore.follow_mesh(mesh);
         Ok(reply)
