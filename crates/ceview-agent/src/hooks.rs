@@ -49,6 +49,8 @@ pub enum NodeEvent<'a> {
     /// A controller welcomed the node.
     Connected {
         controller: SocketAddr,
+        /// The proxy that carries the session.
+        proxy: Option<SocketAddr>,
         incarnation: u32,
     },
     Disconnected,

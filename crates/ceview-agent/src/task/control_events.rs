@@ -188,7 +188,8 @@ impl NodeTask {
         let Some(controller) = self.node.get_controller_address() else { return };
         self.is_connected = true;
         self.has_cut_off_notice = false;
-        self.notify_observer(NodeEvent::Connected { controller, incarnation });
+        let proxy = self.node.get_proxy().map(|proxy| proxy.address);
+        self.notify_observer(NodeEvent::Connected { controller, proxy, incarnation });
     }
 
     fn mark_disconnected(&mut self) {

@@ -127,6 +127,8 @@ impl Coordinator {
             .limit_phase("measuring the clocks", clocks::measure_offsets(&self.machines))
             .await?;
         let addresses = self.limit_phase("enrolling the nodes", self.enroll_nodes()).await?;
+        self.limit_phase("moving the nodes to proxies", self.wait_for_proxies()).await?;
+        self.limit_phase("applying the first policy", self.apply_first_policy()).await?;
         let awaited_flows =
             self.limit_phase("starting the traffic", self.start_traffic(&addresses)).await?;
         self.spawn_background(self.clone().resume_restarted_machines());

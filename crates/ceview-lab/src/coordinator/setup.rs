@@ -73,7 +73,7 @@ impl Coordinator {
         self.operate_controller(index, ControllerOperation::Start).await.map(drop)
     }
 
-    /// Applies the settings and the first policy, enrolls the nodes and returns their addresses.
+    /// Applies the settings, enrolls the nodes and returns their addresses.
     pub(super) async fn enroll_nodes(&self) -> Result<Vec<Ipv4Addr>> {
         let (client, nodes) = (self.get_client(), &self.plan.fleet.nodes);
         if !self.plan.scenario.settings.is_empty() {
@@ -113,14 +113,45 @@ impl Coordinator {
         }
         self.record_time_since("enrollment_ms", started_at);
         self.print(&format!("{} nodes enrolled in {:.2?}", nodes.len(), started_at.elapsed()));
-        // The policy comes after the nodes, because it may name them.
+        tally.addresses.sort_unstable();
+        Ok(tally.addresses.into_iter().map(|(_, address)| address).collect())
+    }
+
+    /// Waits until each node that can reach a proxy has had a session through one.
+    pub(super) async fn wait_for_proxies(&self) -> Result<()> {
+        if !self.plan.uplinks.iter().any(|uplink| uplink.has_proxy) {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        let mut next_progress_at = started_at + PROGRESS_INTERVAL;
+        let proxied_count = loop {
+            let tally = self.machines.call_hosts(&MachineRequest::CountSessions).await?;
+            let Some(&first) = tally.unmoved_nodes.first() else { break tally.proxied_node_count };
+            if Instant::now() >= next_progress_at {
+                let (count, name) =
+                    (tally.unmoved_nodes.len(), &self.plan.fleet.get_node(first).name);
+                self.print(&format!("{count} nodes have not moved to a proxy, such as {name}"));
+                next_progress_at += PROGRESS_INTERVAL;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
+        self.record_time_since("proxy_move_ms", started_at);
+        self.record_measurement("proxied_node_count", proxied_count as f64);
+        self.print(&format!(
+            "{proxied_count} nodes moved to proxies in {:.2?}",
+            started_at.elapsed()
+        ));
+        Ok(())
+    }
+
+    /// The policy comes after the nodes, because it may name them.
+    pub(super) async fn apply_first_policy(&self) -> Result<()> {
         let started_at = Instant::now();
         for change in self.submit_action(&Action::Policy(PolicyEdit::default()), 0, None).await? {
             self.wait_for_change_state(change.id, ChangeState::Complete).await?;
         }
         self.record_time_since("first_policy_ms", started_at);
-        tally.addresses.sort_unstable();
-        Ok(tally.addresses.into_iter().map(|(_, address)| address).collect())
+        Ok(())
     }
 
     /// Creates one reusable token for each distinct set of tags.

@@ -67,6 +67,10 @@ pub struct Tally {
     /// The nodes that have a session with a controller, which can be listed more than once.
     pub node_counts: Vec<(SocketAddr, u64)>,
     pub move_count: u64,
+    /// The nodes that have a session through a proxy.
+    pub proxied_node_count: u64,
+    /// The nodes that can reach a proxy, and have never used one.
+    pub unmoved_nodes: Vec<u32>,
     pub connection_count: u64,
     pub packet_counts: PacketCounts,
 }
@@ -87,6 +91,8 @@ impl std::iter::Sum for Tally {
             sum.stopped_nodes.extend(tally.stopped_nodes);
             sum.node_counts.extend(tally.node_counts);
             sum.move_count += tally.move_count;
+            sum.proxied_node_count += tally.proxied_node_count;
+            sum.unmoved_nodes.extend(tally.unmoved_nodes);
             sum.connection_count += tally.connection_count;
             sum.packet_counts.tcp += tally.packet_counts.tcp;
             sum.packet_counts.udp += tally.packet_counts.udp;

@@ -162,14 +162,18 @@ impl HostProcess {
     }
 
     fn count_sessions(&self) -> Tally {
-        let (mut node_counts, mut move_count) = (BTreeMap::<_, u64>::new(), 0);
+        let (mut node_counts, mut tally) = (BTreeMap::<_, u64>::new(), Tally::default());
         for node in self.nodes.values() {
-            move_count += node.recorder.take_move_count();
+            tally.move_count += node.recorder.take_move_count();
+            if node.setup.uplink.has_proxy && !node.recorder.has_used_proxy() {
+                tally.unmoved_nodes.push(node.setup.index);
+            }
             if let Some(controller) = node.with_handle(|_| ()).and(node.recorder.get_controller()) {
                 *node_counts.entry(controller).or_default() += 1;
+                tally.proxied_node_count += u64::from(node.recorder.get_proxy().is_some());
             }
         }
-        Tally { node_counts: node_counts.into_iter().collect(), move_count, ..Tally::default() }
+        Tally { node_counts: node_counts.into_iter().collect(), ..tally }
     }
 
     async fn count_control_bytes(&self) -> Vec<u64> {

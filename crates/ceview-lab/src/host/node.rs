@@ -15,6 +15,7 @@ use super::emulation::{EmulatedLink, EmulatedPlatform, Underlay};
 use super::messages::{NodeSetup, OutgoingFlow};
 use super::recorder::Recorder;
 use super::streams::{self, StreamFlow, StreamTasks};
+use crate::plan::Scope;
 
 pub struct LabNode {
     pub setup: NodeSetup,
@@ -61,6 +62,7 @@ impl LabNode {
         let setup = &self.setup;
         let mut config = NodeConfig::new(setup.name.as_str(), Some(self.token.lock().clone()));
         config.listen = setup.listen;
+        config.lan_address = Some(setup.uplink.scope.encode_address(setup.index));
         config.is_metered = setup.is_metered;
         config.control_source = Some(setup.listen.ip()).filter(|address| address.is_loopback());
         if setup.advertise != setup.listen && setup.uplink.nat.is_none() {
@@ -80,6 +82,8 @@ impl LabNode {
     pub async fn start_clone(&self, host: &Host) -> Result<NodeHandle> {
         let mut config = NodeConfig::new(self.setup.name.as_str(), None);
         config.listen = (self.setup.listen.ip(), 0).into();
+        config.lan_address = Some(Scope::Carrier.encode_address(self.setup.index));
+        config.platform = Arc::new(self.platform.create_unimpaired());
         Ok(host.start_node(config).await?)
     }
 

@@ -38,6 +38,9 @@ struct State {
     is_connected: bool,
     /// That of the last session.
     controller: Option<SocketAddr>,
+    /// That of the last session.
+    proxy: Option<SocketAddr>,
+    has_used_proxy: bool,
     move_count: u64,
     addresses: Option<NodeEvent>,
     keys: Option<NodeEvent>,
@@ -69,6 +72,16 @@ impl Recorder {
     pub fn get_controller(&self) -> Option<SocketAddr> {
         let state = self.state.lock();
         state.controller.filter(|_| state.is_connected)
+    }
+
+    /// Returns the LAN address of the proxy that carries the open session.
+    pub fn get_proxy(&self) -> Option<SocketAddr> {
+        let state = self.state.lock();
+        state.proxy.filter(|_| state.is_connected)
+    }
+
+    pub fn has_used_proxy(&self) -> bool {
+        self.state.lock().has_used_proxy
     }
 
     /// Returns how often the node has changed controllers since the previous call.
@@ -180,7 +193,9 @@ impl Observer for Recorder {
                 self.record(now, NodeEvent::Forwarding(result.is_ok()))
             }
             AgentEvent::ResyncRequired(ResyncReason::CutOff) => self.record(now, NodeEvent::CutOff),
-            AgentEvent::Connected { controller, incarnation, .. } => {
+            AgentEvent::Connected { controller, proxy, incarnation } => {
+                state.proxy = proxy;
+                state.has_used_proxy |= proxy.is_some();
                 let previous = state.controller.replace(controller);
                 state.move_count += u64::from(previous.is_some_and(|it| it != controller));
                 (state.incarnation, state.is_connected) = (incarnation, true);

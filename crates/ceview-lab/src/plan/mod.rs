@@ -3,6 +3,7 @@
 
 mod fleet;
 mod flows;
+mod lan_address;
 mod placement;
 mod rules;
 mod summary;
@@ -15,6 +16,7 @@ use rand::{Rng, SeedableRng};
 
 pub use fleet::{Fleet, Node};
 pub use flows::Flow;
+pub use lan_address::Scope;
 pub use placement::{NodeLocations, Placement, partition_nodes};
 pub use rules::{RuleCatalog, render_policy};
 pub use summary::{Summary, count_hub_pairs, list_pairs};

@@ -1,25 +1,31 @@
 //! How each node is connected: its link, its NAT and the LAN of its site.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::Fleet;
-use crate::scenario::{Link, NatKind, Scenario};
+use super::{Fleet, Scope};
+use crate::scenario::{Group, Link, NatKind, Scenario};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Uplink {
     pub link: Link,
     pub nat: Option<NatKind>,
     pub lan: Option<Arc<Lan>>,
+    pub scope: Scope,
+    /// The initial settings give the node a proxy that it can reach.
+    pub has_proxy: bool,
 }
 
 /// The nodes of one site, which reach each other without their uplinks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lan {
     pub link: Link,
+    /// Otherwise only the connections to proxies use the LAN.
+    pub carries_tunnels: bool,
     pub members: Vec<Range<u32>>,
 }
 
@@ -31,12 +37,19 @@ impl Lan {
 
 /// Returns the uplink of each node.
 pub(super) fn expand_uplinks(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Uplink>> {
-    let lans = scenario.sites.lan.map(|link| list_lans(fleet, link));
+    let lans = list_lans(fleet, scenario.sites.lan);
     let mut uplinks = Vec::from_iter(fleet.nodes.iter().map(|node| Uplink {
         link: scenario.groups[node.group_index].link,
         nat: None,
-        lan: lans.as_ref().zip(node.site).map(|(lans, site)| lans[site].clone()),
+        lan: node.site.map(|site| lans[site].clone()),
+        scope: match node.site {
+            Some(site) => Scope::Site(site as u32),
+            None if scenario.groups[node.group_index].public => Scope::Public,
+            None => Scope::Carrier,
+        },
+        has_proxy: false,
     }));
+    mark_proxied_nodes(scenario, fleet, &mut uplinks)?;
     for entry in &scenario.uplinks {
         ensure!(
             entry.link.is_some() || entry.nat.is_some(),
@@ -51,7 +64,27 @@ pub(super) fn expand_uplinks(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<U
     Ok(uplinks)
 }
 
-fn list_lans(fleet: &Fleet, link: Link) -> Vec<Arc<Lan>> {
+/// A site has IPv6 addresses, so its nodes are never offered a public proxy, which has IPv4.
+fn mark_proxied_nodes(scenario: &Scenario, fleet: &Fleet, uplinks: &mut [Uplink]) -> Result<()> {
+    let mut served_scopes = HashSet::new();
+    for (node, &Uplink { scope, .. }) in fleet.nodes.iter().zip(&*uplinks) {
+        let Group { name, public, per_site, metered, .. } = &scenario.groups[node.group_index];
+        ensure!(!(*public && *per_site), "group {name:?} cannot be both public and per_site");
+        let is_proxy = |settings| Scenario::has_proxy_tag(settings, &node.tags);
+        ensure!(
+            scope != Scope::Carrier || !scenario.iter_settings().any(is_proxy),
+            "no node can reach the proxies of group {name:?}; set public or per_site"
+        );
+        if is_proxy(&scenario.settings) {
+            served_scopes.insert(scope);
+            served_scopes.extend((*public && !metered).then_some(Scope::Carrier));
+        }
+    }
+    uplinks.iter_mut().for_each(|uplink| uplink.has_proxy = served_scopes.contains(&uplink.scope));
+    Ok(())
+}
+
+fn list_lans(fleet: &Fleet, link: Option<Link>) -> Vec<Arc<Lan>> {
     let mut members_by_site = vec![Vec::new(); fleet.site_count];
     let mut range = 0..0;
     for nodes in fleet.nodes.chunk_by(|first, second| first.site == second.site) {
@@ -60,5 +93,9 @@ fn list_lans(fleet: &Fleet, link: Link) -> Vec<Arc<Lan>> {
             members_by_site[site].push(range.clone());
         }
     }
-    members_by_site.into_iter().map(|members| Arc::new(Lan { link, members })).collect()
+    let (link, carries_tunnels) = (link.unwrap_or_default(), link.is_some());
+    members_by_site
+        .into_iter()
+        .map(|members| Arc::new(Lan { link, carries_tunnels, members }))
+        .collect()
 }

@@ -112,6 +112,12 @@ impl Scenario {
             .any(|fault| fault.kind == FaultKind::Partition && fault.controllers.is_some())
     }
 
+    /// Returns whether `settings` make a node with `tags` a proxy.
+    pub fn has_proxy_tag(settings: &Settings, tags: &[String]) -> bool {
+        let proxy_tags = settings.get("proxy_tags").and_then(serde_json::Value::as_array);
+        proxy_tags.into_iter().flatten().any(|tag| tags.iter().any(|it| tag == it.as_str()))
+    }
+
     /// Iterates over the initial settings, and then over those that changes set.
     pub fn iter_settings(&self) -> impl Iterator<Item = &Settings> {
         let changed = self.changes.iter().filter_map(|change| match &change.action {
@@ -202,6 +208,9 @@ pub struct Group {
     /// Uses the heartbeat of a metered link, and counts the control bytes.
     #[serde(default)]
     pub metered: bool,
+    /// Any node can open a connection to these, so as proxies they serve the nodes without a site.
+    #[serde(default)]
+    pub public: bool,
 }
 
 /// Changes how some nodes are connected. A later entry overrides an earlier one.

@@ -1,5 +1,6 @@
 //! Decides when a packet arrives, from the conditions of a node's group and its active faults.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::host::messages::{Impairment, PacketCounts};
 use crate::network::Network;
-use crate::plan::Uplink;
+use crate::plan::{Lan, Scope, Uplink};
 use crate::scenario::{Direction, Link, Protocol};
 
 const UDP_HEADER_BYTES: usize = 28;
@@ -69,17 +70,33 @@ impl EmulatedLink {
         !self.impairments.read().is_empty()
     }
 
+    /// Returns the real address of `node`, if this node can reach `scope`.
+    pub(super) fn translate_address(&self, scope: Scope, node: u32) -> io::Result<SocketAddr> {
+        match scope.is_reachable_from(self.uplink.scope) {
+            true => Ok(self.underlay.network.get_node_address(node)),
+            false => Err(io::ErrorKind::HostUnreachable.into()),
+        }
+    }
+
+    fn get_lan(&self, protocol: Protocol) -> Option<&Lan> {
+        self.uplink.lan.as_deref().filter(|lan| lan.carries_tunnels || protocol == Protocol::Tcp)
+    }
+
+    /// Returns the LAN that `path` stays on.
+    pub(super) fn find_lan(&self, path: Path) -> Option<&Lan> {
+        let lan = self.get_lan(path.protocol)?;
+        lan.contains(self.underlay.network.find_node(path.remote)?).then_some(lan)
+    }
+
     /// Returns the node at the real address `remote`, if it shares a LAN with this one.
     pub(super) fn find_lan_peer(&self, remote: SocketAddr) -> Option<u32> {
-        let lan = self.uplink.lan.as_ref()?;
+        let lan = self.get_lan(Protocol::Udp)?;
         self.underlay.network.find_node(remote).filter(|&peer| lan.contains(peer))
     }
 
     /// Returns the real address of `peer`, if it shares a LAN with this node.
     pub(super) fn find_lan_address(&self, peer: u32) -> Option<SocketAddr> {
-        self.uplink
-            .lan
-            .as_ref()?
+        self.get_lan(Protocol::Udp)?
             .contains(peer)
             .then(|| self.underlay.network.get_node_address(peer))
     }
@@ -105,9 +122,7 @@ impl EmulatedLink {
                 Impairment::Degrade(degraded) => conditions = *degraded,
             }
         }
-        if let Some(lan) = &self.uplink.lan
-            && self.find_lan_peer(path.remote).is_some()
-        {
+        if let Some(lan) = self.find_lan(path) {
             conditions = lan.link;
         }
         is_blocked |= conditions.block_udp && !is_control;

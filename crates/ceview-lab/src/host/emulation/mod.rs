@@ -3,6 +3,7 @@
 
 mod delay_queue;
 mod link;
+mod listener;
 mod nat;
 mod sender;
 mod tcp;
@@ -12,7 +13,7 @@ mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use ceview_agent::platform::{
@@ -22,8 +23,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 pub use self::link::{EmulatedLink, Underlay};
+use self::listener::EmulatedListener;
 use self::tcp::EmulatedStream;
 use self::udp::EmulatedSocket;
+use crate::plan::Scope;
 
 #[derive(Clone, Copy, Default)]
 pub struct DiskCondition {
@@ -36,11 +39,27 @@ pub struct EmulatedPlatform {
     pub link: Arc<EmulatedLink>,
     pub disk: Mutex<DiskCondition>,
     connections: Mutex<Vec<Weak<tcp::Shared>>>,
+    /// The real address of the tunnel's socket. Behind a NAT, the agent knows only a private one.
+    listen_address: OnceLock<SocketAddr>,
 }
 
 impl EmulatedPlatform {
     pub fn new(link: Arc<EmulatedLink>) -> Self {
-        Self { link, disk: Mutex::default(), connections: Mutex::default() }
+        let (disk, connections, listen_address) = Default::default();
+        Self { link, disk, connections, listen_address }
+    }
+
+    /// A real machine can have an address in the range of a [`Scope`].
+    fn decode_address(&self, address: SocketAddr) -> Option<(Scope, u32)> {
+        let is_real = self.link.underlay.network.is_controller_address(address);
+        Scope::decode_address(address).filter(|_| !is_real)
+    }
+
+    /// Creates the platform of a clone, which has none of this node's conditions and faults.
+    pub fn create_unimpaired(&self) -> Self {
+        let link =
+            EmulatedLink::new(self.link.node, Default::default(), self.link.underlay.clone());
+        Self::new(link.into())
     }
 
     /// Adds the new segments of the open connections to [`Underlay::controller_packets`].
@@ -56,13 +75,17 @@ impl Platform for EmulatedPlatform {
         previous_port: u16,
     ) -> io::Result<Box<dyn DatagramSocket>> {
         let socket = OperatingSystem.bind_udp(address, previous_port)?;
+        self.listen_address.get_or_init(|| address);
         Ok(Box::new(EmulatedSocket::new(socket, self.link.clone())))
     }
 
     /// A partitioned node waits here, where it holds none of its host's handshake slots.
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
         Box::pin(async move {
-            let remotes = OperatingSystem.resolve_host(address).await?;
+            let remotes = match address.parse().ok().and_then(|it| self.decode_address(it)) {
+                Some((scope, node)) => vec![self.link.translate_address(scope, node)?],
+                None => OperatingSystem.resolve_host(address).await?,
+            };
             for &remote in &remotes {
                 tcp::wait_for_route(&self.link, remote).await;
             }
@@ -85,7 +108,9 @@ impl Platform for EmulatedPlatform {
     }
 
     fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {
-        OperatingSystem.listen_tcp(address)
+        let listener =
+            OperatingSystem.listen_tcp(*self.listen_address.get().unwrap_or(&address))?;
+        Ok(Box::new(EmulatedListener::new(listener, self.link.clone())))
     }
 
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use ceview_agent::platform::{ByteStream, OperatingSystem, Platform, StreamStatistics};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::delay_queue::{DelayQueue, Timer};
 use super::link::{EmulatedLink, Path, get_max_segment_size};
@@ -133,15 +133,23 @@ impl EmulatedStream {
         if established_at > now {
             tokio::time::sleep_until(established_at.into()).await;
         }
-        let stream = Mutex::new(Pin::new(OperatingSystem.connect_tcp(source, remote).await?));
+        let mut stream = OperatingSystem.connect_tcp(source, remote).await?;
+        if link.underlay.network.find_node(remote).is_some() {
+            stream.write_u32(link.node).await?;
+        }
+        Ok(Self::new(link, stream, remote))
+    }
+
+    pub fn new(link: Arc<EmulatedLink>, stream: Box<dyn ByteStream>, remote: SocketAddr) -> Self {
+        let stream = Mutex::new(Pin::new(stream));
         let (outbound, counted_segment_count) = Default::default();
-        Ok(Self {
+        Self {
             shared: Arc::new(Shared { link, remote, stream, outbound, counted_segment_count }),
             inbound: DelayQueue::default(),
             has_inbound_ended: false,
-            received_at: established_at,
+            received_at: Instant::now(),
             timer: Timer::default(),
-        })
+        }
     }
 
     /// Moves segments from the socket onto the link. Returns when the rate limit admits more.

@@ -75,9 +75,13 @@ async fn nat_admits_only_replies_and_a_symmetric_one_changes_its_port() {
 #[tokio::test]
 async fn private_address_is_reachable_only_on_the_lan_which_bypasses_the_uplink() {
     let testbed = Testbed::new();
-    let lan = Some(Arc::new(Lan { link: Link::default(), members: vec![0..1, 1..2] }));
+    let lan = Some(Arc::new(Lan {
+        link: Link::default(),
+        carries_tunnels: true,
+        members: vec![0..1, 1..2],
+    }));
     let link = Link { block_udp: true, ..Link::default() };
-    let uplink = Uplink { link, nat: Some(NatKind::Cone), lan };
+    let uplink = Uplink { link, nat: Some(NatKind::Cone), lan, ..Uplink::default() };
     let [server, scanner] = [0, 1].map(|node| testbed.bind_node(node, uplink.clone()));
     send_datagram(&*testbed.bind_node(2, Uplink::default()), server.local_address(), b"1");
     send_datagram(&*scanner, server.local_address(), b"22");
