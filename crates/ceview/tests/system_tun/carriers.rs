@@ -6,7 +6,7 @@ use crate::app_support::{IO_TIMEOUT, MAX_GAP};
 use crate::nat_support::{Namespace, run_script};
 use crate::support::{exchange_echo, wait_until};
 use crate::tun_support::Host;
-use crate::{connect_to_server, is_delivered, serve_echo, start_pair, wait_for_echo};
+use crate::{connect_to_server, is_delivered, is_leaked, serve_echo, start_pair, wait_for_echo};
 
 /// Replaces the address and the default route of the first host, as a modem does. The carrier
 /// translates the address, and the route names no device.
@@ -77,4 +77,18 @@ fn an_uplink_with_the_address_of_a_peer_is_reported_until_the_peer_moves() {
     testbed.run_json("renumber --node server=10.10.5.5 --wait complete");
     wait_until(get_error, |error| error == "null");
     wait_for_echo(&client.namespace, "10.10.5.5:7");
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn thousands_of_subnets_in_the_range_stay_outside_the_tunnel() {
+    let (_testbed, client, server) = start_pair();
+    client.run_script(
+        "for third in $(seq 100 149); do for fourth in $(seq 2 2 250); do
+           echo route add 10.10.$third.$fourth dev eth0
+         done; done | ip -batch -",
+    );
+    wait_until(|| is_leaked(&client, "10.10.149.250"), |&is_leaked| is_leaked);
+    assert!(!is_leaked(&client, "10.10.149.249"));
+    connect_to_server(&client, &server);
 }
