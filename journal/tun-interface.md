@@ -42,8 +42,8 @@ The first guess was that flows with addresses would need no translation. Three c
 The node's task edits the kernel itself, so a route exists before the packet, the DNS answer and the
 acknowledgement that need it. A failure takes the path of a failed disk write.
 
-A retired range is released at once, since freeing it is the purpose. A program that still dials it
-then reaches the default gateway.
+Release 0.2.0 freed a retired range at once, so a program that still dialed it reached the default
+gateway. `tun-isolation.md` has what replaced that, and the later layers of the firewall.
 
 ## Holds
 
