@@ -52,6 +52,23 @@ Two more faults took 50,000 seeds. The key in use signed each new one, so the ch
 committed and the node had never seen in a view; the newest key now signs. And a backup could say that a resynced
 node still held an old key for its peers, so the node found an erased key in its view and reconnected for ever.
 
+## What the backup lacks
+
+Release 0.2.0 awaited only the backup's members, so deny-all was `complete` while two nodes that enrolled later kept their flow.
+
+| option | result |
+|---|---|
+| Let no change complete for one lease after any restore | Exact, but every restore blocks `complete` for a day, whatever the nodes do |
+| Await reserved rows, as an earlier instance of each | Built. It is exact for a fleet that imports its nodes first. A row that never enrolled costs a lease or a `confirm-down` |
+| Stop a node whose key is unknown and whose epoch is earlier | Built. It covers every node that reaches the new cluster. Such a node cannot prove its name, so its row stays awaited |
+
+Two unreachable nodes that the backup does not even reserve remain a stated limit.
+
+Change IDs also repeated, so a `policy get` or `--if-match` from the lost history vouched for a change that its operator had
+never seen. Sending the epoch with each read would have fixed only the first, and left `--if-match`, `rollback` and `abort`.
+IDs now skip what the lost history can have used: 100,000, and ten for each second since the newest change. A fixed step would
+give two restores of one backup the same IDs, and one of 2^32 would give operators ten digits to type for ever.
+
 ## Evidence
 
 The model check has a counterexample without each of the gates `EarlierInstance`, `FirstInstance` and `LostHistory`.

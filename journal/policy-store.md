@@ -70,3 +70,14 @@ seen, so that a stale file could then erase what the rollback had restored.
 
 Nodes with dozens of tags that all appear in rules make each lookup between two classes quadratic in that number.
 Compiling is not incremental: its 2 ms are nearly all of a change's cost before Raft.
+
+## Literals that change their owner
+
+A rollback checked only names and single addresses for a new owner. A CIDR is protected from automatic addresses only while a
+rule names it, so restoring one could select a node that had enrolled meanwhile. Counting every node that joined after the version
+was saved would refuse the commonest rollback, to the previous version, after any import into a site's CIDR. The bound is therefore
+the next change of the text: until then, only an operator can have put a node there.
+
+A file from before a renumber names addresses that can have moved to other nodes. Treating the renumber as an unread change would
+have missed the operator who ran it, and refused files whose literals are translated anyway. An apply is instead refused when it
+removes a rewritten literal, or the rule that holds it, and adds the one that was rewritten. That needs no record of who read what.

@@ -339,6 +339,12 @@ pub enum Rejection {
          them, or enroll this machine with an empty data directory"
     )]
     Duplicate,
+    /// The node stops forwarding (R21). It needs [`crate::Capability::LostEnrollments`].
+    #[error(
+        "the controllers were restored from a backup that lacks this node; enroll it again with \
+         an empty data directory and a new token"
+    )]
+    LostEnrollment,
 }
 
 /// How to find and authenticate the controllers.

@@ -17,6 +17,8 @@ pub enum Capability {
     // Release 0.2.0 used index 10 for answering a `Ping`.
     /// Since 0.3.0: takes an `EarlyAck`. A controller withholds it until the state is upgraded.
     EarlyAcks = 16,
+    /// Since 0.3.0: reads `Rejection::LostEnrollment`.
+    LostEnrollments = 17,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -32,7 +34,8 @@ impl Capabilities {
         .with(Capability::Chunks)
         .with(Capability::Prompts);
     /// The capabilities of this program.
-    pub const SUPPORTED: Self = Self::REQUIRED.with(Capability::EarlyAcks);
+    pub const SUPPORTED: Self =
+        Self::REQUIRED.with(Capability::EarlyAcks).with(Capability::LostEnrollments);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

@@ -522,12 +522,13 @@ fn shutdown_releases_the_newest_epoch_once_no_lease_is_on_disk() {
 }
 
 #[test]
-fn only_revocation_among_the_rejections_stops_forwarding() {
+fn only_the_end_of_membership_among_the_rejections_stops_forwarding() {
     let test_cases = [
         (Rejection::Unavailable, Ok(())),
         (Rejection::DifferentHistory(Generation(1)), Ok(())),
         (Rejection::UnknownKey, Ok(())),
         (Rejection::Revoked, Err(StopReason::Revoked)),
+        (Rejection::LostEnrollment, Err(StopReason::NoLease)),
     ];
     for (rejection, expected) in test_cases {
         let mut harness = Harness::start(true);

@@ -86,11 +86,19 @@ impl Change {
     }
 }
 
+/// A restore assumes that the history which it loses had this many changes, and one more in each
+/// interval. The second term also separates two restores of one backup.
+const LOST_CHANGE_BURST_COUNT: u64 = 100_000;
+const LOST_CHANGE_INTERVAL_MS: u64 = 100;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ChangeLog {
     all: imbl::OrdMap<ChangeId, Arc<Change>>,
     /// The changes that are neither complete nor aborted.
     open: BTreeSet<ChangeId>,
+    /// A history that a restore lost may have used the IDs before this one.
+    #[serde(with = "ceview_model::encoding::added")]
+    min_next_id: ChangeId,
 }
 
 impl ChangeLog {
@@ -114,7 +122,16 @@ impl ChangeLog {
     }
 
     pub fn get_next_id(&self) -> ChangeId {
-        ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1))
+        ChangeId(self.all.get_max().map_or(1, |(newest, _)| newest.0 + 1)).max(self.min_next_id)
+    }
+
+    /// Continues past the IDs that a lost history can have used by `unix_ms`, so that an ID which an
+    /// operator still holds names no other change (R21). The mesh existed at `first_unix_ms`.
+    pub fn skip_lost_ids(&mut self, first_unix_ms: u64, unix_ms: u64) {
+        let newest_unix_ms = self.iter().next_back().map_or(first_unix_ms, |it| it.saved_unix_ms);
+        let elapsed_ms = unix_ms.saturating_sub(newest_unix_ms);
+        let lost_count = LOST_CHANGE_BURST_COUNT + elapsed_ms / LOST_CHANGE_INTERVAL_MS;
+        self.min_next_id = ChangeId(self.get_next_id().0 + lost_count);
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Change> {

@@ -64,6 +64,16 @@ impl FormatVersion {
         self <= Self::V3
     }
 
+    /// A restore waits for no reserved node, and reuses the IDs of the changes that it loses.
+    pub(crate) fn ignores_lost_enrollments_and_changes(self) -> bool {
+        self <= Self::V3
+    }
+
+    /// A replacement token outlives its node, and replaces the next one of that name.
+    pub(crate) fn keeps_replace_tokens(self) -> bool {
+        self <= Self::V3
+    }
+
     /// A node acknowledges only what it has stored.
     pub(crate) fn lacks_early_acks(self) -> bool {
         self <= Self::V3
@@ -100,6 +110,8 @@ impl Mesh {
     /// Derives what version 4 adds from nothing but what version 3 stores.
     fn convert_to_version_4(&mut self, observer: &mut dyn Observer) {
         self.hold_listening_nodes();
+        let members = &self.common.members;
+        self.tokens.revoke_replace_tokens(|name| members.find(name).is_err());
         // Only a new `Welcome` lets a node acknowledge early.
         let is_upgraded = |node: &Node| node.release.capabilities.contains(Capability::EarlyAcks);
         for node_id in self.common.members.list_ids(is_upgraded) {

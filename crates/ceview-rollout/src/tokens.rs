@@ -132,6 +132,15 @@ impl Tokens {
         }
     }
 
+    /// Revokes the tokens that replace a node whose name `is_gone` accepts.
+    pub fn revoke_replace_tokens(&mut self, is_gone: impl Fn(&str) -> bool) {
+        for (hash, token) in &self.by_hash.clone() {
+            if matches!(&token.scope, TokenScope::Replace { name } if is_gone(name)) {
+                self.by_hash[hash].is_revoked = true;
+            }
+        }
+    }
+
     pub fn forget_imports(&mut self) {
         self.imported.clear();
     }

@@ -4,9 +4,9 @@ use ceview_api::{
     InventoryRow, Outcome, PolicyPatchRequest, PolicyRequest, RollbackRequest, RuleChangeOptions,
     TagRequest, WriteQuery,
 };
-use ceview_model::{ChangeId, Identity, Subject};
+use ceview_model::{ChangeId, Identity, Selector, Subject};
 use ceview_policy::{Policy, diff_texts};
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal, VersionEntry};
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, VersionEntry, format_examples};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -93,12 +93,13 @@ async fn tag_node(Path(name): Path<String>, submission: Submission) -> JsonResul
         let subject = mesh.find_node(&name)?.to_subject(&queued);
         let retags = vec![edit_identity(subject.identity, &edit)?];
 
+        let warnings = Vec::from_iter(describe_kept_access(mesh, subject, &retags[0]));
         let depends_on_tags = check_tests_after_retag(mesh, subject, &retags[0])?;
         let request = rollout::PolicyRequest {
             retags,
             ..build_request(mesh, edit.options, depends_on_tags)?
         };
-        Ok(Action::ApplyPolicy(request).into())
+        Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
     };
     submission.submit(prepare).await
 }
@@ -148,6 +149,12 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
             None => {}
         }
     }
+    match mesh.check_rewritten_literals(&policy.rules) {
+        Err(refusal) if writer.query.force || writer.query.dry_run => {
+            warnings.push(refusal.message)
+        }
+        result => result?,
+    }
     request.policy = Some(policy);
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
 }
@@ -176,13 +183,24 @@ fn describe_unseen_versions(mesh: &Mesh, unseen: &[VersionEntry<'_>]) -> Option<
 }
 
 fn describe_restored_tags(retags: &[Identity]) -> Option<String> {
-    let listed = retags.iter().take(MAX_LISTED_COUNT);
-    let mut nodes = Vec::from_iter(listed.map(|it| format!("{} [{}]", it.name, it.tags.join(" "))));
-    nodes.extend(
-        (retags.len() > MAX_LISTED_COUNT)
-            .then(|| format!("and {} more", retags.len() - MAX_LISTED_COUNT)),
-    );
-    (!nodes.is_empty()).then(|| format!("the rollback also restores tags: {}", nodes.join(", ")))
+    let nodes = retags.iter().map(|it| format!("{} [{}]", it.name, it.tags.join(" ")));
+    let nodes = format_examples(nodes, ", ");
+    (!retags.is_empty()).then(|| format!("the rollback also restores tags: {nodes}"))
+}
+
+/// Lists the rules that select the node `previous` whatever its tags are, if it loses a tag.
+fn describe_kept_access(mesh: &Mesh, previous: Subject<'_>, identity: &Identity) -> Option<String> {
+    previous.identity.tags.iter().find(|tag| !identity.tags.contains(tag))?;
+    let is_kept = |selector: &Selector| {
+        !matches!(selector, Selector::Tag(_))
+            && selector.matches(previous)
+            && selector.matches(Subject { identity, ..previous })
+    };
+    let rules = mesh.get_saved_policy().1.rules.as_slice().iter();
+    let mut kept = rules.filter(|it| is_kept(&it.source) || is_kept(&it.destination)).peekable();
+    kept.peek()?;
+    let (name, rules) = (&identity.name, format_examples(kept, "; "));
+    Some(format!("{name} keeps the access of the rules that select it without a tag: {rules}"))
 }
 
 /// Lists the identities in `inventory` that differ from those that the queued changes leave.

@@ -78,6 +78,7 @@ impl ControlClient {
             (_, Message::Reject(rejection)) => {
                 match rejection {
                     Rejection::Revoked => self.discard_lease(StopReason::Revoked),
+                    Rejection::LostEnrollment => self.discard_lease(StopReason::NoLease),
                     Rejection::Duplicate => self.discard_lease(StopReason::Duplicate),
                     _ => {}
                 }

@@ -312,7 +312,7 @@ impl Node {
         self.link.close_connection(&mut self.client, kind, &error.to_string(), now.instant);
         let ClientError::Rejected(rejection) = error else { return };
         let is_fatal = match rejection {
-            Rejection::Enrollment(_) => true,
+            Rejection::Enrollment(_) | Rejection::LostEnrollment => true,
             // A node that has a lease keeps using it: the controllers may be the ones at fault.
             Rejection::UnknownKey => self.client.get_lease_expiry(now.boot_ms).is_none(),
             // The node stays up, so that its status and its connection errors say why.

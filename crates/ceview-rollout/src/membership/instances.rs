@@ -7,10 +7,11 @@ use ceview_model::{Generation, InstanceId, NodeId, Release};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::leases::compute_lease_end;
 use super::presence::MAX_FAILOVER_TIME;
-use super::{Members, Node};
+use super::{Members, Membership, Node};
 use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, Notice, Observer};
+use crate::{ClusterTime, Gate, Notice, Observer, Settings};
 
 /// Further ones are merged into the newest.
 const MAX_EARLIER_INSTANCE_COUNT: usize = 4;
@@ -124,6 +125,19 @@ impl Members {
     /// Records that every earlier instance of `node_id` is known to have stopped.
     pub fn end_earlier_instances(&mut self, node_id: NodeId) {
         self.nodes[node_id].instances.earlier.clear();
+    }
+
+    /// Gives each reserved node an earlier instance, because it may have enrolled in the lost
+    /// history. That instance cannot prove its name, so only its lease or an operator ends the wait.
+    pub fn await_lost_enrollments(&mut self, now: ClusterTime, settings: &Settings) {
+        for node_id in self.list_ids(|node| node.membership == Membership::Reserved) {
+            let node = &mut self.nodes[node_id];
+            let duration = settings.get_lease_duration(&node.record.identity);
+            let lease_expires_at = compute_lease_end(now, duration);
+            node.instances.earlier =
+                vec![EarlierInstance { acked: Generation(0), lease_expires_at }];
+            self.recovery.awaited.insert(node_id.0);
+        }
     }
 
     /// Awaits every node that may forward without having acknowledged `first_generation`.

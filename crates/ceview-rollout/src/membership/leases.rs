@@ -14,6 +14,11 @@ const DRIFT_DIVISOR: u32 = 100;
 /// Covers rounding to milliseconds and packets that are in flight at expiry.
 const FIXED_MARGIN: Duration = Duration::from_millis(500);
 
+/// Returns when a node has certainly stopped using a lease of `duration` that is granted `now`.
+pub(super) fn compute_lease_end(now: ClusterTime, duration: Duration) -> ClusterTime {
+    now + duration + duration / DRIFT_DIVISOR + FIXED_MARGIN
+}
+
 impl Members {
     /// Records that `node_id` may forward for a whole lease from now, and returns that duration.
     pub(super) fn extend_lease(
@@ -24,7 +29,7 @@ impl Members {
     ) -> Duration {
         let node = &mut self.nodes[node_id];
         let duration = settings.get_lease_duration(&node.record.identity);
-        let expires_at = now + duration + duration / DRIFT_DIVISOR + FIXED_MARGIN;
+        let expires_at = compute_lease_end(now, duration);
         node.lease.epoch += 1;
         node.lease.is_released = false;
         node.lease.expires_at = node.lease.expires_at.max(expires_at);

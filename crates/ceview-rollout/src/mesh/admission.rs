@@ -113,6 +113,14 @@ impl AdmissionRequest {
     }
 
     fn admit_unknown_key(&self, mesh: &Mesh) -> Admission {
+        // No change can reach a node that runs a lost history and cannot resync, so it has to stop.
+        if self.hello.head.is_some_and(|head| head.epoch < mesh.head().epoch) {
+            let capabilities = self.hello.release.capabilities;
+            return Admission::Reject(match capabilities.contains(Capability::LostEnrollments) {
+                true => Rejection::LostEnrollment,
+                false => Rejection::Revoked,
+            });
+        }
         let Some(request) = &self.hello.enrollment else {
             return Admission::Reject(Rejection::UnknownKey);
         };

@@ -38,6 +38,9 @@ impl Mesh {
             ));
         }
         let (node_id, is_active) = (node.id(), node.is_active());
+        if node.membership == Membership::Reserved {
+            self.common.members.end_earlier_instances(node_id);
+        }
         self.common.members.end_lease(node_id);
         if is_active {
             self.cut_off_nodes(&[node_id], CutOffReason::ConfirmedDown, observer);
@@ -136,6 +139,11 @@ impl Mesh {
         let (generation, now) = (common.generations.get_next_generation(), common.now());
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
         common.members.start_recovery(generation, now);
+        if !common.version.ignores_lost_enrollments_and_changes() {
+            common.members.await_lost_enrollments(now, &common.settings);
+            let first_unix_ms = self.events.iter_audit().next().map_or(0, |event| event.unix_ms);
+            self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
+        }
         self.rotations.start_recovery_epoch(generation);
         self.deadlines.responsiveness = Default::default();
         for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {

@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId, Selector, Subject};
+use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleSet, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors};
+use ipnet::Ipv4Net;
 
+use crate::address_pool::NetworkSet;
 use crate::policy_store::{INITIAL_POLICY_TEXT, TextId};
 use crate::{
     AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
-    VersionEntry, VersionState,
+    VersionEntry, VersionState, format_examples,
 };
 
 const HISTORY_HELP: &str = "`ceview policy history` prints the IDs";
+/// A new policy is compared with this many of the newest renumbers that rewrote a literal.
+const MAX_FOLLOWED_PLAN_COUNT: usize = 64;
 
 /// The policy text, and the nodes' tags and addresses, at one point in the history.
 pub struct PolicySnapshot<'a> {
@@ -136,20 +140,9 @@ impl Mesh {
 
         // A rule that is in force already gives no node anything new.
         let added = self.get_saved_policy().1.rules.diff(&policy.rules).added;
-        let next_node_id = entry.map_or(NodeId(0), |entry| entry.version.next_node_id);
-        let literals =
-            BTreeSet::from_iter(added.iter().flat_map(|it| [&it.source, &it.destination]));
-        for (literal, node) in
-            literals.into_iter().filter_map(|it| Some((it, self.find_named_node(it)?)))
-        {
-            let is_renamed = matches!(literal, Selector::Node(_))
-                && !literal.matches(snapshot.get_subject(node));
-            if is_renamed || self.policies.get_origin(node.id()) >= next_node_id {
-                let name = node.name();
-                return Err(refuse(format!(
-                    "{literal} did not select the node that is now {name}"
-                )));
-            }
+        if let Some((literal, node)) = self.find_new_match(&added, entry, &snapshot) {
+            let name = node.name();
+            return Err(refuse(format!("{literal} did not select the node that is now {name}")));
         }
         let request = PolicyRequest {
             policy: Some(policy),
@@ -177,15 +170,87 @@ impl Mesh {
         }
     }
 
-    /// Returns the node that `selector` names, if it is a name or a single address.
-    fn find_named_node(&self, selector: &Selector) -> Option<&Node> {
-        match selector {
-            Selector::Node(name) => self.find_node(name).ok(),
-            Selector::Network(network) if network.prefix_len() == 32 => {
-                self.get_node(self.addresses.get_owner(network.addr())?)
-            }
-            _ => None,
+    /// Finds a name, address or part of the range in `rules` that selects a node which it did not
+    /// select while the version of `entry` was in force.
+    fn find_new_match(
+        &self,
+        rules: &[Rule],
+        entry: Option<VersionEntry<'_>>,
+        snapshot: &PolicySnapshot<'_>,
+    ) -> Option<(Selector, &Node)> {
+        let VersionEntry { position, version, .. } = entry?;
+        // While a version is in force, only an operator can give a node a literal that it names.
+        let successor = self.policies.iter_started_from(position + 1).find(|it| it.edits_text());
+        let next_node_id = successor.unwrap_or(version).next_node_id.max(version.next_node_id);
+        let is_new = |node: &Node| self.policies.get_origin(node.id()) >= next_node_id;
+        let range = self.get_range()?;
+        let networks = list_networks(rules).into_iter().filter(|it| !it.contains(&range));
+        let networks = NetworkSet::from_iter(networks);
+        let by_address = self.iter_nodes().filter(|node| is_new(node)).find_map(|node| {
+            let address = node.record.addresses.target();
+            networks.find_network(address)?;
+            let literal = list_networks(rules).into_iter().rfind(|it| it.contains(&address))?;
+            Some((Selector::Network(literal), node))
+        });
+        by_address.or_else(|| {
+            iter_selectors(rules).find_map(|literal| {
+                let Selector::Node(name) = literal else { return None };
+                let node = self.find_node(name).ok()?;
+                let is_renamed = !literal.matches(snapshot.get_subject(node));
+                (is_renamed || is_new(node)).then(|| (literal.clone(), node))
+            })
+        })
+    }
+
+    /// Refuses `rules` if they undo a renumber's rewrite of a literal, as a file from before that
+    /// renumber does. The literal would no longer select the nodes that it was written for.
+    pub fn check_rewritten_literals(&self, rules: &RuleSet) -> Result<(), Refusal> {
+        let versions = self.policies.iter_versions().map(|entry| entry.version);
+        let plans = versions.filter_map(|version| Some((version.id, version.plan.as_deref()?)));
+        let plans = Vec::from_iter(plans.take(MAX_FOLLOWED_PLAN_COUNT));
+        if plans.is_empty() {
+            return Ok(());
         }
+        let delta = self.get_saved_policy().1.rules.diff(rules);
+        let [added, removed] = [&delta.added, &delta.removed].map(|rules| list_networks(rules));
+        let kept = list_networks(rules.as_slice());
+        // Where nodes have swapped addresses, both literals stay, and only the rules differ.
+        let is_undone = |old: Ipv4Net, new: Ipv4Net| {
+            let rewrite = |selector: &Selector| match *selector == Selector::Network(old) {
+                true => Selector::Network(new),
+                false => selector.clone(),
+            };
+            let was_rewritten = |rule: &Rule| {
+                let [source, destination] = [&rule.source, &rule.destination].map(rewrite);
+                delta.removed.binary_search(&Rule { source, destination, ..*rule }).is_ok()
+            };
+            removed.contains(&new)
+                && (!kept.contains(&new) || delta.added.iter().any(was_rewritten))
+        };
+        for literal in added.into_iter().take_while(|_| !removed.is_empty()) {
+            // The file can be from before any of the renumbers.
+            let mut successors = BTreeSet::from([literal]);
+            for (id, plan) in plans.iter().rev() {
+                let translated = successors.iter().filter_map(|&it| plan.translate(it).ok());
+                for successor in Vec::from_iter(translated) {
+                    if successors.insert(successor) && is_undone(literal, successor) {
+                        return Err(self.describe_rewritten_literal(literal, successor, *id));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_rewritten_literal(&self, old: Ipv4Net, new: Ipv4Net, id: ChangeId) -> Refusal {
+        let nodes = self.iter_nodes().filter(|it| old.contains(&it.record.addresses.target()));
+        let names = Some(format_examples(nodes.map(Node::name), ", ")).filter(|it| !it.is_empty());
+        let [old, new] = [old, new].map(Selector::Network);
+        Refusal::conflict(format!(
+            "change {id} rewrote {old} to {new}, and this policy has {old} again, which now selects {}",
+            names.as_deref().unwrap_or("no node")
+        ))
+        .with_help("take the addresses from `ceview policy get`, or give --force to keep these")
     }
 
     fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
@@ -215,4 +280,13 @@ fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Policy, PolicyError
     };
     let policy = Policy::parse_saved(&snapshot.text)?;
     policy.rewrite_networks(translate)?.map_or(Ok(policy), |text| Policy::parse_saved(&text))
+}
+
+fn iter_selectors(rules: &[Rule]) -> impl Iterator<Item = &Selector> {
+    rules.iter().flat_map(|rule| [&rule.source, &rule.destination])
+}
+
+fn list_networks(rules: &[Rule]) -> BTreeSet<Ipv4Net> {
+    let to_network = |it: &Selector| if let Selector::Network(it) = it { Some(*it) } else { None };
+    iter_selectors(rules).filter_map(to_network).collect()
 }

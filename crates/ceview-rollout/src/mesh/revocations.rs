@@ -62,6 +62,10 @@ impl Mesh {
         self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
+        if membership == Membership::Removed && !self.common.version.keeps_replace_tokens() {
+            let removed = self.common.members[node_id].name();
+            self.tokens.revoke_replace_tokens(|name| name.eq_ignore_ascii_case(removed));
+        }
         let mut draft = Draft::default();
         for peer in self.iter_peers(node_id).collect::<Vec<_>>() {
             self.drop_peering(&mut draft, node_id, peer);

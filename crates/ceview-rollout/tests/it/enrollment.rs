@@ -222,3 +222,29 @@ fn the_replace_token_of_a_removed_node_does_not_apply_to_a_node_renamed_to_its_n
     fleet.submit(Action::RenameNode { name: "server-1".into(), new_name: "scanner-1".into() });
     assert!(fleet.enroll_with("scanner-1", token).unwrap_err().message.contains("was revoked"));
 }
+
+#[test]
+fn a_replace_token_ends_with_its_node() {
+    let endings: [fn(&mut Fleet); 3] = [
+        |fleet| _ = fleet.submit(Action::Remove("scanner-1".into())),
+        |fleet| {
+            let other = fleet.create_token(TokenScope::Replace { name: "scanner-1".into() });
+            fleet.enroll_with("scanner-1", other).unwrap();
+        },
+        |fleet| {
+            fleet.mesh = fleet.mesh.to_version_3();
+            fleet.submit(Action::Remove("scanner-1".into()));
+            fleet.operate(Action::UpgradeToVersion4).unwrap();
+        },
+    ];
+    for end_node in endings {
+        let mut fleet = Fleet::new_site();
+        let token = fleet.create_token(TokenScope::Replace { name: "Scanner-1".into() });
+        end_node(&mut fleet);
+        if fleet.mesh.find_node("scanner-1").is_err() {
+            fleet.enroll("scanner-1").unwrap();
+        }
+        let refusal = fleet.enroll_with("scanner-1", token).unwrap_err();
+        assert!(refusal.message.contains("was revoked"), "{refusal}");
+    }
+}

@@ -288,3 +288,69 @@ fn nodes_are_told_when_a_setting_or_a_tag_changes_their_lease_terms() {
         assert_eq!(notices, [(fleet.get_id(name), Notice::LeaseTerms(terms))]);
     }
 }
+
+#[test]
+fn restore_waits_for_a_reserved_node_that_may_have_enrolled_since() {
+    let remedies: [fn(&mut Fleet); 3] = [
+        |fleet| confirm_down(fleet, "printer"),
+        outlast_leases,
+        |fleet| {
+            fleet.enroll("printer").unwrap();
+            fleet.run_for(SETTLE_TIME);
+            assert_eq!(fleet.mesh.iter_open_changes().count(), 1, "it may be another machine");
+            confirm_down(fleet, "printer~earlier");
+        },
+    ];
+    for remedy in remedies {
+        let mut fleet = build_site();
+        let tags = vec!["tag:printer".into()];
+        let identity = Identity { name: "printer".into(), tags, user: None };
+        let reservation = Reservation { identity, address: None };
+        fleet.operate(Action::ImportInventory(vec![reservation])).unwrap();
+        restore(&mut fleet);
+        connect_server(&mut fleet, 1, 0).unwrap();
+        let id = fleet.apply_grants(&[]);
+        assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+        assert_eq!(fleet.list_awaited(id), ["printer"]);
+
+        remedy(&mut fleet);
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    }
+}
+
+#[test]
+fn node_that_the_backup_lacks_is_told_to_stop() {
+    let mut fleet = build_site();
+    let lost_head = fleet.mesh.head();
+    restore(&mut fleet);
+    let previous = Release { capabilities: Capabilities::REQUIRED, ..Release::CURRENT };
+    let test_cases = [
+        (lost_head, Release::CURRENT, Rejection::LostEnrollment),
+        (lost_head, previous, Rejection::Revoked),
+        (fleet.mesh.head(), Release::CURRENT, Rejection::UnknownKey),
+    ];
+    for (head, release, expected) in test_cases {
+        let hello = Hello { head: Some(head), release, ..Hello::default() };
+        let request = AdmissionRequest::new(hello, IdentityKey([7; 32]));
+        let admission = request.admit(&fleet.mesh, REPLICA);
+        assert!(matches!(&admission, Admission::Reject(it) if *it == expected), "{admission:?}");
+    }
+}
+
+#[test]
+fn no_restore_reuses_the_id_of_a_lost_change() {
+    let mut fleet = build_site();
+    let backup = fleet.mesh.clone();
+    fleet.views.clear();
+    let mut lost_id = fleet.apply_grants(&KEEP_HTTPS);
+    for _ in 0..2 {
+        fleet.run_for(SETTLE_TIME);
+        fleet.mesh = backup.clone();
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        let id = fleet.apply_grants(&[]);
+        assert!(id > lost_id, "id={id} lost_id={lost_id}");
+        fleet.mesh.check_if_match(Some(lost_id)).unwrap_err();
+        assert_eq!(fleet.mesh.list_unseen_versions("other", lost_id, &[]).len(), 1);
+        lost_id = id;
+    }
+}

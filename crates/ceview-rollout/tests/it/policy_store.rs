@@ -273,3 +273,46 @@ fn history_forgets_its_oldest_versions_beyond_its_size_limit() {
     }
     roll_back(&mut fleet, ids[6]).unwrap();
 }
+
+#[test]
+fn rollback_gives_a_cidr_only_to_nodes_that_it_has_selected() {
+    let mut fleet = Fleet::new(&["admin-1", "db-1"]);
+    let first = fleet.apply_grants(&[("10.10.0.0/28", "db-1", "tcp:1")]);
+    let (identity, address) = (make_retag("admin-2", &["admin"]), "10.10.0.9".parse().ok());
+    fleet.operate(Action::ImportInventory(vec![Reservation { identity, address }])).unwrap();
+    let whole_range = fleet.apply_grants(&[("10.10.0.0/16", "db-1", "tcp:2")]);
+    roll_back(&mut fleet, first).unwrap();
+    assert_eq!(list_clients(&fleet, 1), ["admin-1", "admin-2", "db-1"]);
+
+    fleet.apply_grants(&[]);
+    fleet.enroll("truck-1").unwrap();
+    let refusal = roll_back(&mut fleet, first).unwrap_err();
+    assert!(
+        refusal.message.contains("/28 did not select the node that is now truck-1"),
+        "{refusal}"
+    );
+    roll_back(&mut fleet, whole_range).unwrap();
+}
+
+#[test]
+fn policy_that_undoes_the_rewrite_of_a_literal_is_refused() {
+    let mut fleet = Fleet::new(&["admin-1", "guest-1", "db-1"]);
+    let grants = [("10.10.0.1", "db-1", "tcp:1"), ("10.10.0.2", "db-1", "tcp:2")];
+    fleet.apply_grants(&grants);
+    for step in [("admin-1", "10.10.0.50"), ("guest-1", "10.10.0.1"), ("admin-1", "10.10.0.2")] {
+        renumber_nodes(&mut fleet, "10.10.0.0/16", &[step]);
+    }
+    let check = |grants: &[_]| {
+        let policy = fleet.mesh.compile_policy(&render_policy(grants), &[]).unwrap();
+        fleet.mesh.check_rewritten_literals(&policy.rules)
+    };
+    let refusal = check(&grants).unwrap_err();
+    assert!(
+        refusal.message.ends_with("10.10.0.1/32 again, which now selects guest-1"),
+        "{refusal}"
+    );
+    let swapped = [("10.10.0.2", "db-1", "tcp:1"), ("10.10.0.1", "db-1", "tcp:2")];
+    check(&[swapped[0], swapped[1], ("10.10.0.1", "db-1", "tcp:3")]).unwrap();
+    check(&[("10.10.0.2", "db-1", "tcp:4"), swapped[1]]).unwrap();
+    check(&[("10.10.0.2", "db-1", "tcp:4"), ("10.10.0.1", "db-1", "tcp:5")]).unwrap();
+}

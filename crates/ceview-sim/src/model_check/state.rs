@@ -210,7 +210,8 @@ impl State {
                 }
                 Admission::Reject(rejection) => {
                     ensure!(
-                        rejection != Rejection::UnknownKey || self.has_lost_keys,
+                        !matches!(rejection, Rejection::UnknownKey | Rejection::LostEnrollment)
+                            || self.has_lost_keys,
                         "P4: slot={slot} kept its disk, and is locked out"
                     );
                     return agent.receive(ControllerMessage::Reject(rejection));

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use ceview_model::control::{NodeMessage, Rejection};
 use ceview_model::{Generation, Head, InstanceId, NodeView};
 use ceview_node::{
-    ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, HeartbeatSettings,
+    ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, Header, HeartbeatSettings,
     KeyPair, LinkConfig, Node, Now, SecretKeys, StoredNode, Write,
 };
 use ceview_tunnel::relay::Hop;
@@ -71,6 +71,8 @@ pub struct Machine {
     pub(super) output: Output,
     /// The last time at which the node was locked out, which counts as a fault.
     locked_out_at_ms: u64,
+    /// A full disk counts as a fault only once it has refused a write that the protocol waits for.
+    write_blocked_until_ms: u64,
     pub(super) slot: Slot,
     epoch: Instant,
     process: Option<Process>,
@@ -105,6 +107,7 @@ impl Machine {
             inbox: Vec::new(),
             output: Output::default(),
             locked_out_at_ms: 0,
+            write_blocked_until_ms: 0,
             slot,
             // Only differences between instants matter, so this reading cannot affect a run.
             epoch: Instant::now(),
@@ -147,7 +150,7 @@ impl Machine {
         blocked_until_ms
             .max(self.down_until_ms)
             .max(self.paused_until_ms)
-            .max(self.disk_full_until_ms)
+            .max(self.write_blocked_until_ms)
             .max(self.locked_out_at_ms)
             .max(self.get_clone_fault_end_ms())
     }
@@ -359,6 +362,11 @@ impl Machine {
                 }
                 Ok(Some(ClientEvent::SnapshotApplied(_))) => self.snapshot_count += 1,
                 Ok(_) => continue,
+                // It stops forwarding, and then needs the same remedy as any unknown key.
+                Err(ClientError::Rejected(Rejection::LostEnrollment)) => {
+                    self.rejection = Some(Rejection::UnknownKey);
+                    break;
+                }
                 Err(ClientError::Rejected(rejection)) => {
                     self.rejection = Some(rejection).filter(|it| *it != Rejection::Unavailable);
                     break;
@@ -396,6 +404,9 @@ impl Machine {
         if let Some((write, _, head)) = process.write.take_if(|write| write.1 <= environment.now_ms)
         {
             let is_full = environment.now_ms < self.disk_full_until_ms;
+            if is_full && self.is_write_required(&write, head, node.client()) {
+                self.write_blocked_until_ms = self.disk_full_until_ms;
+            }
             // A write that reports an error can be durable all the same.
             if !is_full || environment.sample_bool(0.2) {
                 self.disk.apply_write(write);
@@ -410,6 +421,17 @@ impl Machine {
             let head = node.client().view().map(|view| view.head).unwrap_or_default();
             process.write = Some((write, environment.draw_due_time(), head));
         }
+    }
+
+    /// Returns whether `write`, which is for `head`, has new keys or a new epoch, or concerns a lease
+    /// for `offline_start` (R4).
+    fn is_write_required(&self, write: &Write, head: Head, client: &ControlClient) -> bool {
+        let is_required = |header: &Header| {
+            header.lease.is_some() || header.keys.iter().any(|it| !client.keys().contains(it))
+        };
+        write.header.as_deref().is_some_and(is_required)
+            || self.disk.header.lease.is_some()
+            || client.persisted_head().is_none_or(|stored| stored.epoch != head.epoch)
     }
 
     fn write_messages(&self, environment: &mut Environment, process: &mut Process) -> Result<()> {

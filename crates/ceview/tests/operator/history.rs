@@ -118,3 +118,18 @@ fn parallel_retags_all_take_effect() {
         assert_eq!(node["tags"].as_array().unwrap().len(), 9, "{node}");
     }
 }
+
+#[test]
+fn unchanged_file_does_not_give_a_moved_address_its_old_rule() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("nodes.csv", "name,address,tags\nadmin,10.10.0.1,\nguest,10.10.0.2,\n");
+    cluster.succeed("inventory import nodes.csv");
+    cluster.succeed("settings set drain=0s");
+    cluster.apply_grants(&[("10.10.0.1", "tag:server", "tcp:5432")], "");
+    for step in ["admin=10.10.5.5", "guest=10.10.0.1"] {
+        cluster.succeed(&format!("renumber --node {step} --wait complete"));
+    }
+    cluster.refuse("policy apply policy.hujson", 1, "which now selects guest");
+    let output = cluster.run("policy apply policy.hujson --force");
+    assert_contains(&output.stderr, &["which now selects guest", "saved"]);
+}

@@ -230,9 +230,11 @@ impl Schedule {
     /// revoked, and requires everything to become final.
     fn run_convergence_phase(&mut self) -> Result<()> {
         let machines = &self.simulation.machines;
-        let fault_ends = machines
-            .iter()
-            .map(|it| it.get_control_fault_end_ms().max(it.get_tunnel_fault_end_ms()));
+        let fault_ends = machines.iter().map(|it| {
+            it.get_control_fault_end_ms()
+                .max(it.get_tunnel_fault_end_ms())
+                .max(it.disk_full_until_ms)
+        });
         let pause_ends = self.simulation.flows.iter().map(|flow| flow.paused_until_ms);
         let end_ms =
             fault_ends.chain(pause_ends).fold(self.simulation.controller_fault_end_ms, u64::max);

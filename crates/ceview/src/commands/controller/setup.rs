@@ -195,9 +195,10 @@ fn describe_loss(saved: &SavedState) -> String {
          Whatever was saved after that is lost:\n\
          - later rule changes are undone, so flows that they closed open again;\n\
          - nodes and tokens that were revoked later are valid again;\n\
-         - nodes that enrolled or retired their keys later must enroll again;\n\
+         - nodes that enrolled later stop once they reach this cluster, and must enroll again;\n\
          - addresses from a later renumber revert.\n\
-         Every node resyncs in a new epoch. These controllers are removed: {}.\n\
+         The other nodes resync by themselves, also if they have rotated their keys since.\n\
+         These controllers are removed: {}.\n\
          If the disk of another one survives, run this command on it too, and prefer the higher term, then index.",
         mesh.head().generation,
         mesh.iter_nodes().count(),
