@@ -33,7 +33,23 @@ reach every metered gateway. Either end knows a flow, so there are up to three r
 Known offline nodes cost no wait. A silent one costs its round 600 ms.
 
 `--max-ended` refuses when neither end of an affected live pair answered. Letting the change through would turn a
-frozen controller into a pass. It ignores pairs with an offline end that nobody reported, because one site is usually cut off.
+frozen controller into a pass. Release 0.2.0 ignored pairs with an offline end, because one site is usually cut off. That
+was wrong: a site that is cut off keeps its connections, and loses them when it returns. Any peered pair with two leases now
+counts. Counting each such pair as one connection against the limit was rejected, since a pair can have any number.
+
+## Three more wrong answers
+
+- The impact was computed against the newest saved policy. Connections exist under the one in force, so with a removal queued
+  it said "None" for a change that released the queue and reset them. The price of comparing with the policy in force is that
+  every change behind a queued removal reports that removal's connections too.
+- A connection that a rule change had reset counted as open again after a rollback, for the 10 minutes for which the filter keeps a
+  revoked entry.
+- A rule with no reported use was "unused", also when no node had answered. The reports cover a rule for the minimum, over
+  its pairs, of the longer record of the two ends. That equals the larger of the two sides' minimums, so it takes one pass over each
+  selector's nodes and none over pairs. An unanswered query is a record of length zero.
+
+The web page kept these answers for 5 minutes under "Live". Refreshing them with the page would query metered nodes every 2 s
+for as long as a tab is open. They are labelled as snapshots, and taken again on each visit and on request.
 
 ## Measurements
 

@@ -147,6 +147,7 @@ export type Coverage = Record<
 
 export interface Impact extends Coverage {
   group_count: number;
+  unknown_pair_count: number;
   groups: {
     rule: string;
     service: string;
@@ -158,7 +159,13 @@ export interface Impact extends Coverage {
 }
 
 export interface PolicyUsage extends Coverage {
-  rules: { line: number; text: string; last_used_unix_ms: number | null; open_count: number }[];
+  rules: {
+    line: number;
+    text: string;
+    last_used_unix_ms: number | null;
+    open_count: number;
+    observed_ms: number;
+  }[];
 }
 
 export interface FlowChange {

@@ -15,6 +15,9 @@ pub struct Preview {
     /// The open rule change behind which this one would queue.
     pub queued_behind: Option<u64>,
     pub flows: Option<FlowDiff>,
+    /// How many nodes a rule change gives other tags or another user.
+    #[serde(default)]
+    pub retag_count: u64,
     /// Set for a rule change.
     pub impact: Option<crate::Impact>,
     /// A unified diff from the newest saved policy. For a renumber, the rewritten literals.

@@ -15,7 +15,10 @@ pub struct Impact {
     pub unheard_nodes: NodeNames,
     /// Nodes whose record is shorter than 24 h, mostly because their agent restarted.
     pub partial_nodes: NodeNames,
-    /// Peered pairs of `live` nodes that lose a service, and of which neither end reported.
+    /// Peered pairs of nodes with leases that lose a service, and of which neither end reported.
+    #[serde(default)]
+    pub unknown_pair_count: u64,
+    /// Those of them whose ends are both `live`.
     pub unknown_live_pair_count: u64,
 }
 
@@ -64,7 +67,17 @@ pub struct RuleUsage {
     pub line: u64,
     /// The start of the entry.
     pub text: String,
-    /// Null if no node remembers a use in the last 30 days.
+    /// Null if no node reported a use in the last 30 days.
     pub last_used_unix_ms: Option<u64>,
     pub open_count: u64,
+    /// How far back the reports cover every pair of nodes that the entry relates. It is 0 if neither
+    /// end of some pair reported. Controllers of release 0.2.0 omit it.
+    pub observed_ms: Option<u64>,
+}
+
+impl RuleUsage {
+    /// Returns whether the reports show that nothing used the entry within `observed_ms`.
+    pub fn is_unused(&self) -> bool {
+        self.last_used_unix_ms.is_none() && self.observed_ms.is_some_and(|it| it > 0)
+    }
 }

@@ -11,11 +11,9 @@ use utoipa_axum::router::OpenApiRouter;
 
 use super::error::ApiError;
 use super::request_metrics::RequestMetrics;
+use super::scan_permits::{MAX_CONCURRENT_SCAN_COUNT, ScanPermits};
 use crate::raft::Replica;
 use crate::state::SharedState;
-
-/// Each scan holds a copy of the state that grows while entries are applied.
-const MAX_CONCURRENT_SCAN_COUNT: usize = 4;
 
 pub type Routes = OpenApiRouter<Api>;
 pub type JsonResult<T> = Result<Json<T>, ApiError>;
@@ -24,7 +22,7 @@ pub type JsonResult<T> = Result<Json<T>, ApiError>;
 pub struct Api {
     pub state: Arc<SharedState>,
     pub replica: Replica,
-    pub scan_permits: Arc<Semaphore>,
+    pub scan_permits: ScanPermits,
     /// Writes validate under permits of their own, so that they never queue behind reads.
     pub prepare_permits: Arc<Semaphore>,
     /// Shared by retags of single nodes, and exclusive for other changes of the policy.
@@ -34,13 +32,11 @@ pub struct Api {
 
 impl Api {
     pub fn new(state: Arc<SharedState>, replica: Replica) -> Self {
-        let [scan_permits, prepare_permits] =
-            [(); 2].map(|()| Arc::new(Semaphore::new(MAX_CONCURRENT_SCAN_COUNT)));
         Self {
             state,
             replica,
-            scan_permits,
-            prepare_permits,
+            scan_permits: ScanPermits::default(),
+            prepare_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SCAN_COUNT)),
             policy_lock: Arc::default(),
             metrics: RequestMetrics::default(),
         }

@@ -12,6 +12,7 @@ use super::bodies::RequestBody;
 use super::context::{Api, JsonResult, Routes};
 use super::error::ApiError;
 use super::extract::Path;
+use super::scan_permits::ScanKind;
 use super::submission::derive_idempotency_key;
 use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
@@ -140,6 +141,6 @@ async fn retire_authorities(admin: AdminRequest) -> JsonResult<()> {
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn create_backup(admin: AdminRequest) -> Result<Vec<u8>, ApiError> {
     admin.write_audit_entry("request to download a backup".into()).await?;
-    let _permit = admin.api.scan_permits.acquire().await;
+    let _permit = admin.api.scan_permits.acquire(ScanKind::Read).await;
     Ok(admin.api.replica.create_backup().await?)
 }

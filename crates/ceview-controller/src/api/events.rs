@@ -17,6 +17,7 @@ use super::error::ApiError;
 use super::extract::Query;
 use super::paging::{Order, build_page, resolve_limit};
 use super::reader::Reader;
+use super::scan_permits::ScanKind;
 
 /// A quiet stream checks this often that its replica is still in contact with a majority.
 const STREAM_POLL_DURATION: Duration = Duration::from_secs(5);
@@ -91,7 +92,7 @@ async fn list_events(
         _ => caller.linearize(&api).await?,
     }
     let limit = resolve_limit(query.limit);
-    let reader = Reader::open(&api).await;
+    let reader = Reader::open(&api, ScanKind::Read).await;
     reader
         .scan_to_json(move |mesh| {
             let after =

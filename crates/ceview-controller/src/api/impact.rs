@@ -20,6 +20,8 @@ const MAX_EXAMPLE_COUNT: usize = 5;
 const MAX_NAME_COUNT: usize = 100;
 
 /// Asks the nodes which of their flows `change` would end. `mesh` has prepared it.
+///
+/// Connections exist under the policy in force, so those that a queued change ends count too.
 pub async fn measure_impact(
     api: &Api,
     mesh: Mesh,
@@ -27,14 +29,14 @@ pub async fn measure_impact(
 ) -> Result<Impact, ApiError> {
     let (mesh, change) = (Arc::new(mesh), Arc::new(change));
     let inputs = (mesh.clone(), change.clone());
-    let scope = tokio::task::spawn_blocking(move || build_scope(&inputs.0, &inputs.1)).await?;
+    let scope = tokio::task::spawn_blocking(move || build_scope(&inputs.0, &inputs.1)).await??;
     let survey = Survey::run(&mesh, &scope, |request| api.replica.collect_usage(request)).await;
     Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &change, &survey)).await??)
 }
 
 /// Refuses a change whose `impact` exceeds `max_count`, or may do so unseen.
 pub fn check_impact(impact: &Impact, max_count: u64) -> Result<(), Refusal> {
-    let message = match (impact.open_count + impact.recent_count, impact.unknown_live_pair_count) {
+    let message = match (impact.open_count + impact.recent_count, impact.unknown_pair_count) {
         (count, _) if count > max_count => {
             let EndedConnections { rule, service, .. } = &impact.groups[0];
             format!(
@@ -43,23 +45,22 @@ pub fn check_impact(impact: &Impact, max_count: u64) -> Result<(), Refusal> {
         }
         (_, 0) => return Ok(()),
         (_, count) => format!(
-            "cannot verify the limit of {max_count} ended connections: of {count} affected pairs of live nodes, neither end reported"
+            "cannot verify the limit of {max_count} ended connections: of {count} affected pairs of nodes, neither end reported"
         ),
     };
     Err(Refusal::conflict(message)
         .with_help("a dry run without the limit lists the connections and the nodes"))
 }
 
-fn build_scope(mesh: &Mesh, change: &PolicyRequest) -> Scope {
-    let removed = mesh.get_saved_policy().1.rules.diff(&mesh.build_rules_after(change)).removed;
-    let retagged = change.retags.iter().filter_map(|identity| mesh.find_node(&identity.name).ok());
-    Scope::new(mesh, &removed, retagged.map(|node| node.id().0).collect(), PERIOD)
+fn build_scope(mesh: &Mesh, change: &PolicyRequest) -> Result<Scope, Refusal> {
+    let removed = mesh.get_current_policy().rules.diff(&mesh.build_rules_after(change)).removed;
+    let retagged = mesh.list_future_identities(&change.retags)?.into_keys();
+    Ok(Scope::new(mesh, &removed, retagged.map(|node_id| node_id.0).collect(), PERIOD))
 }
 
 fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<Impact, Refusal> {
-    let (old_rules, new_rules) = (&mesh.get_saved_policy().1.rules, mesh.build_rules_after(change));
-    let identities =
-        [mesh.list_future_identities(&[])?, mesh.list_future_identities(&change.retags)?];
+    let (old_rules, new_rules) = (&mesh.get_current_policy().rules, mesh.build_rules_after(change));
+    let identities = [BTreeMap::new(), mesh.list_future_identities(&change.retags)?];
     let to_subjects = |ends: [_; 2]| -> [[Subject<'_>; 2]; 2] {
         identities.each_ref().map(|identities| ends.map(|end| Node::to_subject(end, identities)))
     };
@@ -83,7 +84,7 @@ fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<
 
     let find_unheard = |id: NodeId| {
         let node = mesh.get_node(id).filter(|_| !survey.heard_nodes.contains(id.0));
-        node.filter(|node| get_node_state(mesh, node) == NodeState::Live)
+        node.filter(|node| node.is_member() && node.is_leased(mesh.now()))
     };
     let loses_service = |ends: &[_; 2]| {
         let [old, new] = to_subjects(*ends);
@@ -93,10 +94,16 @@ fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<
         )
         .is_empty()
     };
-    let sources = survey.unheard_nodes.iter().map(NodeId).filter_map(find_unheard);
-    let pairs = sources.flat_map(|node| {
-        mesh.iter_peers(node.id()).filter_map(find_unheard).map(move |peer| [node, peer])
+    let pairs = survey.unheard_nodes.iter().map(NodeId).filter_map(find_unheard).flat_map(|node| {
+        let peers = mesh.iter_peers(node.id()).filter_map(find_unheard);
+        let is_first = move |peer: &&Node| {
+            node.id() < peer.id() || !survey.unheard_nodes.contains(peer.id().0)
+        };
+        peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
     });
+    let unknown_pairs = Vec::from_iter(pairs.filter(loses_service));
+    let is_live = |node: &&Node| get_node_state(mesh, node) == NodeState::Live;
+    let live_pairs = unknown_pairs.iter().filter(|ends| ends.iter().all(is_live));
     Ok(Impact {
         open_count: groups.iter().map(|group| group.open_count).sum(),
         recent_count: groups.iter().map(|group| group.recent_count).sum(),
@@ -104,7 +111,8 @@ fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<
         groups: groups.into_iter().take(MAX_GROUP_COUNT).collect(),
         unheard_nodes: list_names(mesh, &survey.unheard_nodes),
         partial_nodes: list_names(mesh, &survey.partial_nodes),
-        unknown_live_pair_count: pairs.filter(loses_service).count() as u64,
+        unknown_live_pair_count: live_pairs.count() as u64,
+        unknown_pair_count: unknown_pairs.len() as u64,
     })
 }
 

@@ -20,6 +20,7 @@ use super::error::ApiError;
 use super::health::summarize_mesh;
 use super::reader::Reader;
 use super::request_metrics::Labels;
+use super::scan_permits::ScanKind;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const CHANGE_KINDS: [ChangeKind; 4] =
@@ -33,7 +34,10 @@ pub fn build_routes() -> Routes {
 #[utoipa::path(get, path = "/metrics", tag = "monitoring",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoResponse, ApiError> {
-    let mut registry = Reader::open(&api).await.scan(|mesh| Ok(collect_mesh_metrics(mesh))).await?;
+    let mut registry = Reader::open(&api, ScanKind::Read)
+        .await
+        .scan(|mesh| Ok(collect_mesh_metrics(mesh)))
+        .await?;
     add_replica_metrics(&mut registry, &api.replica.get_status());
     registry.register("api_requests", "API requests", api.metrics.counts.clone());
     registry.register(

@@ -30,6 +30,7 @@ mod ranges;
 mod reader;
 mod request_metrics;
 mod retirement;
+mod scan_permits;
 mod scopes;
 mod settings;
 mod submission;

@@ -26,13 +26,15 @@ async fn get_policy_usage(State(api): State<Api>, reader: Reader) -> JsonResult<
         Scope::new(mesh, rules, RoaringBitmap::new(), UsageQuery::MAX_AGE)
     });
     let survey = Survey::run(mesh, &scope, |request| api.replica.collect_usage(request)).await;
-    reader.scan_to_json(move |mesh| build_usage(mesh, &survey)).await
+    reader.scan_to_json(move |mesh| build_usage(mesh, &scope, &survey)).await
 }
 
-fn build_usage(mesh: &Mesh, survey: &Survey) -> Result<PolicyUsage, Refusal> {
+fn build_usage(mesh: &Mesh, scope: &Scope, survey: &Survey) -> Result<PolicyUsage, Refusal> {
     let policy = parse_saved_policy(&mesh.get_current_policy().text)?;
     let (mut rules, mut indexes_by_rule) = (Vec::new(), HashMap::<Rule, Vec<usize>>::default());
+    let get_coverage = survey.build_coverage_lookup(scope);
     for (index, entry) in policy.list_entries().into_iter().enumerate() {
+        let coverage = entry.rules.iter().map(&get_coverage).fold(UsageQuery::MAX_AGE, Ord::min);
         entry
             .rules
             .into_iter()
@@ -40,6 +42,7 @@ fn build_usage(mesh: &Mesh, survey: &Survey) -> Result<PolicyUsage, Refusal> {
         rules.push(RuleUsage {
             line: entry.line as u64,
             text: entry.excerpt,
+            observed_ms: Some(coverage.as_millis() as u64),
             ..RuleUsage::default()
         });
     }

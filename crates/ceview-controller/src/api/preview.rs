@@ -37,7 +37,7 @@ pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refus
         ))
     };
     let (flows, preview) = run_in_parallel(compare, || simulate_request(before, request.clone()));
-    Ok(Preview { flows: Some(flows?), ..preview? })
+    Ok(Preview { flows: Some(flows?), retag_count: change.retags.len() as u64, ..preview? })
 }
 
 fn run_in_parallel<First: Send, Second>(

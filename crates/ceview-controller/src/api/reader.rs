@@ -6,25 +6,24 @@ use axum::http::request::Parts;
 use ceview_api::ReadQuery;
 use ceview_rollout::{Mesh, Refusal};
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::auth::{Caller, read_token_hash};
 use super::context::{Api, JsonResult};
 use super::error::ApiError;
 use super::extract::Query;
+use super::scan_permits::{ScanKind, ScanPermit};
 
 /// As an extractor it takes any operator token, and is linearizable unless the query has
 /// `stale=true`.
 pub struct Reader {
     pub mesh: Mesh,
-    _permit: OwnedSemaphorePermit,
+    _permit: ScanPermit,
 }
 
 impl Reader {
     /// Waits for a turn to scan, and copies the state.
-    pub async fn open(api: &Api) -> Self {
-        let permit = api.scan_permits.clone().acquire_owned().await;
-        Self { _permit: permit.expect("never closed"), mesh: api.read_state().clone() }
+    pub async fn open(api: &Api, kind: ScanKind) -> Self {
+        Self { _permit: api.scan_permits.acquire(kind).await, mesh: api.read_state().clone() }
     }
 
     /// Runs `read` on a thread that holds no lock and serves no socket.
@@ -60,7 +59,7 @@ impl FromRequestParts<Api> for Reader {
         } else {
             api.replica.ensure_linearizable().await?;
         }
-        let reader = Self::open(api).await;
+        let reader = Self::open(api, ScanKind::Read).await;
         Caller::admit(parts, &reader.mesh, token_hash)?;
         Ok(reader)
     }

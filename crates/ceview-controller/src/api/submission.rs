@@ -26,6 +26,7 @@ use super::extract::Query;
 use super::impact::{check_impact, measure_impact};
 use super::preview::preview_request;
 use super::reader::Reader;
+use super::scan_permits::ScanKind;
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
 const MAX_ATTEMPT_COUNT: usize = 64;
@@ -194,7 +195,8 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         prepare: Arc<Prepare>,
     ) -> Result<(Result<(Request, Vec<String>), Refusal>, Reader), ApiError> {
         self.api.replica.ensure_linearizable().await?;
-        let reader = Reader::open(&self.api).await;
+        let kind = if self.query.dry_run { ScanKind::DryRun } else { ScanKind::Read };
+        let reader = Reader::open(&self.api, kind).await;
         self.caller.revalidate(&reader.mesh)?;
         Ok(tokio::task::spawn_blocking(move || (prepare(&reader.mesh), reader)).await?)
     }

@@ -32,6 +32,8 @@ pub struct FlowUse {
 /// The flows to look for.
 pub struct Scope {
     sets: Vec<RoaringBitmap>,
+    /// The index into `sets` of each selector of the rules.
+    indexes: HashMap<Selector, usize>,
     /// Indexes into `sets`, the smaller set first. Each flow has an end in both sets of some pair.
     pairs: Vec<[usize; 2]>,
     query: UsageQuery,
@@ -59,10 +61,9 @@ impl Scope {
         }));
         let mut sets = vec![RoaringBitmap::new(); indexes.len()];
         let prefix_lengths = indexes.keys().fold(0, |bits, it| bits | it.prefix_length_bit());
-        let identities = mesh.list_future_identities(&[]).unwrap_or_default();
         let iter_members = || mesh.iter_nodes().filter(|node| node.is_member());
         for node in iter_members().take_while(|_| !rules.is_empty()) {
-            let selectors = node.to_subject(&identities).list_selectors(prefix_lengths);
+            let selectors = node.record.as_subject().list_selectors(prefix_lengths);
             for &index in selectors.iter().filter_map(|selector| indexes.get(selector)) {
                 sets[index].insert(node.id().0);
             }
@@ -76,6 +77,7 @@ impl Scope {
         pairs.dedup();
         Self {
             sets,
+            indexes: indexes.into_iter().map(|(it, index)| (it.clone(), index)).collect(),
             pairs,
             query: UsageQuery { id: 0, max_age, services, excluded_peers: Vec::new() },
         }
@@ -104,6 +106,8 @@ pub struct Survey {
     /// The nodes whose record does not reach back far enough, mostly because of a restart.
     pub partial_nodes: RoaringBitmap,
     pub heard_nodes: RoaringBitmap,
+    /// How far back the report of each of `heard_nodes` is complete.
+    coverages: HashMap<NodeId, Duration>,
     metered_nodes: RoaringBitmap,
 }
 
@@ -146,18 +150,27 @@ impl Survey {
                 .iter()
                 .filter(|&id| mesh.iter_peers(NodeId(id)).any(|it| unheard.contains(it.0))),
         );
+        let whole = &survey.heard_nodes - &survey.partial_nodes;
         let exclusions = third.iter().map(NodeId).map(|id| {
-            (
-                id,
-                Vec::from_iter(
-                    mesh.iter_peers(id).filter(|peer| survey.heard_nodes.contains(peer.0)),
-                ),
-            )
+            (id, Vec::from_iter(mesh.iter_peers(id).filter(|peer| whole.contains(peer.0))))
         });
         let responses = request(&third, exclusions.collect());
         survey.add_responses(responses.await, min_coverage);
         survey.unheard_nodes = unheard - (metered - third) - &survey.heard_nodes;
         survey
+    }
+
+    /// Returns a function that says how far back the reports cover every pair that a rule of `scope`
+    /// relates. One end covers a pair, so the better side of the rule counts.
+    pub fn build_coverage_lookup(&self, scope: &Scope) -> impl Fn(&Rule) -> Duration {
+        let get_coverage = |id| self.coverages.get(&NodeId(id)).copied().unwrap_or_default();
+        let get_minimum =
+            |set: &RoaringBitmap| set.iter().map(get_coverage).fold(scope.query.max_age, Ord::min);
+        let minimums = Vec::from_iter(scope.sets.iter().map(get_minimum));
+        move |rule| {
+            let get_side = |selector| scope.indexes.get(selector).map(|&index| minimums[index]);
+            get_side(&rule.source).max(get_side(&rule.destination)).unwrap_or_default()
+        }
     }
 
     /// Iterates over the flows between nodes that are still members.
@@ -174,7 +187,10 @@ impl Survey {
     fn add_responses(&mut self, responses: Vec<UsageResponse>, min_coverage: Duration) {
         responses.iter().for_each(|response| self.metered_nodes |= &response.skipped_nodes);
         for (node_id, report) in responses.into_iter().flat_map(|response| response.reports) {
-            self.heard_nodes.extend((!report.is_truncated).then_some(node_id.0));
+            if !report.is_truncated {
+                self.heard_nodes.insert(node_id.0);
+                self.coverages.insert(node_id, report.coverage);
+            }
             self.partial_nodes.extend((report.coverage < min_coverage).then_some(node_id.0));
             for usage in report.uses {
                 let (source, destination) =

@@ -87,6 +87,13 @@ export function confirmMajority() {
   return majorityCheck;
 }
 
+let cacheVersion = 0;
+
+/** Makes every cache repeat its request. */
+export function expireCaches() {
+  cacheVersion += 1;
+}
+
 /**
  * Returns a function that repeats a costly request only for another key, or after `lifetimeMs`.
  * A refusal is a result too, so that a screen can show it beside its other content.
@@ -97,7 +104,8 @@ export function confirmMajority() {
 export function createCache(lifetimeMs) {
   /** @type {{key: string, result: T | ApiError, unixMs: number} | null} */
   let cached = null;
-  return async (key, request) => {
+  return async (subject, request) => {
+    const key = `${cacheVersion}/${subject}`;
     if (cached?.key === key && getUnixMs() - cached.unixMs < lifetimeMs) return cached;
     const result = await request().catch((error) => {
       if (error instanceof ApiError && !["unauthenticated", "unavailable"].includes(error.code))

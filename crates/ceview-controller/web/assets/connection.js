@@ -24,7 +24,7 @@ export function hasData() {
 }
 
 /**
- * @param {"live" | "stale" | "disconnected"} state
+ * @param {"live" | "snapshot" | "stale" | "disconnected"} state
  * @param {string | null} message
  */
 export function showConnection(state, message) {
@@ -34,7 +34,7 @@ export function showConnection(state, message) {
       " ",
       createElement("a", address, { href: `https://${address}/${location.hash}` }),
     ]);
-  const details = state !== "live" &&
+  const details = ["stale", "disconnected"].includes(state) &&
     dataUnixMs !== null && [
       ` The data is from ${formatRelativeTime(dataUnixMs)}.`,
       links.length > 0 && [" Controllers:", links],

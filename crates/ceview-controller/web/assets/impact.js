@@ -5,7 +5,7 @@ import { renderCard, renderNodeLink, renderNote, renderTable, renderTime } from 
 import { renderFlowDiff } from "./diff.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
-import { renderCoverage } from "./usage.js";
+import { renderCheckTime, renderCoverage } from "./usage.js";
 
 /** @import { Impact, Outcome, View } from "../types.d.ts" */
 
@@ -28,7 +28,7 @@ export async function renderImpact(parameters, overview) {
     );
   }
   const { result, unixMs } = await fetchCachedPreview(
-    `${rollbackId}/${draft.sequence}/${overview.policy_id}`,
+    `${rollbackId}/${draft.sequence}/${overview.epoch}/${overview.policy_id}`,
     () =>
       rollbackId === null
         ? fetchPreview("policy", { text: draft.text })
@@ -43,7 +43,7 @@ export async function renderImpact(parameters, overview) {
     renderCard(
       `Connections that ${subject} would end`,
       impact ? renderConnections(impact) : renderNote("The nodes were not asked."),
-      ["checked ", renderTime(unixMs)],
+      renderCheckTime(unixMs),
     ),
     flows && renderFlowDiff(flows, false),
   ];
@@ -62,10 +62,21 @@ function renderConnections(impact) {
     ),
   ]);
   const headings = ["Rule", "Service", ">Open", ">Other pairs in 24 h", "Last used", "Examples"];
+  const unknownCount = impact.unknown_pair_count;
   const omittedCount = impact.group_count - rows.length;
   return [
     renderCoverage(impact),
-    renderTable(headings, rows, "None that is open, or that a node remembers from the last 24 h."),
+    unknownCount > 0 &&
+      createElement("p.cause", [
+        createElement("b", `Unknown for ${formatQuantity(unknownCount, "affected pair")}`),
+        ", of which neither end reported",
+      ]),
+    (rows.length > 0 || unknownCount === 0) &&
+      renderTable(
+        headings,
+        rows,
+        "None that is open, or that a node remembers from the last 24 h.",
+      ),
     omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
   ];
 }

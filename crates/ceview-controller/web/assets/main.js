@@ -3,6 +3,7 @@
 import {
   ApiError,
   confirmMajority,
+  expireCaches,
   fetchJson,
   formatQuery,
   hasToken,
@@ -30,6 +31,9 @@ const VIEWS = new Map([
   ["#usage", renderUsage],
   ["#audit", renderAudit],
 ]);
+
+/** These screens query the nodes, which is too costly for every refresh. */
+const SNAPSHOT_SCREENS = new Set(["#impact", "#usage"]);
 
 // Acknowledgements and heartbeats are not events, so the page also refreshes on a timer.
 const OPEN_CHANGE_INTERVAL_MS = 1000;
@@ -101,7 +105,8 @@ async function refreshScreen(signal) {
     if (!signal.aborted) {
       patchChildren(getElement("content"), content);
       setDataTime(overview.unix_ms);
-      showConnection(isStale ? "stale" : "live", isStale ? STALE_MESSAGE : null);
+      if (isStale) showConnection("stale", STALE_MESSAGE);
+      else showConnection(SNAPSHOT_SCREENS.has(screen) ? "snapshot" : "live", null);
     }
     return overview.open_changes.length > 0 ? OPEN_CHANGE_INTERVAL_MS : IDLE_INTERVAL_MS;
   } catch (error) {
@@ -135,6 +140,7 @@ async function runRefreshLoop(signal) {
 function openScreen() {
   screenController.abort();
   screenController = new AbortController();
+  expireCaches();
   getElement("sign-in").hidden = hasToken();
   getElement("navigation").hidden = !hasToken();
   const { screen, parameters } = parseRoute();
@@ -177,6 +183,9 @@ getElement("draft").addEventListener("submit", (event) => {
   history.replaceState(null, "", "#impact");
   patchChildren(getElement("content"), null);
   openScreen();
+});
+getElement("content").addEventListener("click", ({ target }) => {
+  if (target instanceof Element && target.matches("button.refresh")) openScreen();
 });
 getElement("sign-out").addEventListener("click", signOut);
 searchInput.addEventListener("input", () => {

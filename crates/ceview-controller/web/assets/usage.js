@@ -11,7 +11,7 @@ import {
   renderTime,
 } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
 /** @import { Coverage, PolicyUsage, View } from "../types.d.ts" */
 
@@ -28,26 +28,38 @@ export async function renderUsage(parameters, overview) {
   );
   if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));
   const rules = usage.rules.toSorted(
-    (a, b) => (a.last_used_unix_ms ?? 0) - (b.last_used_unix_ms ?? 0),
+    (a, b) =>
+      (a.last_used_unix_ms ?? 0) - (b.last_used_unix_ms ?? 0) || b.observed_ms - a.observed_ms,
   );
   const rows = rules
     .slice(0, getListLimit(parameters))
     .map((rule) => [
       formatCount(rule.line),
-      renderTime(rule.last_used_unix_ms) ?? "Unused",
+      renderTime(rule.last_used_unix_ms) ??
+        (rule.observed_ms > 0
+          ? `Unused for ${formatDuration(rule.observed_ms)} or more`
+          : "Unknown"),
       formatCount(rule.open_count),
       createElement("code", rule.text),
     ]);
-  const unusedCount = rules.filter((rule) => rule.last_used_unix_ms === null).length;
+  const unreported = rules.filter((rule) => rule.last_used_unix_ms === null);
+  const unusedCount = unreported.filter((rule) => rule.observed_ms > 0).length;
+  const unknownCount = unreported.length - unusedCount;
   return renderCard(
-    `${formatCount(unusedCount)} of ${formatQuantity(rules.length, "rule")} unused`,
+    `${formatCount(unusedCount)} of ${formatQuantity(rules.length, "rule")} unused` +
+      (unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : ""),
     [
       renderCoverage(usage),
       renderTable([">Line", "Last used", ">Open", "Rule"], rows, "The policy has no rules."),
       renderOmissions(rows.length, rules.length, "usage", {}),
     ],
-    ["checked ", renderTime(unixMs)],
+    renderCheckTime(unixMs),
   );
+}
+
+/** @param {number} unixMs */
+export function renderCheckTime(unixMs) {
+  return ["checked ", renderTime(unixMs), " ", createElement("button.refresh", "Check again")];
 }
 
 /** @param {Coverage} coverage */

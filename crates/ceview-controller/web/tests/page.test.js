@@ -121,8 +121,11 @@ test("a new search drops the filters", async () => {
 
 test("a failing node stands out on the overview, and has a filter", async () => {
   await cluster.setDiskFull("server", true);
-  await cluster.applyPolicy(formatPolicy(444, ""), ["--wait", "saved"]);
+  // Only such nodes lag because of their disks. They fail once they try to store their leases.
+  await cluster.runCommand("settings", "set", "offline_start_tags=tag:server");
   await openScreen("Overview");
+  await waitForText("8 of 164", page.locator("[data-tone=danger]"));
+  await cluster.applyPolicy(formatPolicy(444, ""), ["--wait", "saved"]);
   await waitForText("Lagging8 of 164", page.locator("[data-tone=warning]"));
   await page.locator("[data-tone=danger]").getByText("8 of 164").click();
   await waitForText("8 nodes");
@@ -229,11 +232,19 @@ test("a dry run names the connection that a policy would end, and usage the unus
   await saveScreenshot("impact");
   await openScreen("Usage");
   await waitForText("1 of 2 rules unused");
+  await waitForText("Snapshot", page.locator("#connection"));
   await saveScreenshot("usage");
 });
 
-test("a queued or aborted policy does not look like the one in force", async () => {
+test("usage and impact are unknown once both ends are silent", async () => {
   for (const name of ["dock", "forklift"]) await cluster.killAgent(name);
+  await page.getByRole("button", { name: "Check again" }).click();
+  await waitForText("0 of 2 rules unused, 2 unknown");
+  await openScreen("Impact");
+  await waitForText("Unknown for 1 affected pair");
+});
+
+test("a queued or aborted policy does not look like the one in force", async () => {
   const removal = await cluster.applyPolicy(formatPolicy(443, ""), ["--wait", "running"]);
   const allowAll = JSON.stringify({ grants: [{ src: ["*"], dst: ["*"], ip: ["*"] }] });
   const { id } = await cluster.applyPolicy(allowAll, [

@@ -114,6 +114,13 @@ impl Flow {
         let previous = std::mem::replace(&mut self.rule_version, version.get_number());
         if !version.is_verdict_current(previous, ports.protocol, port) {
             if context.allows(self.origin, ports) {
+                // Allowing the flow again does not undo the reset that its application got.
+                if ports.protocol == TCP && self.verdict == (Verdict::Revoked { is_reported: true })
+                {
+                    self.tcp.is_reset = true;
+                    let closed_until = context.now + TCP_TRANSITORY_TIMEOUT - TCP_CLOSE_GRACE;
+                    self.expires_at = self.expires_at.min(closed_until);
+                }
                 self.verdict = Verdict::Allowed;
             } else if self.verdict == Verdict::Allowed {
                 self.verdict = Verdict::Revoked { is_reported: false };

@@ -95,3 +95,17 @@ fn hub_answers_concurrent_queries_in_two_passes_of_bounded_calls() {
         assert_eq!((report.query_id, open_counts), (id, vec![FLOW_COUNT.into(); LEAF_COUNT]));
     }
 }
+
+#[test]
+fn connection_that_a_rule_change_reset_is_not_open_once_it_is_allowed_again() {
+    let rules = [build_rule(0, 1, TCP, Some(22)), build_rule(0, 1, TCP, Some(23))];
+    let mut network = create_network(&rules);
+    open_connection(&mut network);
+    for rules in [&rules[1..], &rules, &rules[..1]] {
+        network.set_rules(&[0, 1], rules);
+        network.run_for(seconds(1));
+        for index in [0, 1] {
+            assert_eq!(query_usage(&mut network, index, UsageQuery::MAX_AGE).uses[0].open_count, 0);
+        }
+    }
+}

@@ -137,7 +137,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         }),
         Arguments::Usage { unused } => options.run_with_client(async |client| {
             let mut usage = client.get_policy_usage().await?;
-            usage.rules.retain(|rule| !unused || rule.last_used_unix_ms.is_none());
+            usage.rules.retain(|rule| !unused || rule.is_unused());
             print_result(options.json, &usage, render_usage)
         }),
         Arguments::History { limit } => options.run_with_client(async |client| {

@@ -12,7 +12,7 @@ use super::confirmation::{ask_confirmation, is_interactive};
 use super::old_addresses_text::render_old_address_uses;
 use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
-use super::usage_text::render_impact;
+use super::usage_text::{count_unknown_pairs, render_impact};
 use super::wait::{
     Milestone, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
     warn_of_remaining_access,
@@ -73,7 +73,7 @@ pub struct RuleChangeArguments {
     /// Refuse if the change ends more connections than this, open now or used in the last 24 h
     #[arg(long, value_name = "COUNT")]
     max_ended: Option<u64>,
-    /// On a terminal, do not ask before ending connections that are in use
+    /// On a terminal, do not ask before ending connections that are in use, or restoring tags
     #[arg(long, short)]
     yes: bool,
     #[command(flatten)]
@@ -226,19 +226,23 @@ pub fn submit_action(
     })
 }
 
-/// Shows the connections in use that `operation` would end, if any, and asks whether to go on.
+/// Asks whether to go on if `operation` may end connections in use, or is a rollback that retags.
 async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Result<()> {
-    let Preview { impact, old_address_uses, stragglers, .. } =
-        client.preview(operation).await?.preview.unwrap_or_default();
+    let Outcome { preview, warnings, .. } = client.preview(operation).await?;
+    let Preview { impact, retag_count, old_address_uses, stragglers, .. } =
+        preview.unwrap_or_default();
     if let Some(uses) = old_address_uses {
         let stragglers = render_stragglers("Completion would wait for", &stragglers);
         note(&join_sections([render_old_address_uses(&uses), stragglers]));
         return ask_confirmation("This cannot be undone. Retire the old addresses?");
     }
-    let Some(impact) = impact.filter(|it| it.group_count + it.unknown_live_pair_count > 0) else {
+    let impact = impact.filter(|it| it.group_count + count_unknown_pairs(it) > 0);
+    let restores_tags = retag_count > 0 && matches!(operation, Operation::RollBackPolicy(_));
+    if impact.is_none() && !restores_tags {
         return Ok(());
-    };
-    note(&render_impact(&impact));
+    }
+    warnings.iter().for_each(|warning| warn(warning));
+    impact.inspect(|impact| note(&render_impact(impact)));
     ask_confirmation("Apply the change?")
 }
 

@@ -4,11 +4,16 @@ use ceview_api::{EndedConnections, Impact, NodeNames, PolicyUsage, RuleUsage};
 
 use super::change_text::join_sections;
 use super::format::{
-    format_count, format_omitted, format_quantity, format_relative, format_table, indent,
+    format_count, format_ms, format_omitted, format_quantity, format_relative, format_table, indent,
 };
 
 const MAX_ROW_COUNT: usize = 20;
 const MAX_NAME_COUNT: usize = 8;
+
+/// A controller of release 0.2.0 counts only the pairs of live nodes.
+pub fn count_unknown_pairs(impact: &Impact) -> u64 {
+    impact.unknown_pair_count.max(impact.unknown_live_pair_count)
+}
 
 pub fn render_impact(impact: &Impact) -> String {
     let to_row = |group: &EndedConnections| {
@@ -28,9 +33,19 @@ pub fn render_impact(impact: &Impact) -> String {
             Vec::from_iter(examples).join(", "),
         ]
     };
-    let gaps = render_gaps(&impact.unheard_nodes, &impact.partial_nodes, "24 h");
+    let mut gaps = render_gaps(&impact.unheard_nodes, &impact.partial_nodes, "24 h");
+    match count_unknown_pairs(impact) {
+        0 if impact.groups.is_empty() => {
+            return format!("Ends no connection that a node reports for the last 24 h.\n{gaps}");
+        }
+        0 => {}
+        count => {
+            let pairs = format_quantity(count, "pair");
+            gaps = format!("May end connections of {pairs} of which neither end reported.\n{gaps}");
+        }
+    }
     if impact.groups.is_empty() {
-        return format!("Ends no connection that a node reports for the last 24 h.\n{gaps}");
+        return gaps;
     }
     let header = ["RULE", "SERVICE", "OPEN", "EARLIER", "NODES", "LAST USED", "EXAMPLES"];
     format!(
@@ -52,8 +67,13 @@ pub fn render_usage(usage: &PolicyUsage) -> String {
         ])
     };
     let used = Vec::from_iter(usage.rules.iter().filter_map(to_used_row));
-    let unused = usage.rules.iter().filter(|rule| rule.last_used_unix_ms.is_none());
-    let unused = Vec::from_iter(unused.map(|rule| [rule.line.to_string(), rule.text.clone()]));
+    let others = usage.rules.iter().filter(|rule| rule.last_used_unix_ms.is_none());
+    let (unused, unknown): (Vec<_>, Vec<_>) = others.partition(|rule| rule.is_unused());
+    let to_unused_row = |rule: &RuleUsage| {
+        let period = format_ms(rule.observed_ms.unwrap_or_default());
+        [rule.line.to_string(), period, rule.text.clone()]
+    };
+    let to_unknown_row = |rule: &RuleUsage| [rule.line.to_string(), rule.text.clone()];
     join_sections([
         match used.is_empty() {
             true => String::new(),
@@ -63,10 +83,20 @@ pub fn render_usage(usage: &PolicyUsage) -> String {
             ),
         },
         match unused.is_empty() {
-            true => "No rule is unused.\n".into(),
+            true => "No rule is known to be unused.\n".into(),
             false => format!(
-                "Unused in the last 30 days\n{}",
-                indent(&format_table(["LINE", "RULE"], unused))
+                "Unused\n{}",
+                indent(&format_table(
+                    ["LINE", "FOR AT LEAST", "RULE"],
+                    unused.into_iter().map(to_unused_row)
+                ))
+            ),
+        },
+        match unknown.is_empty() {
+            true => String::new(),
+            false => format!(
+                "Unknown, because neither end of some pair reported\n{}",
+                indent(&format_table(["LINE", "RULE"], unknown.into_iter().map(to_unknown_row)))
             ),
         },
         render_gaps(&usage.unheard_nodes, &usage.partial_nodes, "30 days"),

@@ -65,7 +65,8 @@ fn dry_run_names_exactly_the_connection_that_the_change_ends() {
         json!(Vec::from_iter(rules.map(|it| [&it["line"], &it["open_count"]]))),
         json!([[3, 1], [4, 1], [5, 0]])
     );
-    assert_eq!(site.query_nodes("policy usage --unused", "")["rules"], json!([usage["rules"][2]]));
+    let unused = site.query_nodes("policy usage --unused", "")["rules"].take();
+    assert_eq!(Vec::from_iter(unused.as_array().unwrap().iter().map(|it| &it["line"])), [5]);
     assert_contains(&cluster.succeed("policy usage"), &["Unused", "tcp:22"]);
     assert_eq!(site.preview_grants(&[GRANTS[0], ("*", "server", "tcp:5432")])["groups"], json!([]));
     assert_eq!(site.query_nodes("node tag scanner spare --dry-run", "/impact")["open_count"], 2);
@@ -149,4 +150,55 @@ fn terminal_asks_before_connections_end() {
         assert_eq!(has_succeeded, is_applied, "answer={answer:?}");
         assert_eq!(site.cluster.get_json("policy get")["id"] != previous_id, is_applied);
     }
+}
+
+#[test]
+fn retag_names_the_access_that_stays_and_a_rollback_asks_before_it_undoes_one() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("nodes.csv", "name,address,tags\nscanner,10.10.7.1,scanner\n");
+    cluster.succeed("inventory import nodes.csv");
+    let grants =
+        [GRANTS[0], ("*", "tag:server", "udp:53"), ("10.10.7.0/24", "tag:server", "udp:123")];
+    let id = cluster.apply_grants(&grants, "")["id"].take();
+
+    let stderr = cluster.run("node tag scanner quarantine").stderr;
+    assert_contains(&stderr, &["scanner keeps", "* -> tag:server udp:53", "10.10.7.0/24 ->"]);
+    assert!(!stderr.contains("tcp:443"), "{stderr}");
+    for (answer, is_applied) in [("n\n", false), ("y\n", true)] {
+        assert_eq!(cluster.run_on_terminal(&format!("policy rollback {id}"), answer), is_applied);
+    }
+}
+
+#[test]
+fn nothing_is_called_unused_or_unaffected_when_both_ends_are_offline() {
+    let site = Site::start(1, ["", ""]);
+    let cluster = &site.cluster;
+    site.agents.iter().for_each(|agent| send_signal(agent.get_pid(), Signal::STOP));
+    ["scanner", "server"].iter().for_each(|name| cluster.wait_for_node_state(name, "offline"));
+
+    assert_eq!(cluster.get_json("policy usage --unused")["rules"], json!([]));
+    assert_contains(&cluster.succeed("policy usage"), &["Unknown", "tcp:443"]);
+    cluster.write_file("policy.hujson", "{}");
+    let preview = cluster.succeed("policy apply policy.hujson --dry-run");
+    assert_contains(&preview, &["May end connections of 1 pair"]);
+    cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
+    let more_grants = [&GRANTS[..], &[("tag:server", "tag:scanner", "icmp:*")]].concat();
+    cluster.apply_grants(&more_grants, "--max-ended 0");
+}
+
+#[test]
+fn impact_counts_the_connections_that_a_queued_change_has_not_ended_yet() {
+    let site = Site::start(1, ["", ""]);
+    let cluster = &site.cluster;
+    // A removal between two dead nodes keeps the next change queued.
+    cluster.apply_grants(&[&GRANTS[..], &[("tag:dock", "tag:truck", "*")]].concat(), "");
+    ["dock", "truck"].iter().for_each(|it| cluster.start_agent(it, &format!("--tag {it}"), ""));
+    wait_until("the two are peered", || cluster.get_json("node show dock")["peer_count"] == 1);
+    ["dock", "truck"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&GRANTS, "");
+    let queued = cluster.apply_grants(&GRANTS[..1], "--no-overlap --wait saved");
+    assert_eq!(queued["state"], "queued");
+
+    assert_eq!(site.preview_grants(&[GRANTS[0], GRANTS[2]])["open_count"], 1);
+    cluster.refuse("policy apply policy.hujson --overlap --max-ended 0", 1, "tcp:5432");
 }
