@@ -3,29 +3,35 @@
 //! Sites have 145 scanners and 10 servers, and every 200th node is a central server.
 
 use std::fmt::Write;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{IdentityKey, NodeId, WireguardKey};
+use ceview_model::{Identity, IdentityKey, Keys, NodeId, WireguardKey};
 use ceview_rollout::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The most reports that a replica puts into one entry.
+const BATCH_LENGTH: usize = 16_384;
 
 #[derive(Default)]
 struct Bench {
     mesh: Mesh,
     now_ms: u64,
     node_count: u32,
+    /// The time of each entry since the last line of output.
+    entry_times: Vec<Duration>,
 }
 
-/// Records when the first and the last notice of an entry left.
-#[derive(Default)]
-struct Stopwatch(Option<(Instant, usize)>);
+/// Takes the notices of one of three replicas.
+struct Replica;
 
-impl Observer for Stopwatch {
-    fn notify(&mut self, _: NodeId, _: Notice) {
-        self.0.get_or_insert_with(|| (Instant::now(), 0)).1 += 1;
+impl Observer for Replica {
+    fn notify(&mut self, _: NodeId, _: Notice) {}
+
+    fn is_watching(&self, node_id: NodeId) -> bool {
+        node_id.0.is_multiple_of(3)
     }
 }
 
@@ -42,45 +48,65 @@ fn time<T>(label: &str, run: impl FnOnce() -> T) -> T {
 }
 
 impl Bench {
-    /// Applies `command`, and prints its cost unless `label` is empty.
-    fn apply(&mut self, label: &str, command: Command) {
+    fn apply(&mut self, command: Command) {
         self.now_ms += 1;
         let stamp = Stamp { clock_id: 1, monotonic_ms: self.now_ms, unix_ms: 0 };
-        let (entry, mut stopwatch) = (Entry { stamp, command }, Stopwatch::default());
-        let started_at = Instant::now();
-        let reply = self.mesh.apply(&entry, &mut stopwatch);
-        let elapsed = started_at.elapsed();
+        let (entry, started_at) = (Entry { stamp, command }, Instant::now());
+        let reply = self.mesh.apply(&entry, &mut Replica);
+        self.entry_times.push(started_at.elapsed());
         assert!(!matches!(reply, Reply::Operated(Err(_))), "{reply:?}");
-        if !label.is_empty() {
-            let (first_at, count) = stopwatch.0.unwrap_or((started_at, 0));
-            println!(
-                "{label:<28} {elapsed:>9.2?}  {count} notices, first at {:.2?}",
-                first_at - started_at
-            );
+    }
+
+    /// Prints the cost of the entries that `step` applies.
+    fn measure(&mut self, label: &str, step: impl FnOnce(&mut Self)) {
+        self.entry_times.clear();
+        step(self);
+        let (count, total) = (self.entry_times.len(), self.entry_times.iter().sum::<Duration>());
+        let longest = self.entry_times.iter().max().copied().unwrap_or_default();
+        println!("{label:<28} {longest:>9.2?} longest entry, {total:>9.2?} in {count}");
+    }
+
+    fn operate(&mut self, action: Action) {
+        let request = Request::new(self.now_ms.into(), "bench", action);
+        self.apply(Command::Operate(Box::new(self.mesh.prepare_request(request).unwrap())));
+    }
+
+    fn report(&mut self, make_report: impl Fn(&Mesh, NodeId) -> Option<Report>) {
+        let node_ids = (0..self.node_count).map(NodeId);
+        let reports =
+            Vec::from_iter(node_ids.filter_map(|id| Some((id, make_report(&self.mesh, id)?))));
+        for reports in reports.chunks(BATCH_LENGTH).map(Vec::from) {
+            self.apply(Command::Reports { replica: ReplicaId(1), sequence: 0, reports });
         }
     }
 
-    fn operate(&mut self, label: &str, action: Action) {
-        let request = Request::new(self.now_ms.into(), "bench", action);
-        self.apply(label, Command::Operate(Box::new(self.mesh.prepare_request(request).unwrap())));
+    fn ack(&mut self) {
+        self.report(|mesh, node_id| {
+            let ack = Report::Ack { epoch: 0, generation: mesh.head().generation };
+            (mesh.count_backlog(node_id) > 0).then_some(ack)
+        });
     }
 
-    fn report(&mut self, label: &str, make_report: impl Fn(&Mesh, u32) -> Report) {
-        let reports =
-            (0..self.node_count).map(|it| (NodeId(it), make_report(&self.mesh, it))).collect();
-        self.apply(label, Command::Reports { replica: ReplicaId(1), sequence: 0, reports });
+    fn wait(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+        self.apply(Command::Reports { replica: ReplicaId(1), sequence: 0, reports: Vec::new() });
     }
 
-    fn ack(&mut self, label: &str) {
-        self.report(label, |mesh, _| Report::Ack { epoch: 0, generation: mesh.head().generation });
-    }
-
-    fn wait(&mut self, label: &str) {
-        self.now_ms += 999;
-        self.apply(
-            label,
-            Command::Reports { replica: ReplicaId(1), sequence: 0, reports: Vec::new() },
-        );
+    /// Acknowledges and confirms everything until no change is open.
+    fn complete_changes(&mut self) {
+        while self.mesh.iter_open_changes().next().is_some() {
+            self.ack();
+            self.report(|mesh, node_id| {
+                let is_switched = |&id: &NodeId| {
+                    matches!(mesh.get_node(id).unwrap().record.keys, Keys::Switched { .. })
+                };
+                let owners =
+                    Vec::from_iter(mesh.iter_peers(node_id).chain([node_id]).filter(is_switched));
+                let generation = mesh.head().generation;
+                (!owners.is_empty()).then_some(Report::ConfirmKeys { generation, owners })
+            });
+            self.wait(100);
+        }
     }
 
     fn enroll_sites(&mut self) {
@@ -100,13 +126,13 @@ impl Bench {
                 allows_other_names: false,
             };
             let token = Token { scope, expires_unix_ms: None, is_revoked: false };
-            self.operate("", Action::CreateToken { hash, token });
+            self.operate(Action::CreateToken { hash, token });
             let (name, keys) = (format!("node-{index}").into(), make_keys(index, 0));
-            self.apply("", Command::Enroll(vec![Enrollment { token_hash: hash, name, keys }]));
+            self.apply(Command::Enroll(vec![Enrollment { token_hash: hash, name, keys }]));
         }
     }
 
-    fn apply_policy(&mut self, label: &str, global_port: u16) {
+    fn apply_policy(&mut self, global_port: u16) {
         let mut text = String::from("{\"grants\": [\n");
         let mut grant = |source: &str, destination: &str, port| {
             writeln!(
@@ -122,68 +148,72 @@ impl Bench {
             grant(&format!("tag:scanner-{site}"), &format!("tag:server-{site}"), port);
         }
         text.push_str("]}");
-        let policy =
-            Some(time("compile the policy", || self.mesh.compile_policy(&text, &[])).unwrap());
-        self.operate(
-            label,
-            Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() }),
-        );
+        let policy = Some(self.mesh.compile_policy(&text, &[]).unwrap());
+        self.operate(Action::ApplyPolicy(PolicyRequest { policy, ..PolicyRequest::default() }));
     }
 }
 
 fn main() {
     let node_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(40_000);
     let mut bench = Bench { node_count, ..Bench::default() };
-    bench.operate("", Action::Initialize { range: "10.0.0.0/12".parse().unwrap() });
-    time("enroll one by one", || bench.enroll_sites());
-    bench.report("online", |_, _| Report::Online);
-    bench.report("lease", |_, _| Report::RequestLease { request_id: 0 });
-    bench.apply_policy("first policy", 1);
-    while bench.mesh.is_reconciling_peerings() {
-        bench.wait("peer ahead of use");
-    }
-    bench.report("peer on demand", |_, index| {
-        Report::RequestPeering(PeerTarget::Name(format!("node-{}", index % 5 * 200).into()))
+    bench.operate(Action::Initialize { range: "10.0.0.0/12".parse().unwrap() });
+    bench.measure("enroll one by one", Bench::enroll_sites);
+    bench.measure("connect", |bench| {
+        bench.report(|_, _| Some(Report::Online));
+        bench.report(|_, _| Some(Report::RequestLease { request_id: 0 }));
     });
-    bench.ack("ack");
-    println!(
-        "peerings: {}",
-        bench.mesh.iter_nodes().map(|it| bench.mesh.iter_peers(it.id()).count()).sum::<usize>() / 2
-    );
+    bench.measure("first policy", |bench| bench.apply_policy(1));
+    bench.measure("peer ahead of use", |bench| {
+        while bench.mesh.is_reconciling_peerings() {
+            bench.wait(100);
+        }
+    });
+    bench.measure("peer on demand", |bench| {
+        bench.report(|_, node_id| {
+            let name = format!("node-{}", node_id.0 % (node_count / 8000).max(1) * 200);
+            Some(Report::RequestPeering(PeerTarget::Name(name.into())))
+        })
+    });
+    bench.measure("ack", Bench::ack);
+    let peer_counts = bench.mesh.iter_nodes().map(|it| bench.mesh.iter_peers(it.id()).count());
+    println!("peerings: {}", peer_counts.sum::<usize>() / 2);
     for port in 2..5 {
-        bench.apply_policy("rule change for all", port);
-        bench.ack("ack");
+        bench.measure("rule change for all", |bench| bench.apply_policy(port));
+        bench.measure("ack", Bench::ack);
     }
-    let (range, explicit_addresses) = ("100.64.0.0/10".parse().unwrap(), Default::default());
+    bench.measure("idle for 3 s", |bench| (0..30).for_each(|_| bench.wait(100)));
+
+    let to_retag = |node: &Node| {
+        let mut identity = Identity::clone(&node.record.identity);
+        identity.tags.push("tag:audited".into());
+        identity
+    };
+    let retags = bench.mesh.iter_nodes().map(to_retag).collect();
+    let request = PolicyRequest { retags, ..PolicyRequest::default() };
+    bench.measure("retag all", |bench| bench.operate(Action::ApplyPolicy(request)));
+    bench.measure("ack", Bench::ack);
+    bench.measure("check the peerings", |bench| (0..30).for_each(|_| bench.wait(100)));
+
     let request = RenumberRequest {
-        range,
-        explicit_addresses,
+        range: "100.64.0.0/10".parse().unwrap(),
+        explicit_addresses: Default::default(),
         is_retire_manual: false,
         is_staged: false,
         deadline: None,
     };
-    bench.operate("renumber: accept", Action::Renumber(request));
-    bench.ack("renumber: ack and switch");
-    bench.ack("ack");
-    bench.wait("drain");
-    bench.wait("renumber: retire");
-    bench.ack("ack");
-    bench.operate(
-        "rotate: generate",
-        Action::RotateKeys { selection: NodeSelection::All, deadline: None },
-    );
-    bench.report("rotate: offer and accept", |mesh, index| Report::OfferKeys {
-        request: mesh.head().generation,
-        keys: Box::new(make_keys(index, 1)),
+    bench.measure("renumber: start", |bench| bench.operate(Action::Renumber(request)));
+    bench.measure("renumber: other steps", Bench::complete_changes);
+
+    let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
+    bench.measure("rotate: start", |bench| bench.operate(rotation));
+    bench.measure("rotate: offers", |bench| {
+        bench.report(|mesh, node_id| {
+            let keys = Box::new(make_keys(node_id.0, 1));
+            Some(Report::OfferKeys { request: mesh.head().generation, keys })
+        })
     });
-    bench.ack("rotate: ack and switch");
     println!("bytes mid-rotation: {}", time("encode", || bench.mesh.encode()).len());
-    bench.report("rotate: confirm and retire", |mesh, index| Report::ConfirmKeys {
-        generation: mesh.head().generation,
-        owners: mesh.iter_peers(NodeId(index)).chain([NodeId(index)]).collect(),
-    });
-    bench.ack("ack");
-    assert_eq!(bench.mesh.iter_open_changes().count(), 0);
+    bench.measure("rotate: other steps", Bench::complete_changes);
     drop(time("clone", || bench.mesh.clone()));
     let bytes = time("encode", || bench.mesh.encode());
     println!("bytes: {}", bytes.len());
