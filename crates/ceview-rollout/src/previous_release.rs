@@ -74,6 +74,11 @@ impl FormatVersion {
         self <= Self::V3
     }
 
+    /// One entry plans and makes up to 50,000 edits of peerings, and the next pass plans again.
+    pub(crate) fn edits_peerings_at_once(self) -> bool {
+        self <= Self::V3
+    }
+
     /// A node acknowledges only what it has stored.
     pub(crate) fn lacks_early_acks(self) -> bool {
         self <= Self::V3

@@ -28,7 +28,10 @@ impl LogTail {
             // Overwriting allocated blocks needs no update of the file system's metadata.
             ceview_proto::write_secret_file(path, &vec![0; CAPACITY_BYTES])?;
         }
-        Ok(Self { file: File::options().write(true).open(path)?, key: rand::random(), offset: 0 })
+        let file = File::options().write(true).open(path)?;
+        // Writing or reading the whole file caches it in large folios, which one append would dirty.
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(Self { file, key: rand::random(), offset: 0 })
     }
 
     /// Makes `body` durable, or returns `false` if it does not fit. After an error, repeat the call.

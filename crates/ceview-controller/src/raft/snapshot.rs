@@ -147,17 +147,18 @@ impl SnapshotFile {
     }
 
     /// Stores the snapshot of `cluster` that `write` produces, unless a newer one is stored.
+    /// Returns the size of the file.
     pub fn store(
         &self,
         cluster: &ClusterState,
         write: impl FnOnce(&mut File) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         let mut current = self.current.lock();
         if current.as_ref().is_none_or(|current| current.last_applied < cluster.last_applied) {
             ceview_proto::replace_secret_file(&self.path, write)?;
             *current = Some(cluster.clone());
         }
-        Ok(())
+        Ok(self.path.metadata()?.len())
     }
 
     pub fn open(&self) -> io::Result<Option<(ClusterState, SnapshotData)>> {

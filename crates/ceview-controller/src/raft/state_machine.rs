@@ -25,7 +25,18 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
-/// A snapshot is taken when the entries since the last one reach any of these. A quarter of
+/// After a snapshot, this many times its duration pass before the next one starts.
+const SNAPSHOT_PAUSE_FACTOR: u32 = 9;
+/// While the log is below this fraction of the last snapshot's size, a snapshot writes much more
+/// than it frees...
+const MIN_LOG_DIVISOR: u64 = 4;
+/// ...and the limits on entries and apply time are multiplied by this.
+const SHORT_LOG_FACTOR: u32 = 3;
+/// Below this size, a snapshot costs too little to be postponed.
+const MIN_POSTPONED_BYTES: u64 = 1 << 20;
+
+/// A snapshot is taken when the entries since the last one reach any of these, unless
+/// [`SnapshotCost`] postpones it. A quarter of
 /// `entries` and of `bytes` then stays in the log, for controllers that are a little behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -52,6 +63,30 @@ struct Backlog {
     apply_time: Duration,
 }
 
+/// What the last snapshot cost. The limits suit a small state, and this scales them to a large one.
+#[derive(Clone, Copy, Default)]
+struct SnapshotCost {
+    bytes: u64,
+    duration: Duration,
+}
+
+impl Backlog {
+    /// `age` is the time since the last snapshot started.
+    fn needs_snapshot(&self, limits: &CompactionLimits, cost: SnapshotCost, age: Duration) -> bool {
+        let exceeds_limits = |factor: u32| {
+            self.entries >= limits.entries.saturating_mul(factor.into())
+                || self.bytes >= limits.bytes
+                || self.apply_time >= limits.apply_time.saturating_mul(factor)
+        };
+        if cost.bytes < MIN_POSTPONED_BYTES {
+            return exceeds_limits(1);
+        }
+        let is_log_short = self.bytes < cost.bytes / MIN_LOG_DIVISOR;
+        age >= cost.duration * (SNAPSHOT_PAUSE_FACTOR + 1)
+            && exceeds_limits(if is_log_short { SHORT_LOG_FACTOR } else { 1 })
+    }
+}
+
 /// Clones share the state.
 #[derive(Clone)]
 pub struct StateMachine(Arc<Inner>);
@@ -63,6 +98,8 @@ struct Inner {
     /// Locked while `state` and `cluster` change.
     backlog: Mutex<Backlog>,
     snapshot_file: SnapshotFile,
+    /// When the last snapshot started, and its cost. `None` while one is being written.
+    last_snapshot: Mutex<Option<(Instant, SnapshotCost)>>,
     /// The queue of the one thread that applies entries. Threads of a pool would each keep a part
     /// of the freed state in their own heaps.
     apply_jobs: mpsc::Sender<Box<dyn FnOnce() + Send>>,
@@ -83,6 +120,7 @@ impl StateMachine {
             cluster,
             backlog: Mutex::default(),
             snapshot_file,
+            last_snapshot: Mutex::new(Some((Instant::now(), SnapshotCost::default()))),
             apply_jobs,
         }))
     }
@@ -106,10 +144,9 @@ impl StateMachine {
 
     /// Returns `false` while an entry is being applied, so that the caller never blocks.
     pub fn is_snapshot_due(&self, limits: &CompactionLimits) -> bool {
-        self.0.backlog.try_lock().is_some_and(|backlog| {
-            backlog.entries >= limits.entries
-                || backlog.bytes >= limits.bytes
-                || backlog.apply_time >= limits.apply_time
+        let last_snapshot = *self.0.last_snapshot.lock();
+        last_snapshot.zip(self.0.backlog.try_lock()).is_some_and(|((start, cost), backlog)| {
+            backlog.needs_snapshot(limits, cost, start.elapsed())
         })
     }
 
@@ -150,14 +187,14 @@ impl StateMachine {
         &self,
         cluster: ClusterState,
         write: impl Fn(&mut File) -> io::Result<()> + Send + Sync + 'static,
-    ) -> io::Result<()> {
+    ) -> io::Result<SnapshotCost> {
         let snapshot = Arc::new((cluster, write));
         loop {
-            let snapshot = snapshot.clone();
+            let (snapshot, start) = (snapshot.clone(), Instant::now());
             let store =
                 move |machine: Self| machine.0.snapshot_file.store(&snapshot.0, &snapshot.1);
             match self.run_blocking(store).await {
-                Ok(()) => return Ok(()),
+                Ok(bytes) => return Ok(SnapshotCost { bytes, duration: start.elapsed() }),
                 Err(error) => tracing::error!(%error, "cannot write the snapshot; retrying"),
             }
             tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
@@ -274,14 +311,45 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (start, inner) = (Instant::now(), &self.machine.0);
         if let Some((cluster, mesh)) = self.state.take() {
-            let start = Instant::now();
+            *inner.last_snapshot.lock() = None;
             let header = cluster.clone();
             let write = move |file: &mut File| write_snapshot(file, &header, &mesh);
-            self.machine.store_snapshot(cluster, write).await?;
-            tracing::info!(elapsed = ?start.elapsed(), "stored a snapshot");
+            let cost = self.machine.store_snapshot(cluster, write).await?;
+            *inner.last_snapshot.lock() = Some((start, cost));
+            tracing::info!(bytes = cost.bytes, elapsed = ?cost.duration, "stored a snapshot");
         }
-        let snapshot = self.machine.get_current_snapshot().await?;
+        let snapshot = self.machine.clone().get_current_snapshot().await?;
         snapshot.ok_or_else(|| io::Error::other("the stored snapshot is missing"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_snapshot_is_postponed_by_its_duration_and_by_a_short_log() {
+        let large = SnapshotCost { bytes: 256 << 20, duration: Duration::from_secs(5) };
+        let test_cases = [
+            // The cost, the age in seconds, the entries, the log in MiB, the apply time in seconds.
+            (SnapshotCost::default(), 0, 20_000, 2, 0, true),
+            (SnapshotCost::default(), 0, 19_999, 2, 2, false),
+            (large, 49, 100_000, 100, 30, false),
+            (large, 50, 0, 32, 0, true),
+            (large, 5000, 59_999, 8, 8, false),
+            (large, 5000, 60_000, 8, 0, true),
+            (large, 5000, 0, 8, 9, true),
+        ];
+        for (index, (cost, age, entries, size, apply_time, expected)) in
+            test_cases.into_iter().enumerate()
+        {
+            let backlog =
+                Backlog { entries, bytes: size << 20, apply_time: Duration::from_secs(apply_time) };
+            let actual =
+                backlog.needs_snapshot(&Default::default(), cost, Duration::from_secs(age));
+            assert_eq!(actual, expected, "index={index}");
+        }
     }
 }

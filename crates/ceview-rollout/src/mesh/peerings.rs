@@ -7,7 +7,7 @@ use ceview_model::{Generation, Keys, NodeId, Operation, Peer};
 use foldhash::HashMap;
 
 use crate::generations::Draft;
-use crate::{Mesh, Observer};
+use crate::{Mesh, Node, Observer};
 
 /// A generation that adds and drops peerings.
 #[derive(Default)]
@@ -138,13 +138,17 @@ impl Mesh {
 
     pub(super) fn reconcile_peerings(&mut self, observer: &mut dyn Observer) {
         let rules = &self.policies.current().rules;
-        let Some(plan) = self.prepeering.plan_pass(&self.common, rules) else { return };
+        let Some(plan) = self.prepeering.take_edits(&self.common, rules) else { return };
         let mut peerings = PeeringDraft::default();
         for (first, second) in plan.unrelated {
-            self.drop_peering(&mut peerings.draft, first, second);
+            if self.are_peered(first, second) {
+                self.drop_peering(&mut peerings.draft, first, second);
+            }
         }
         for (first, second) in plan.missing {
-            self.add_peering(&mut peerings, first, second);
+            if [first, second].iter().all(|&id| self.get_node(id).is_some_and(Node::is_member)) {
+                self.add_peering(&mut peerings, first, second);
+            }
         }
         self.common.publish_unless_empty(peerings.draft, observer);
     }

@@ -184,7 +184,7 @@ impl Mesh {
         let generation = self.common.publish(draft, observer);
         self.mark_started(queued.id, generation);
         if affects_peerings {
-            self.prepeering.request(self.now());
+            self.prepeering.invalidate(self.now());
         }
     }
 }

@@ -16,8 +16,12 @@ use crate::common::Common;
 const QUIET_PERIOD: Duration = Duration::from_millis(700);
 /// ...but no longer than this.
 const MAX_DELAY: Duration = Duration::from_secs(10);
-/// Bounds the size of one generation, and the time for which a pass delays other entries.
-const MAX_EDITS_PER_PASS: usize = 50_000;
+/// Bounds the size of a plan in the state.
+const MAX_EDITS_PER_PASS: usize = 1_000_000;
+/// Bounds the size of one generation, and the time for which it delays other entries (R23).
+const MAX_EDITS_PER_ENTRY: usize = 12_000;
+/// Both of those limits at version 3.
+const VERSION_3_MAX_EDITS: usize = 50_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
 /// A group is peered only on demand if its rules together lead to more nodes than this many large
@@ -30,8 +34,12 @@ pub(crate) struct Prepeering {
     requested_at: Option<(ClusterTime, ClusterTime)>,
     /// One rule for each pair of groups that is peered ahead of use.
     rules: Arc<RuleSet>,
+    /// The edits of the last pass, and how many of them are made.
+    #[serde(with = "ceview_model::encoding::added")]
+    plan: Option<(Arc<PeeringPlan>, usize)>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeeringPlan {
     /// The peerings to drop.
     pub unrelated: Vec<(NodeId, NodeId)>,
@@ -39,10 +47,34 @@ pub(crate) struct PeeringPlan {
     pub missing: Vec<(NodeId, NodeId)>,
 }
 
+impl PeeringPlan {
+    /// Returns the edits from index `start` on, counting the drops first, that fit into one entry.
+    fn slice_from(&self, start: usize) -> Self {
+        let unrelated =
+            Vec::from_iter(self.unrelated.iter().skip(start).take(MAX_EDITS_PER_ENTRY).copied());
+        let missing = self.missing.iter().skip(start.saturating_sub(self.unrelated.len()));
+        Self {
+            missing: missing.take(MAX_EDITS_PER_ENTRY - unrelated.len()).copied().collect(),
+            unrelated,
+        }
+    }
+
+    fn count_edits(&self) -> usize {
+        self.unrelated.len() + self.missing.len()
+    }
+}
+
 type Groups<'a> = HashMap<&'a Selector, Vec<NodeId>>;
 
 impl Prepeering {
-    /// Schedules a pass. Call when nodes, tags or the groups that rules relate have changed.
+    /// Discards the edits that are not made yet, and schedules a pass. Call when tags or the groups
+    /// that rules relate have changed.
+    pub fn invalidate(&mut self, now: ClusterTime) {
+        self.plan = None;
+        self.request(now);
+    }
+
+    /// Schedules a pass. Call when nodes or settings have changed.
     pub fn request(&mut self, now: ClusterTime) {
         self.requested_at = Some((self.requested_at.map_or(now, |(first, _)| first), now));
     }
@@ -54,15 +86,33 @@ impl Prepeering {
     /// Forgets rules whose literals belong to an earlier address plan, and schedules a pass.
     pub fn clear(&mut self, now: ClusterTime) {
         self.rules = Arc::default();
-        self.request(now);
+        self.invalidate(now);
     }
 
     pub fn is_requested(&self) -> bool {
-        self.requested_at.is_some()
+        self.requested_at.is_some() || self.plan.is_some()
+    }
+
+    /// Returns the next edits of the peerings under `rules`. Nodes may have been revoked, and
+    /// peerings made or dropped, since they were planned.
+    pub fn take_edits(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
+        let Some((plan, start)) = self.plan.take() else {
+            let plan = self.plan_pass(common, rules)?;
+            if common.version.edits_peerings_at_once()
+                || plan.count_edits() <= MAX_EDITS_PER_ENTRY / 4
+            {
+                return Some(plan);
+            }
+            self.plan = Some((Arc::new(plan), 0));
+            return None;
+        };
+        let (edits, end) = (plan.slice_from(start), start + MAX_EDITS_PER_ENTRY);
+        self.plan = (end < plan.count_edits()).then_some((plan, end));
+        Some(edits)
     }
 
     /// Plans a pass over the peerings under `rules`, if one is due.
-    pub fn plan_pass(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
+    fn plan_pass(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
         let now = common.now();
         let is_due = |&mut (first, latest): &mut (ClusterTime, ClusterTime)| {
             now >= (latest + QUIET_PERIOD).min(first + MAX_DELAY)
@@ -80,8 +130,12 @@ impl Prepeering {
         }
         self.rules = Arc::new(select_small_rules(common, rules, &groups));
         let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
-        unrelated.truncate(MAX_EDITS_PER_PASS);
-        let max_added_count = MAX_EDITS_PER_PASS - unrelated.len();
+        let max_count = match common.version.edits_peerings_at_once() {
+            true => VERSION_3_MAX_EDITS,
+            false => MAX_EDITS_PER_PASS,
+        };
+        unrelated.truncate(max_count);
+        let max_added_count = max_count - unrelated.len();
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
         if missing.len() == max_added_count {
             self.request(now);

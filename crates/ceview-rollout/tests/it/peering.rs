@@ -91,3 +91,41 @@ fn a_long_list_of_names_is_peered_on_demand_like_a_large_group() {
         assert_eq!(fleet.get_view("server-1").peers.len(), expected_peer_count);
     }
 }
+
+#[test]
+fn a_large_pass_continues_in_later_entries_and_follows_changes_between_them() {
+    let names = (0..300).map(|it| format!("{}-{it}", if it < 60 { "server" } else { "scanner" }));
+    let names = Vec::from_iter(names);
+    let mut fleet = Fleet::new(&Vec::from_iter(names.iter().map(String::as_str)));
+    names.iter().for_each(|name| fleet.freeze(name));
+    // These raise the limit on pairs for each node.
+    let to_row = |it| {
+        let identity = ceview_model::Identity {
+            name: format!("spare-{it}").into(),
+            tags: Vec::new(),
+            user: None,
+        };
+        Reservation { identity, address: None }
+    };
+    fleet.operate(Action::ImportInventory((0..200).map(to_row).collect())).unwrap();
+    fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22")]);
+    let count_peerings = |fleet: &Fleet| {
+        fleet.mesh.iter_nodes().map(|it| fleet.mesh.iter_peers(it.id()).count()).sum::<usize>() / 2
+    };
+    while count_peerings(&fleet) == 0 {
+        fleet.run_for(Duration::from_millis(100));
+    }
+    assert!(count_peerings(&fleet) < 60 * 240);
+    let interrupted = Mesh::decode(&fleet.mesh.encode()).unwrap();
+    fleet.submit(Action::Revoke("scanner-299".into()));
+    fleet.run_for(Duration::from_millis(100));
+    assert_eq!(count_peerings(&fleet), 60 * 239);
+
+    fleet.mesh = interrupted;
+    fleet.apply_grants(&[]);
+    let count = count_peerings(&fleet);
+    fleet.run_for(Duration::from_millis(300));
+    assert_eq!(count_peerings(&fleet), count, "the rest of the plan is obsolete");
+    fleet.run_for(Duration::from_secs(2));
+    assert_eq!(count_peerings(&fleet), 0);
+}

@@ -8,7 +8,7 @@ use ceview_controller::raft::{decode_snapshot, encode_snapshot};
 use crate::cluster::{API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, copy_directory, wait_until};
 
 /// A node, which is killed when this is dropped.
-struct Agent(Child);
+pub struct Agent(pub Child);
 
 impl Agent {
     fn spawn(cluster: &Cluster, options: &str) -> Self {

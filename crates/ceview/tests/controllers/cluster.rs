@@ -50,6 +50,11 @@ pub fn copy_directory(source: &Path, target: &Path) {
 
 impl Cluster {
     pub fn new() -> Self {
+        Self::with_subnet([rand::random_range(128..255), rand::random()])
+    }
+
+    /// `subnet` has the two middle bytes of the loopback addresses.
+    pub fn with_subnet(subnet: [u8; 2]) -> Self {
         Self {
             directory: tempfile::tempdir().unwrap(),
             runtime: tokio::runtime::Builder::new_multi_thread()
@@ -57,7 +62,7 @@ impl Cluster {
                 .enable_all()
                 .build()
                 .unwrap(),
-            subnet: [rand::random_range(128..255), rand::random()],
+            subnet,
             processes: Default::default(),
         }
     }

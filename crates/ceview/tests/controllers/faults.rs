@@ -27,6 +27,49 @@ fn start_from_old_disk(cluster: &mut Cluster, machine: usize) {
     cluster.spawn(machine);
 }
 
+/// Stops the thread of `machine` that applies entries, until the calling thread ends.
+fn stop_apply_thread(cluster: &Cluster, machine: usize) {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_pid(machine).as_raw_pid()));
+    let mut paths = tasks.unwrap().map(|task| task.unwrap().path());
+    let path = paths.find(|it| std::fs::read(it.join("comm")).is_ok_and(|name| name == b"apply\n"));
+    let thread_id: i32 = path.unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
+    for request in [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT] {
+        // SAFETY: these requests ignore the address, and take no pointer as their data.
+        let result = unsafe { libc::ptrace(request, thread_id, 0_usize, 0_usize) };
+        assert_eq!(result, 0, "ptrace: {}", std::io::Error::last_os_error());
+    }
+}
+
+#[test]
+fn a_controller_whose_state_lags_neither_keeps_nor_gets_the_leadership() {
+    let mut cluster = Cluster::start(3);
+    let lagging = find_leader(&cluster);
+    let others = [(lagging + 1) % 3, (lagging + 2) % 3];
+    let wait_for_leader_among = |cluster: &Cluster, machines: &[usize]| {
+        let is_among = |id: u64| machines.contains(&(id as usize - 1));
+        let status = cluster.wait_for_status(machines[0], machines[0] as u64 + 1, |status| {
+            status.leader.is_some_and(is_among)
+        });
+        status.leader.unwrap() as usize - 1
+    };
+    let check_leaders = || {
+        stop_apply_thread(&cluster, lagging);
+        let leader = wait_for_leader_among(&cluster, &others);
+        cluster.save_policy(&others, 1);
+        let last = 3 - lagging - leader;
+        let get_term =
+            |cluster: &Cluster| cluster.wait_for_status(last, last as u64 + 1, |_| true).term;
+        let term = get_term(&cluster);
+        cluster.send_signal(leader, Signal::TERM);
+        assert_eq!(cluster.wait_for_exit(leader), Some(0));
+        wait_for_leader_among(&cluster, &[last]);
+        cluster.save_policy(&[last], 2);
+        assert_eq!(get_term(&cluster), term + 1, "the lagging controller led in between");
+    };
+    std::thread::scope(|scope| drop(scope.spawn(check_leaders)));
+    cluster.assert_policy(&[lagging], 2);
+}
+
 #[test]
 fn each_request_is_saved_once_while_leaders_are_killed_paused_and_stopped() {
     let mut cluster = Cluster::start(3);

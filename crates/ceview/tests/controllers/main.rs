@@ -7,5 +7,6 @@ mod cluster;
 mod faults;
 mod nodes;
 mod relay;
+mod releases;
 #[path = "../support/mod.rs"]
 mod support;
