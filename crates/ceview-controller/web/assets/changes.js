@@ -53,7 +53,7 @@ export function renderChangeTable(changes) {
     change.actor,
     renderTime(change.saved_unix_ms),
     formatCount(change.audience_count),
-    formatTimeSinceSaved(change, change.enforced_unix_ms),
+    formatEnforcedTime(change),
   ]);
   const headings = [
     "ID",
@@ -68,12 +68,17 @@ export function renderChangeTable(changes) {
   return renderTable(headings, rows, "No change has been submitted.");
 }
 
+/** @param {Change} change A renumber has no such time while nodes wait for the operator. */
+function formatEnforcedTime(change) {
+  return formatTimeSinceSaved(change, change.held_node_count > 0 ? null : change.enforced_unix_ms);
+}
+
 /** @param {ChangeDetail} change */
 function renderDetail(change) {
   const fields = renderFields([
     ["Message", change.message],
     ["Saved", formatTimestamp(change.saved_unix_ms)],
-    ["Enforced after", formatTimeSinceSaved(change, change.enforced_unix_ms)],
+    ["Enforced after", formatEnforcedTime(change)],
     ["Ended after", formatTimeSinceSaved(change, change.ended_unix_ms)],
     [
       "Deadline",

@@ -26,12 +26,16 @@ impl Mesh {
 
     /// Returns the unowned addresses that a kernel interface holds, which no new node gets (R24).
     pub(super) fn list_held_addresses(&self) -> BTreeMap<Ipv4Addr, HeldAddress<'_>> {
-        if self.common.version.reserves_held_addresses() {
+        let plans = Vec::from_iter(self.addresses.iter_retired_plans().map(|(_, plan)| plan));
+        if plans.is_empty() || self.common.version.reserves_held_addresses() {
             return BTreeMap::new();
         }
-        let previous_plan = self.addresses.iter_retired_plans().next_back().map(|(_, plan)| plan);
-        let held = self.address_reports.list_held_addresses(previous_plan, &self.common);
-        let unowned = held.into_iter().filter(|it| self.addresses.get_owner(it.address).is_none());
+        let held = self.address_reports.list_held_addresses(plans.last().copied(), &self.common);
+        // Most flows are on addresses that an open renumber has yet to retire.
+        let unowned = held.into_iter().filter(|&HeldAddress { address, .. }| {
+            plans.iter().any(|plan| plan.get_new(address).is_some())
+                && self.addresses.get_owner(address).is_none()
+        });
         unowned.map(|it| (it.address, it)).collect()
     }
 

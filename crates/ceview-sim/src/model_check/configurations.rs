@@ -362,6 +362,11 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             budget!(ticks: 2, disconnects: 1),
         )
         .with_third_node(),
+        new(
+            "move-revert-abort",
+            &[move_and_abort[0].clone(), Revert(None), move_and_abort[1].clone()],
+            budget!(ticks: 1, peering_drops: 1, peering_requests: 1),
+        ),
         new("addresses-twice", &renumber_twice, budget!(ticks: 2, disconnects: 1)),
         new("addresses-peering", &[renumber.clone(), Abort(ChangeKind::Renumber)], peering),
         new(
