@@ -130,6 +130,21 @@ fn an_agent_that_reports_no_bindings_ends_its_hold_with_an_empty_list() {
 }
 
 #[test]
+fn a_closed_socket_keeps_its_hold_unless_it_may_be_a_udp_client() {
+    for (protocol, port, is_held) in [(TCP, 50_051, true), (UDP, 514, true), (UDP, 40_000, false)] {
+        let mut fleet = Fleet::new_site();
+        let id = start_renumber(&mut fleet, true);
+        let socket = Binding { listener: Listener { protocol, port }, address: OLD };
+        let own = fleet.get_record("server-1").addresses;
+        let interface = Some(InterfaceReport::new(own, &[socket].into(), Vec::new()));
+        send_report(&mut fleet, "server-1", AddressReport { interface, ..Default::default() });
+        report_interface(&mut fleet, &[], &[]);
+        fleet.submit(Action::Advance { id, selection: NodeSelection::All });
+        assert_eq!(fleet.mesh.count_held_nodes(id), u64::from(is_held), "{socket:?}");
+    }
+}
+
+#[test]
 fn a_listener_on_the_new_address_holds_a_revert_and_an_abort() {
     let mut fleet = Fleet::new_site();
     let id = start_renumber(&mut fleet, true);

@@ -91,3 +91,26 @@ fn to_ipv4(address: IpAddr) -> Option<Ipv4Addr> {
         IpAddr::V6(_) => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv6Addr, SocketAddr};
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+
+    #[test]
+    fn ipv6_wildcard_counts_for_ipv4_unless_it_is_ipv6_only() {
+        for is_ipv6_only in [false, true] {
+            let socket = Socket::new(Domain::IPV6, Type::STREAM, None).unwrap();
+            socket.set_only_v6(is_ipv6_only).unwrap();
+            socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into()).unwrap();
+            socket.listen(1).unwrap();
+            let port = socket.local_addr().unwrap().as_socket().unwrap().port();
+            let listener = Listener { protocol: TCP, port };
+            let binding = Binding { listener, address: Ipv4Addr::UNSPECIFIED };
+            assert_eq!(list_bindings().unwrap().contains(&binding), !is_ipv6_only);
+        }
+    }
+}
