@@ -180,6 +180,11 @@ impl Deployment {
     }
 }
 
+fn count_open_changes(cluster: &Cluster) -> usize {
+    let changes = cluster.run_json(&["change", "list"]);
+    changes.as_array().unwrap().iter().filter(|change| change["state"] != "complete").count()
+}
+
 #[track_caller]
 fn run_line(binary: &Path, cluster: &Cluster, line: &str) -> String {
     let mut command = Command::new(binary);
@@ -213,6 +218,12 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
             "controller backup backup",
         ];
         lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
+
+        for line in ["settings set proxy_tags=tag:dock", "range release 10.10.0.0/16"] {
+            let output = deployment.cluster.run_command(&Vec::from_iter(line.split(' ')));
+            let errors = String::from_utf8_lossy(&output.stderr);
+            assert!(errors.contains("needs every controller"), "line={line:?}: {errors}");
+        }
 
         // The previous release reads what this one has stored so far.
         let stages =
@@ -262,10 +273,6 @@ fn changes_that_were_open_at_a_crash_complete_after_the_upgrade() {
     deployment.controllers.iter_mut().for_each(|controller| controller.restart(CURRENT_RELEASE));
     deployment.run_current("controller status --wait");
     wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
-    let count_open_changes = |cluster: &Cluster| {
-        let changes = cluster.run_json(&["change", "list"]);
-        changes.as_array().unwrap().iter().filter(|change| change["state"] != "complete").count()
-    };
     assert!(count_open_changes(&deployment.cluster) >= 2);
     deployment.agents[1].restart(CURRENT_RELEASE);
     deployment.agents[2].restart(&previous_release);
@@ -308,5 +315,38 @@ fn a_staged_renumber_and_its_abort_keep_traffic_between_both_releases() {
             });
         }
     });
+    deployment.assert_no_node_resynced();
+}
+
+#[test]
+#[ignore = "needs the previous release"]
+fn a_rolling_upgrade_in_the_middle_of_each_kind_of_change_keeps_traffic() {
+    let Some(previous_release) = find_previous_release() else { return };
+    let mut deployment = Deployment::start(previous_release.clone());
+    let streams = deployment.open_streams();
+    // The scanner is a peer of both others, so every change waits for it.
+    deployment.agents[2].stop(Signal::KILL);
+    deployment.write_policy(1);
+    assert_streams_survive(&[&streams[0]], || {
+        let renumber =
+            deployment.run_previous("renumber 100.64.0.0/10 --staged --wait saved --json");
+        let id = &serde_json::from_str::<Value>(&renumber).unwrap()["id"];
+        deployment.run_previous(&format!("change advance {id} --node dock"));
+        deployment.run_previous("key rotate --all --wait saved");
+        deployment.run_previous("policy apply policy.hujson --wait saved");
+        for index in 0..3 {
+            deployment.controllers[index].restart(CURRENT_RELEASE);
+            deployment.run_current("controller status --wait");
+        }
+        wait_until(|| deployment.is_state_upgraded(), |&is_upgraded| is_upgraded);
+        assert!(count_open_changes(&deployment.cluster) >= 2);
+        deployment.agents[2].restart(CURRENT_RELEASE);
+        for name in &NAMES[1..] {
+            deployment.run_current(&format!("change advance {id} --node {name}"));
+        }
+        deployment.run_current(&format!("change approve-retire {id}"));
+        wait_until(|| count_open_changes(&deployment.cluster), |&count| count == 0);
+    });
+    deployment.run_all_changes(CURRENT_RELEASE, 2);
     deployment.assert_no_node_resynced();
 }

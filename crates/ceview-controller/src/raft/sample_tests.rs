@@ -12,12 +12,12 @@ use std::fmt::Write;
 use std::path::Path;
 
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_model::encoding::Encoding;
+use ceview_model::encoding::{Encoding, encode_for_previous_release};
 use ceview_node::{Checkpoint, Header, LogRecord};
-use ceview_rollout::{Command, Mesh};
+use ceview_rollout::{Command, FormatVersion, Mesh};
 use openraft::raft::AppendEntriesRequest;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use self::generator::Generator;
 use super::log_file::LogWrite;
@@ -122,4 +122,32 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
     generate_missing_samples(&mut covered);
     let missing = &covered - &sampled;
     assert!(missing.is_empty(), "no sample has {missing:?}; run with CEVIEW_WRITE_SAMPLES=1");
+}
+
+#[test]
+fn only_what_release_0_2_0_decodes_enters_the_log_at_version_3() {
+    let samples = include_str!("../../tests/samples/messages-0.2.0.tsv").lines();
+    let samples = Vec::from_iter(samples.map(|line| Vec::from_iter(line.split('\t'))));
+    for sample in samples.iter().filter(|sample| sample[0] == "Command") {
+        let bytes = hex::decode(sample[2]).unwrap();
+        let command: Command = Encoding::V2.decode(&bytes).unwrap();
+        assert_eq!(encode_for_previous_release(&command), Ok(bytes));
+        assert_eq!(command.clone().restrict_to(FormatVersion::V3), Ok(command));
+    }
+    let known = BTreeSet::from_iter(samples.iter().flat_map(|sample| sample[1].split(' ')));
+    for seed in 0..SEED_COUNT {
+        let mut generator = Generator::new(seed);
+        let command = Command::deserialize(&mut generator).unwrap();
+        assert_eq!(command.clone().restrict_to(FormatVersion::V4).as_ref(), Ok(&command));
+        let mut labels = generator.visited.iter().filter(|it| !known.contains(it.as_str()));
+        let later = labels.find(|label| *label != "Action::UpgradeToVersion4");
+        match (later, command.clone().restrict_to(FormatVersion::V3)) {
+            (None, restricted) => assert_eq!(restricted, Ok(command)),
+            (Some(_), Err(refusal)) => assert!(refusal.message.contains("every controller")),
+            (Some(label), Ok(restricted)) => {
+                assert!(!matches!(command, Command::Operate(_)), "a request lost {label}");
+                assert_ne!(restricted, command, "a report kept {label}");
+            }
+        }
+    }
 }
