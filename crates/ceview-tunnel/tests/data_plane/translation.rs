@@ -168,7 +168,9 @@ impl Run {
     fn check_connection(&mut self, connection: Connection) {
         for sender in [CLIENT, SERVER] {
             let mut seen = connection;
-            if (sender, connection.protocol) == (SERVER, UDP) && connection.source_port % 2 == 0 {
+            if (sender, connection.protocol) == (SERVER, UDP)
+                && connection.source_port.is_multiple_of(2)
+            {
                 seen.pairs[SERVER][SERVER] =
                     self.generations[self.applied[SERVER]][SERVER].active();
             }
