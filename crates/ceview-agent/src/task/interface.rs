@@ -23,10 +23,8 @@ impl NodeTask {
             &ClientEvent::PeeringRefused {
                 target: PeerTarget::Address(address),
                 reason: PeeringRefusal::AddressRetired,
-            } => {
-                if self.interface.as_mut().is_some_and(|it| it.record_retired_address(address)) {
-                    self.update_interface(None, now)
-                }
+            } if self.interface.as_mut().is_some_and(|it| it.record_retired_address(address)) => {
+                self.update_interface(None, now)
             }
             _ => {}
         }
