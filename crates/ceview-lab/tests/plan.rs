@@ -154,6 +154,20 @@ fn invalid_scenarios_name_the_cause() {
         ("faults = [{ name = 'f', kind = 'kill', nodes = 'a', disk = 'old' }]", "needs a restart"),
         ("faults = [{ name = 'f', kind = 'kill', nodes = 'a', disk_from = '1s' }]", "needs disk"),
         ("faults = [{ name = 'f', kind = 'isolate', nodes = 'a', links = 'peers' }]", "and links"),
+        ("settings.proxy_tags = ['tag:a']", "set public or per_site"),
+        ("faults = [{ name = 'f', kind = 'hostile_proxy', nodes = 'a' }]", "takes a behavior"),
+        (
+            "faults = [{ name = 'f', kind = 'hostile_proxy', behavior = 'delay', nodes = 'a' }]",
+            "take a latency",
+        ),
+        (
+            "faults = [{ name = 'f', kind = 'isolate', nodes = 'a', proxy_fraction = 0.5 }]",
+            "proxy_fraction needs",
+        ),
+        (
+            "changes = [{ name = 'c', applied_within = '1s', action.revoke = 'a' }]",
+            "applied_within",
+        ),
         ("expectations = [{ name = 'e', nodes = [], state = 'live' }]", "selects no node"),
         ("expectations = [{ name = 'e', unavailable = true, state = 'live' }]", "neither state"),
         ("expectations = [{ name = 'e', nodes = 'a', state = 'up' }]", "state=\"up\""),

@@ -35,7 +35,7 @@ impl ClientKind {
     }
 
     /// Returns `None` if `bytes` are only the start of a ClientHello.
-    fn parse(mut bytes: &[u8]) -> Option<Self> {
+    pub fn parse(mut bytes: &[u8]) -> Option<Self> {
         let mut acceptor = Acceptor::default();
         acceptor.read_tls(&mut bytes).ok()?;
         let Ok(accepted) = acceptor.accept() else { return Some(Self::Node) };

@@ -24,6 +24,7 @@ pub struct SubmittedChange {
     pub name: String,
     /// The controller fault that started between the request and `enforced`.
     pub interrupted_by: Option<String>,
+    pub applied_within: Option<Duration>,
     pub state: ChangeState,
 }
 
@@ -103,6 +104,7 @@ impl Coordinator {
             id,
             name,
             interrupted_by: None,
+            applied_within: item.applied_within,
             state: ChangeState::Queued,
         });
         self.events.emit(format!("{}.saved", item.name));

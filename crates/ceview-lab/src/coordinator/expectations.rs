@@ -63,6 +63,7 @@ impl Coordinator {
         }
         if let Some(selection) = &expectation.nodes {
             let stopped_names = self.list_stopped_nodes().await?;
+            let paths = self.list_paths(expectation).await?;
             let nodes = self.list_nodes().await?;
             let states: HashMap<_, _> =
                 nodes.iter().map(|node| (node.name.as_str(), node.state)).collect();
@@ -71,7 +72,12 @@ impl Coordinator {
                 if state == "live" && stopped_names.contains(name) {
                     return Some("is still listed as live, but does not forward".into());
                 }
-                (!expectation.state.contains(&state)).then(|| format!("is {state}"))
+                let path = paths.get(name).filter(|_| state == "live");
+                let is_expected = |it: &String| *it == state || path.is_some_and(|path| it == path);
+                (!expectation.state.iter().any(is_expected)).then(|| match path {
+                    Some(path) => format!("is {state} and {path}"),
+                    None => format!("is {state}"),
+                })
             });
         }
         match self.get_client().clone().with_timeout(UNAVAILABLE_TIMEOUT).get_settings().await {
@@ -79,6 +85,17 @@ impl Coordinator {
             Err(ClientError::Unreachable(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Returns whether each connected node is `proxied` or `direct`, if `expectation` asks.
+    async fn list_paths(&self, expectation: &Expectation) -> Result<HashMap<&str, &str>> {
+        if !expectation.state.iter().any(|state| state == "proxied" || state == "direct") {
+            return Ok(HashMap::new());
+        }
+        let describe = |(node, proxy): (u32, Option<u32>)| {
+            (self.plan.fleet.get_node(node).name.as_str(), proxy.map_or("direct", |_| "proxied"))
+        };
+        Ok(self.list_proxies().await?.into_iter().map(describe).collect())
     }
 
     /// The API lists a killed node as live until its heartbeat timeout, and then as offline while

@@ -73,7 +73,16 @@ impl Coordinator {
     async fn inject_node_fault(&self, index: usize) -> Result<()> {
         let (fault, nodes) =
             (&self.plan.scenario.faults[index], self.plan.select_fault_nodes(index)?);
-        let (occurrence, node_count) = (self.allocate_id(), nodes.len());
+        let proxies = match fault.proxy_fraction {
+            Some(fraction) => Some(self.select_proxies(&fault.name, &nodes, fraction).await?),
+            // A hostile proxy without sessions would test nothing.
+            None if fault.kind == FaultKind::HostileProxy => {
+                self.select_proxies(&fault.name, &nodes, 1.0).await.map(|_| None)?
+            }
+            None => None,
+        };
+        let (occurrence, node_count) =
+            (self.allocate_id(), proxies.as_ref().unwrap_or(&nodes).len());
         let is_injected = fault.kind != FaultKind::External;
         // Hosts record the other windows themselves, at the exact times.
         let recorded_kind = match (fault.kind, fault.links) {
@@ -87,7 +96,7 @@ impl Coordinator {
         if is_injected {
             self.call_fault_machines(
                 index,
-                &MachineRequest::StartFault { fault: index, occurrence },
+                &MachineRequest::StartFault { fault: index, occurrence, proxies },
             )
             .await?;
         }

@@ -13,6 +13,7 @@ mod machines;
 mod observations;
 mod operations;
 mod operators;
+mod proxies;
 mod restore;
 mod setup;
 mod timeline;

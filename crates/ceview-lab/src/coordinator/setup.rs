@@ -20,7 +20,7 @@ use crate::plan::Flow;
 use crate::scenario::{Action, PolicyEdit};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_TOKEN_COUNT: usize = 16;
 
 impl Coordinator {
@@ -115,33 +115,6 @@ impl Coordinator {
         self.print(&format!("{} nodes enrolled in {:.2?}", nodes.len(), started_at.elapsed()));
         tally.addresses.sort_unstable();
         Ok(tally.addresses.into_iter().map(|(_, address)| address).collect())
-    }
-
-    /// Waits until each node that can reach a proxy has had a session through one.
-    pub(super) async fn wait_for_proxies(&self) -> Result<()> {
-        if !self.plan.uplinks.iter().any(|uplink| uplink.has_proxy) {
-            return Ok(());
-        }
-        let started_at = Instant::now();
-        let mut next_progress_at = started_at + PROGRESS_INTERVAL;
-        let proxied_count = loop {
-            let tally = self.machines.call_hosts(&MachineRequest::CountSessions).await?;
-            let Some(&first) = tally.unmoved_nodes.first() else { break tally.proxied_node_count };
-            if Instant::now() >= next_progress_at {
-                let (count, name) =
-                    (tally.unmoved_nodes.len(), &self.plan.fleet.get_node(first).name);
-                self.print(&format!("{count} nodes have not moved to a proxy, such as {name}"));
-                next_progress_at += PROGRESS_INTERVAL;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        };
-        self.record_time_since("proxy_move_ms", started_at);
-        self.record_measurement("proxied_node_count", proxied_count as f64);
-        self.print(&format!(
-            "{proxied_count} nodes moved to proxies in {:.2?}",
-            started_at.elapsed()
-        ));
-        Ok(())
     }
 
     /// The policy comes after the nodes, because it may name them.

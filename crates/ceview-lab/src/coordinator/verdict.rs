@@ -42,7 +42,9 @@ impl Recording {
                 *value = value.max(added_ms);
             }
         }
-        for message in self.failures {
+        let late_changes =
+            Vec::from_iter(self.changes.iter().filter_map(|it| check_applied_time(&report, it)));
+        for message in self.failures.into_iter().chain(late_changes) {
             report.violation_count += 1;
             *report.violation_counts.entry(Promise::Run).or_default() += 1;
             report.violations.push(Violation { promise: Promise::Run, message });
@@ -71,6 +73,18 @@ impl Recording {
     }
 }
 
+/// Returns the failure if a node of the audience missed the `applied_within` of `change`.
+fn check_applied_time(report: &Report, change: &SubmittedChange) -> Option<String> {
+    let (limit, SubmittedChange { id, name, .. }) = (change.applied_within?, change);
+    let result = report.changes.iter().find(|result| result.id == *id);
+    let actual = match result.and_then(|result| result.node_max_ms) {
+        Some(time_ms) if time_ms <= limit.as_secs_f64() * 1e3 => return None,
+        Some(time_ms) => format!("its last node took {time_ms:.1} ms"),
+        None => "no node applied it".into(),
+    };
+    Some(format!("{name}: change {id} has applied_within={limit:?}, but {actual}"))
+}
+
 impl Coordinator {
     /// `awaited_flows` worked at the start, and `duration` is the time since then.
     pub(super) fn declare_run(&self, awaited_flows: &[Flow], duration: Duration) -> Result<()> {
@@ -87,7 +101,7 @@ impl Coordinator {
             .filter(|flow| flow.protocol == Protocol::Udp && !stopped_nodes.contains(&flow.source));
         let scheduled_count: f64 =
             scheduled_flows.map(|flow| duration.div_duration_f64(flow.interval).floor()).sum();
-        let faulty_nodes = select_faulty_nodes(plan, |_| true)?;
+        let faulty_nodes = select_faulty_nodes(plan, |kind| kind != FaultKind::HostileProxy)?;
         let mut tunnels = list_pairs(awaited_flows.iter());
         self.record_measurement("hub_tunnel_count", count_hub_pairs(&tunnels) as f64);
         tunnels =
@@ -97,9 +111,15 @@ impl Coordinator {
             .changes
             .iter()
             .filter(|change| !list_steps(&change.action).is_empty() && change.refused.is_none());
-        // A degraded link or disk has no window, and whether a node churns is up to chance.
+        // A degraded link, disk or proxy has no window, and whether a node churns is up to chance.
         let recorded_faults = scenario.faults.iter().filter(|fault| {
-            !matches!(fault.kind, FaultKind::Degrade | FaultKind::SlowDisk | FaultKind::Churn)
+            !matches!(
+                fault.kind,
+                FaultKind::Degrade
+                    | FaultKind::SlowDisk
+                    | FaultKind::HostileProxy
+                    | FaultKind::Churn
+            )
         });
         self.history.record(Event::Run(Box::new(RunDeclaration {
             name: self.options.name.clone(),

@@ -87,6 +87,9 @@ impl FaultInjector {
                         rng,
                     ));
                 }
+                Effect::HostileProxy { behavior, latency } => {
+                    node.platform.link.add_behavior(occurrence, behavior, latency)
+                }
                 Effect::DiskFull => node.platform.disk.lock().is_full = true,
                 Effect::SlowDisk(latency) => node.platform.disk.lock().latency += latency,
                 Effect::Down { .. } | Effect::Clone => {}
@@ -210,9 +213,10 @@ fn list_fault_kinds(effect: &Effect) -> Vec<FaultKind> {
         },
         // The coordinator records the tunnel partition, because the members span hosts.
         Effect::Impair(Impairment::Isolate(_)) => vec![FaultKind::ControlPartition],
-        Effect::Impair(Impairment::Degrade(_)) | Effect::Churn { .. } | Effect::SlowDisk(_) => {
-            Vec::new()
-        }
+        Effect::Impair(Impairment::Degrade(_))
+        | Effect::Churn { .. }
+        | Effect::SlowDisk(_)
+        | Effect::HostileProxy { .. } => Vec::new(),
     }
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::network::Network;
 use crate::plan::{Flow, Uplink};
-use crate::scenario::{Direction, Disk, Link, Links};
+use crate::scenario::{Direction, Disk, Link, Links, ProxyBehavior};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HostRequest {
@@ -22,6 +22,7 @@ pub enum HostRequest {
     CountControlBytes,
     /// Returns the nodes of each controller, and the moves since the previous such request.
     CountSessions,
+    ListProxies,
     /// Returns the packets from controllers since the previous such request.
     CountReceivedPackets,
     /// Copies the nodes' disks for a later restart by `fault`.
@@ -67,8 +68,8 @@ pub struct Tally {
     /// The nodes that have a session with a controller, which can be listed more than once.
     pub node_counts: Vec<(SocketAddr, u64)>,
     pub move_count: u64,
-    /// The nodes that have a session through a proxy.
-    pub proxied_node_count: u64,
+    /// Each node that has a session, with the proxy that carries it.
+    pub proxy_by_node: Vec<(u32, Option<u32>)>,
     /// The nodes that can reach a proxy, and have never used one.
     pub unmoved_nodes: Vec<u32>,
     pub connection_count: u64,
@@ -91,7 +92,7 @@ impl std::iter::Sum for Tally {
             sum.stopped_nodes.extend(tally.stopped_nodes);
             sum.node_counts.extend(tally.node_counts);
             sum.move_count += tally.move_count;
-            sum.proxied_node_count += tally.proxied_node_count;
+            sum.proxy_by_node.extend(tally.proxy_by_node);
             sum.unmoved_nodes.extend(tally.unmoved_nodes);
             sum.connection_count += tally.connection_count;
             sum.packet_counts.tcp += tally.packet_counts.tcp;
@@ -145,6 +146,7 @@ pub enum Effect {
     DiskFull,
     SlowDisk(Duration),
     Clone,
+    HostileProxy { behavior: ProxyBehavior, latency: Duration },
     Impair(Impairment),
     Churn { mean_online: Duration, mean_offline: Duration },
 }

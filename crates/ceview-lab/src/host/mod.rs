@@ -18,7 +18,6 @@ use anyhow::{Context, Result};
 use ceview_agent::Host;
 use ceview_checker::{Event, HistoryWriter, Timestamp};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 
 use emulation::Underlay;
 use faults::FaultInjector;
@@ -50,8 +49,6 @@ struct HostProcess {
     faults: FaultInjector,
     underlay: Arc<Underlay>,
     is_traffic_stopped: Arc<AtomicBool>,
-    /// The control bytes of each metered node at the last count.
-    previous_byte_counts: Mutex<HashMap<u32, u64>>,
 }
 
 impl HostProcess {
@@ -74,7 +71,6 @@ impl HostProcess {
             seed: setup.seed,
             is_resumed: setup.is_resumed,
             is_traffic_stopped,
-            previous_byte_counts: Mutex::default(),
             underlay,
             history,
         };
@@ -104,11 +100,16 @@ impl HostProcess {
                 tally.stopped_nodes = stopped.map(|node| node.setup.index).collect();
             }
             HostRequest::CountControlBytes => {
-                tally.control_byte_counts = self.count_control_bytes().await
+                tally.control_byte_counts = self.count_control_bytes()
             }
             HostRequest::CountSessions => tally = self.count_sessions(),
+            HostRequest::ListProxies => {
+                let connected = self.nodes.values().filter(|node| node.get_controller().is_some());
+                tally.proxy_by_node =
+                    connected.map(|node| (node.setup.index, node.recorder.get_proxy())).collect();
+            }
             HostRequest::CountReceivedPackets => {
-                self.nodes.values().for_each(|node| node.platform.count_open_connections());
+                self.nodes.values().for_each(|node| node.platform.link.count_open_connections());
                 tally.packet_counts = std::mem::take(&mut self.underlay.controller_packets.lock());
             }
             HostRequest::CopyDisks { fault, nodes } => {
@@ -168,21 +169,15 @@ impl HostProcess {
             if node.setup.uplink.has_proxy && !node.recorder.has_used_proxy() {
                 tally.unmoved_nodes.push(node.setup.index);
             }
-            if let Some(controller) = node.with_handle(|_| ()).and(node.recorder.get_controller()) {
+            if let Some(controller) = node.get_controller() {
                 *node_counts.entry(controller).or_default() += 1;
-                tally.proxied_node_count += u64::from(node.recorder.get_proxy().is_some());
             }
         }
         Tally { node_counts: node_counts.into_iter().collect(), ..tally }
     }
 
-    async fn count_control_bytes(&self) -> Vec<u64> {
-        let mut increases = Vec::new();
-        for node in self.nodes.values().filter(|node| node.setup.is_metered) {
-            let Some(count) = node.count_control_bytes().await else { continue };
-            let previous = self.previous_byte_counts.lock().insert(node.setup.index, count);
-            increases.extend(previous.and_then(|previous| count.checked_sub(previous)));
-        }
-        increases
+    fn count_control_bytes(&self) -> Vec<u64> {
+        let metered = self.nodes.values().filter(|node| node.setup.is_metered);
+        metered.map(|node| node.platform.link.take_control_byte_count()).collect()
     }
 }

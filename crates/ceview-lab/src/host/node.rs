@@ -1,6 +1,6 @@
 //! One node of a host process: its agent, which can be restarted, and the lab's state beside it.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -116,6 +116,11 @@ impl LabNode {
         self.running.read().as_ref().map(|running| read(&running.handle))
     }
 
+    /// Returns the controller of the open session.
+    pub fn get_controller(&self) -> Option<SocketAddr> {
+        self.with_handle(|_| ()).and(self.recorder.get_controller())
+    }
+
     pub fn is_forwarding(&self) -> bool {
         self.with_handle(|handle| handle.get_state().forwarding.is_ok()).unwrap_or(false)
     }
@@ -165,11 +170,5 @@ impl LabNode {
             running.streams = Some(tasks);
         }
         Ok(())
-    }
-
-    /// Returns the control bytes of this run of the agent, as a carrier would meter them.
-    pub async fn count_control_bytes(&self) -> Option<u64> {
-        let status = self.with_handle(NodeHandle::clone)?.get_status().await.ok()?;
-        Some(status.control.count_metered_bytes())
     }
 }

@@ -11,6 +11,8 @@ use ceview_model::control::ResyncReason;
 use ceview_model::{NodeRecord, WireguardKey};
 use parking_lot::Mutex;
 
+use crate::plan::Scope;
+
 /// A measurement in progress.
 #[derive(Clone)]
 pub struct Stopwatch {
@@ -74,10 +76,10 @@ impl Recorder {
         state.controller.filter(|_| state.is_connected)
     }
 
-    /// Returns the LAN address of the proxy that carries the open session.
-    pub fn get_proxy(&self) -> Option<SocketAddr> {
+    /// Returns the proxy that carries the open session.
+    pub fn get_proxy(&self) -> Option<u32> {
         let state = self.state.lock();
-        state.proxy.filter(|_| state.is_connected)
+        Some(Scope::decode_address(state.proxy.filter(|_| state.is_connected)?)?.1)
     }
 
     pub fn has_used_proxy(&self) -> bool {

@@ -29,6 +29,10 @@ const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 const NODES_PER_THREAD: usize = 50;
 /// With this many, the agent keeps one thread free of handshakes.
 const MIN_THREAD_COUNT: usize = 3;
+/// The tunnel's socket and the control connection. A proxy also has one for each session.
+const DESCRIPTORS_PER_NODE: usize = 2;
+/// Leaves room under a limit of 20,000 for dials, uplinks and sites that span two hosts.
+const MAX_STEADY_DESCRIPTOR_COUNT: usize = 14_000;
 
 pub struct Hosts {
     plan: Arc<Plan>,
@@ -181,11 +185,15 @@ impl Hosts {
         network: &Network,
         fault: usize,
         occurrence: u32,
+        proxies: Option<Vec<u32>>,
     ) -> Result<Tally> {
         if self.plan.get_fault(fault)?.kind == FaultKind::Pause {
             return self.set_paused(fault, true).await;
         }
-        let mut nodes = self.split_fault_nodes(fault)?;
+        let mut nodes = match proxies {
+            Some(proxies) => self.split_by_host(proxies.into_iter().map(|node| (node, node))),
+            None => self.split_fault_nodes(fault)?,
+        };
         let effect = self.build_effect(network, fault)?;
         self.call_each(|host| HostRequest::StartFault {
             occurrence,
@@ -265,6 +273,10 @@ impl Hosts {
                 mean_offline: fault.mean_offline.unwrap_or_default(),
             },
             FaultKind::Clone => Effect::Clone,
+            FaultKind::HostileProxy => Effect::HostileProxy {
+                behavior: fault.behavior.context("the fault has no behavior")?,
+                latency: fault.latency.unwrap_or_default(),
+            },
             FaultKind::Pause | FaultKind::Restore | FaultKind::External => {
                 bail!("a host cannot inject kind={}", fault.kind)
             }
@@ -304,8 +316,12 @@ fn assign_hosts(
         let class = pauses.iter().map(|nodes| nodes.binary_search(&node).is_ok()).collect();
         classes.entry(class).or_default().push(node);
     }
+    let session_counts = plan.estimate_session_counts();
     let hosts = classes.into_values().flat_map(|nodes| {
-        let host_count = nodes.len().div_ceil(nodes_per_process);
+        let descriptor_count = nodes.len() * DESCRIPTORS_PER_NODE
+            + nodes.iter().map(|&node| session_counts[node as usize]).sum::<f64>() as usize;
+        let host_count = (nodes.len().div_ceil(nodes_per_process))
+            .max(descriptor_count.div_ceil(MAX_STEADY_DESCRIPTOR_COUNT).min(nodes.len()));
         partition_nodes(&plan.fleet.nodes, nodes, host_count)
     });
     Ok(hosts

@@ -29,6 +29,7 @@ pub enum MachineRequest {
     CountPending,
     CountControlBytes,
     CountSessions,
+    ListProxies,
     CountReceivedPackets,
     /// Counts the connections to the node listeners of this machine's controllers.
     CountConnections,
@@ -40,6 +41,8 @@ pub enum MachineRequest {
     StartFault {
         fault: usize,
         occurrence: u32,
+        /// Replaces the nodes of a fault that has a `proxy_fraction`.
+        proxies: Option<Vec<u32>>,
     },
     EndFault {
         fault: usize,

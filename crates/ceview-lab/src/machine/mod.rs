@@ -160,8 +160,8 @@ impl Machine {
             MachineRequest::Enroll(tokens) => return hosts.enroll(self, network, &tokens).await,
             MachineRequest::StartTraffic(starts) => return hosts.start_traffic(&starts).await,
             MachineRequest::CopyDisks { fault } => return hosts.copy_disks(fault).await,
-            MachineRequest::StartFault { fault, occurrence } => {
-                return hosts.start_fault(network, fault, occurrence).await;
+            MachineRequest::StartFault { fault, occurrence, proxies } => {
+                return hosts.start_fault(network, fault, occurrence, proxies).await;
             }
             MachineRequest::EndFault { fault, .. }
                 if self.plan.get_fault(fault)?.kind == FaultKind::Pause =>
@@ -193,6 +193,7 @@ impl Machine {
             MachineRequest::CountPending => HostRequest::CountPending,
             MachineRequest::CountControlBytes => HostRequest::CountControlBytes,
             MachineRequest::CountSessions => HostRequest::CountSessions,
+            MachineRequest::ListProxies => HostRequest::ListProxies,
             MachineRequest::CountReceivedPackets => HostRequest::CountReceivedPackets,
             MachineRequest::StopTraffic => HostRequest::StopTraffic,
             MachineRequest::Finish => HostRequest::Finish,

@@ -10,6 +10,8 @@ mod summary;
 mod timeline;
 mod uplinks;
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
@@ -110,6 +112,23 @@ impl Plan {
 
     pub fn get_group(&self, node: u32) -> &Group {
         &self.scenario.groups[self.fleet.get_node(node).group_index]
+    }
+
+    /// Returns for each node its even share of the sessions that the proxies of its scope carry.
+    pub fn estimate_session_counts(&self) -> Vec<f64> {
+        let is_proxy = |node: &Node| Scenario::has_proxy_tag(&self.scenario.settings, &node.tags);
+        let nodes = || self.fleet.nodes.iter().zip(&self.uplinks);
+        let mut counts_by_site = HashMap::<_, (f64, f64)>::new();
+        for (node, _) in nodes().filter(|(_, uplink)| uplink.has_proxy) {
+            let (session_count, proxy_count) = counts_by_site.entry(node.site).or_default();
+            *session_count += 1.0;
+            *proxy_count += f64::from(is_proxy(node));
+        }
+        let estimate = |node: &Node| {
+            let counts = counts_by_site.get(&node.site).filter(|_| is_proxy(node));
+            counts.map_or(0.0, |(session_count, proxy_count)| session_count / proxy_count)
+        };
+        self.fleet.nodes.iter().map(estimate).collect()
     }
 
     pub fn get_fault(&self, fault_index: usize) -> Result<&Fault> {

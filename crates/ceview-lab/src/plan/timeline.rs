@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::{Fleet, RuleCatalog};
 use crate::scenario::{
     Action, Change, ControllerRole, ControllerTarget, Direction, Disk, Expectation, Fault,
-    FaultKind, Link, Links, Scenario, Trigger,
+    FaultKind, Link, Links, ProxyBehavior, Scenario, Trigger,
 };
 
 /// The name whose `done` event follows the `done` event of every change.
@@ -16,7 +16,7 @@ pub const ALL_CHANGES: &str = "changes";
 const MAX_REPEAT_COUNT: usize = 100_000;
 const MIN_MTU: u16 = 576;
 const MAX_DURATION: Duration = Duration::from_secs(30 * 24 * 3600);
-const NODE_STATES: &[&str] = &["live", "offline", "cut_off", "revoked"];
+const NODE_STATES: &[&str] = &["live", "offline", "cut_off", "revoked", "proxied", "direct"];
 const CHANGE_STATES: &[&str] = &["queued", "running", "enforced", "complete", "aborted", "open"];
 
 /// Returns the steps of a change in order, each of which is an event.
@@ -142,6 +142,11 @@ impl Validator<'_> {
             (1..=MAX_REPEAT_COUNT).contains(&repeat),
             "repeat={repeat} is not between 1 and {MAX_REPEAT_COUNT}"
         );
+        ensure!(
+            change.applied_within.is_none()
+                || !list_steps(&change.action).is_empty() && change.refused.is_none(),
+            "only a saved rule change, rotation or renumber takes applied_within"
+        );
         change.at.iter().try_for_each(|trigger| self.validate_trigger(trigger, false))?;
         match &change.action {
             Action::Policy(edit) => {
@@ -164,7 +169,9 @@ impl Validator<'_> {
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<()> {
-        use FaultKind::{Churn, Clone, Degrade, Isolate, Pause, Restore, SlowDisk, Stuck};
+        use FaultKind::{
+            Churn, Clone, Degrade, HostileProxy, Isolate, Pause, Restore, SlowDisk, Stuck,
+        };
         let kind = fault.kind;
         self.validate_trigger(&fault.at, true)?;
         self.validate_trigger(&fault.disk_from, false)?;
@@ -182,7 +189,10 @@ impl Validator<'_> {
         match (&fault.controllers, &fault.nodes) {
             (Some(targets), None) => {
                 ensure!(
-                    !matches!(kind, Isolate | Stuck | Degrade | Churn | SlowDisk | Clone),
+                    !matches!(
+                        kind,
+                        Isolate | Stuck | Degrade | Churn | SlowDisk | Clone | HostileProxy
+                    ),
                     "kind={kind} applies only to nodes"
                 );
                 ensure!(!targets.is_empty(), "`controllers` names no controller");
@@ -240,16 +250,31 @@ impl Validator<'_> {
 
 /// Refuses the keys that would have no effect on a fault of this kind.
 fn validate_fault_keys(fault: &Fault) -> Result<()> {
-    use FaultKind::{Churn, Degrade, External, Kill, Partition, SlowDisk, Stop};
+    use FaultKind::{
+        Churn, Degrade, External, HostileProxy, Kill, Partition, SlowDisk, Stop, Stuck,
+    };
     let kind = fault.kind;
     ensure!(fault.duration.is_none() || fault.until.is_none(), "give `for` or `until`, not both");
     let is_restart = matches!(kind, Kill | Stop);
     ensure!(is_restart || fault.disk == Disk::Current, "only kill and stop take a disk");
     ensure!(fault.link.is_some() == (kind == Degrade), "degrade, and no other kind, takes a link");
     ensure!(
-        fault.latency.is_some() == (kind == SlowDisk),
-        "slow_disk, and no other kind, takes a latency"
+        fault.behavior.is_some() == (kind == HostileProxy),
+        "hostile_proxy, and no other kind, takes a behavior"
     );
+    let is_slow = matches!(fault.behavior, Some(ProxyBehavior::Trickle | ProxyBehavior::Delay));
+    ensure!(
+        fault.latency.is_some() == (kind == SlowDisk || is_slow),
+        "slow_disk, trickle and delay, and no other fault, take a latency"
+    );
+    if let Some(fraction) = fault.proxy_fraction {
+        ensure!(fraction > 0.0 && fraction <= 1.0, "proxy_fraction={fraction} is not in (0, 1]");
+        let is_supported = matches!(kind, Kill | Stop | Partition | Stuck | HostileProxy);
+        ensure!(
+            is_supported && fault.nodes.is_some() && fault.disk == Disk::Current,
+            "proxy_fraction needs nodes, their current disks, and kill, stop, partition, stuck or hostile_proxy"
+        );
+    }
     let means = [fault.mean_online, fault.mean_offline].map(|mean| mean.unwrap_or_default());
     let has_means = means.iter().all(|mean| !mean.is_zero());
     ensure!(

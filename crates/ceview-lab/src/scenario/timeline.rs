@@ -25,6 +25,9 @@ pub struct Change {
     pub wait: WaitState,
     /// The cluster must refuse the request, with a message that contains this text.
     pub refused: Option<String>,
+    /// Each node of the audience must apply each repetition within this time.
+    #[serde(default, with = "humantime_serde")]
+    pub applied_within: Option<Duration>,
     pub action: Action,
 }
 
@@ -108,6 +111,8 @@ pub struct Fault {
     pub kind: FaultKind,
     pub controllers: Option<OneOrMany<ControllerTarget>>,
     pub nodes: Option<Selection>,
+    /// Keeps this fraction of those `nodes` that carry other nodes' sessions when the fault starts.
+    pub proxy_fraction: Option<f64>,
     #[serde(default)]
     pub at: Trigger,
     #[serde(default, rename = "for", with = "humantime_serde")]
@@ -127,7 +132,9 @@ pub struct Fault {
     pub disk_from: Trigger,
     /// For `degrade`.
     pub link: Option<Link>,
-    /// For `slow_disk`.
+    /// For `hostile_proxy`.
+    pub behavior: Option<ProxyBehavior>,
+    /// For `slow_disk`, and a proxy that trickles or delays.
     #[serde(default, with = "humantime_serde")]
     pub latency: Option<Duration>,
     /// For `churn`.
@@ -176,6 +183,23 @@ pub enum FaultKind {
     Restore,
     /// Declares a fault that something other than the lab injects.
     External,
+    /// The nodes mistreat the sessions that they carry, and work otherwise.
+    HostileProxy,
+}
+
+/// What a hostile proxy does to the bytes for its nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProxyBehavior {
+    Stall,
+    /// Passes one byte in each `latency`.
+    Trickle,
+    /// Holds every byte for `latency`.
+    Delay,
+    /// Flips one bit of each write.
+    Corrupt,
+    /// Closes a session instead of writing to it.
+    Close,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

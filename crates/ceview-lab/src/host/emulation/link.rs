@@ -1,17 +1,20 @@
 //! Decides when a packet arrives, from the conditions of a node's group and its active faults.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use ceview_checker::{Event, HistoryWriter};
 use parking_lot::{Mutex, RwLock};
 
+use super::tcp;
 use crate::host::messages::{Impairment, PacketCounts};
 use crate::network::Network;
 use crate::plan::{Lan, Scope, Uplink};
-use crate::scenario::{Direction, Link, Protocol};
+use crate::scenario::{Direction, Link, Protocol, ProxyBehavior};
 
 const UDP_HEADER_BYTES: usize = 28;
 /// An IPv4 header and a TCP header with the timestamp option.
@@ -47,6 +50,11 @@ pub struct EmulatedLink {
     pub(super) uplink: Uplink,
     /// By the fault's occurrence.
     impairments: RwLock<Vec<(u32, Impairment)>>,
+    /// What the node does to the sessions that it carries, by the fault's occurrence.
+    behaviors: RwLock<BTreeMap<u32, (ProxyBehavior, Duration)>>,
+    /// Those that cross the uplink.
+    connections: Mutex<Vec<Weak<tcp::Shared>>>,
+    pub(super) control_byte_count: AtomicU64,
     pub(super) underlay: Arc<Underlay>,
     /// When the queue of the rate limit is empty, indexed by `is_inbound`. TCP and UDP share it.
     drained_at: Mutex<[Instant; 2]>,
@@ -55,7 +63,42 @@ pub struct EmulatedLink {
 impl EmulatedLink {
     pub fn new(node: u32, uplink: Uplink, underlay: Arc<Underlay>) -> Self {
         let drained_at = Mutex::new([Instant::now(); 2]);
-        Self { node, uplink, impairments: RwLock::default(), underlay, drained_at }
+        let (impairments, behaviors, connections, control_byte_count) = Default::default();
+        Self {
+            node,
+            uplink,
+            impairments,
+            behaviors,
+            connections,
+            control_byte_count,
+            underlay,
+            drained_at,
+        }
+    }
+
+    pub(super) fn add_connection(&self, connection: &Arc<tcp::Shared>) {
+        let mut connections = self.connections.lock();
+        connections.retain(|connection| connection.strong_count() > 0);
+        connections.push(Arc::downgrade(connection));
+    }
+
+    /// Adds the new segments of the open connections to [`Underlay::controller_packets`].
+    pub fn count_open_connections(&self) {
+        self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.count_traffic());
+    }
+
+    /// Returns the control bytes that a carrier has metered since the previous call.
+    pub fn take_control_byte_count(&self) -> u64 {
+        self.count_open_connections();
+        self.control_byte_count.swap(0, Ordering::Relaxed)
+    }
+
+    pub fn add_behavior(&self, occurrence: u32, behavior: ProxyBehavior, latency: Duration) {
+        self.behaviors.write().insert(occurrence, (behavior, latency));
+    }
+
+    pub(super) fn get_behavior(&self) -> Option<(ProxyBehavior, Duration)> {
+        self.behaviors.read().values().next_back().copied()
     }
 
     pub fn add_impairment(&self, occurrence: u32, impairment: Impairment) {
@@ -64,6 +107,7 @@ impl EmulatedLink {
 
     pub fn remove_impairment(&self, occurrence: u32) {
         self.impairments.write().retain(|(other, _)| *other != occurrence);
+        self.behaviors.write().remove(&occurrence);
     }
 
     pub fn is_impaired(&self) -> bool {

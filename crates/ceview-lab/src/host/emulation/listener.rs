@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tokio::io::AsyncReadExt;
 
+use super::hostile::ProxiedStream;
 use super::link::EmulatedLink;
 use super::tcp::EmulatedStream;
 
@@ -49,7 +50,12 @@ impl StreamListener for EmulatedListener {
             let (stream, node) = self.accept_node().await?;
             let remote = self.link.underlay.network.get_node_address(node);
             let stream = EmulatedStream::new(self.link.clone(), stream, remote);
-            Ok((Box::new(stream) as Box<dyn ByteStream>, remote))
+            // A hostile proxy spares its own session.
+            let stream: Box<dyn ByteStream> = match node == self.link.node {
+                true => Box::new(stream),
+                false => Box::new(ProxiedStream::new(stream, self.link.clone())),
+            };
+            Ok((stream, remote))
         })
     }
 }

@@ -2,6 +2,7 @@
 //! (`journal/lab-emulation.md`).
 
 mod delay_queue;
+mod hostile;
 mod link;
 mod listener;
 mod nat;
@@ -13,7 +14,7 @@ mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ceview_agent::platform::{
@@ -38,15 +39,13 @@ pub struct DiskCondition {
 pub struct EmulatedPlatform {
     pub link: Arc<EmulatedLink>,
     pub disk: Mutex<DiskCondition>,
-    connections: Mutex<Vec<Weak<tcp::Shared>>>,
     /// The real address of the tunnel's socket. Behind a NAT, the agent knows only a private one.
     listen_address: OnceLock<SocketAddr>,
 }
 
 impl EmulatedPlatform {
     pub fn new(link: Arc<EmulatedLink>) -> Self {
-        let (disk, connections, listen_address) = Default::default();
-        Self { link, disk, connections, listen_address }
+        Self { link, disk: Mutex::default(), listen_address: OnceLock::new() }
     }
 
     /// A real machine can have an address in the range of a [`Scope`].
@@ -60,11 +59,6 @@ impl EmulatedPlatform {
         let link =
             EmulatedLink::new(self.link.node, Default::default(), self.link.underlay.clone());
         Self::new(link.into())
-    }
-
-    /// Adds the new segments of the open connections to [`Underlay::controller_packets`].
-    pub fn count_open_connections(&self) {
-        self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.count_segments());
     }
 }
 
@@ -100,9 +94,6 @@ impl Platform for EmulatedPlatform {
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
             let stream = EmulatedStream::connect(self.link.clone(), source, remote).await?;
-            let mut connections = self.connections.lock();
-            connections.retain(|connection| connection.strong_count() > 0);
-            connections.push(Arc::downgrade(&stream.shared));
             Ok(Box::new(stream) as Box<dyn ByteStream>)
         })
     }

@@ -4,11 +4,14 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
+use ceview_agent::ControlCounters;
 use ceview_agent::platform::{ByteStream, OperatingSystem, Platform, StreamStatistics};
+use ceview_proto::ClientKind;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
@@ -25,7 +28,7 @@ const MAX_SEGMENT_COUNT: usize = 256;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 
 pub struct EmulatedStream {
-    pub(super) shared: Arc<Shared>,
+    shared: Arc<Shared>,
     /// An empty segment is the end of the stream.
     inbound: DelayQueue<io::Result<Vec<u8>>>,
     has_inbound_ended: bool,
@@ -40,7 +43,10 @@ pub(super) struct Shared {
     remote: SocketAddr,
     stream: Mutex<Pin<Box<dyn ByteStream>>>,
     outbound: Mutex<Outbound>,
-    counted_segment_count: Mutex<u64>,
+    /// `None` on a LAN.
+    counted: Option<Mutex<ControlCounters>>,
+    /// Set by the first write. A relay carries tunnels, which are not control traffic.
+    is_relay: OnceLock<bool>,
 }
 
 /// The task runs while `segments` is not empty.
@@ -64,20 +70,31 @@ pub async fn wait_for_route(link: &EmulatedLink, remote: SocketAddr) -> [(Path, 
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        self.count_segments();
+        self.count_traffic();
     }
 }
 
 impl Shared {
-    /// Counts the segments that have come from a controller since the previous call.
-    pub(super) fn count_segments(&self) {
-        let (underlay, mut counted) = (&self.link.underlay, self.counted_segment_count.lock());
-        if underlay.network.is_controller_address(self.remote)
-            && let Ok(statistics) = self.stream.lock().read_statistics()
-        {
-            let total = statistics.received_segment_count;
+    /// Counts what has crossed the uplink since the previous call.
+    pub(super) fn count_traffic(&self) {
+        let Some(counted) = &self.counted else { return };
+        let (underlay, mut counted) = (&self.link.underlay, counted.lock());
+        let Ok(statistics) = self.stream.lock().read_statistics() else { return };
+        let total = ControlCounters {
+            connection_count: 1,
+            sent_byte_count: statistics.acked_byte_count,
+            received_byte_count: statistics.received_byte_count,
+            sent_segment_count: statistics.sent_segment_count,
+            received_segment_count: statistics.received_segment_count,
+        };
+        let previous = std::mem::replace(&mut *counted, total);
+        if underlay.network.is_controller_address(self.remote) {
             underlay.controller_packets.lock().tcp +=
-                total.saturating_sub(std::mem::replace(&mut counted, total));
+                total.received_segment_count.saturating_sub(previous.received_segment_count);
+        }
+        if self.is_relay.get() != Some(&true) {
+            let count = total.count_metered_bytes().saturating_sub(previous.count_metered_bytes());
+            self.link.control_byte_count.fetch_add(count, Ordering::Relaxed);
         }
     }
 
@@ -85,7 +102,13 @@ impl Shared {
         Path { protocol: Protocol::Tcp, is_inbound, remote: self.remote }
     }
 
-    fn queue_segment(self: &Arc<Self>, outbound: &mut Outbound, conditions: &Link, bytes: &[u8]) {
+    fn queue_segment(
+        self: &Arc<Self>,
+        outbound: &mut Outbound,
+        conditions: &Link,
+        bytes: &[u8],
+        delay: Duration,
+    ) {
         if outbound.segments.is_empty()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
@@ -95,7 +118,7 @@ impl Shared {
         }
         let path = self.get_path(false);
         let arrival = self.link.schedule_segment(conditions, path, bytes.len(), Instant::now());
-        outbound.segments.append(arrival, bytes.into());
+        outbound.segments.append(arrival + delay, bytes.into());
     }
 
     fn poll_send(&self, context: &mut Context<'_>, timer: &mut Timer) -> Poll<()> {
@@ -142,14 +165,47 @@ impl EmulatedStream {
 
     pub fn new(link: Arc<EmulatedLink>, stream: Box<dyn ByteStream>, remote: SocketAddr) -> Self {
         let stream = Mutex::new(Pin::new(stream));
-        let (outbound, counted_segment_count) = Default::default();
+        let path = Path { protocol: Protocol::Tcp, is_inbound: false, remote };
+        let counted = link.find_lan(path).is_none().then(Mutex::default);
+        let (outbound, is_relay) = Default::default();
+        let shared = Arc::new(Shared { link, remote, stream, outbound, counted, is_relay });
+        if shared.counted.is_some() {
+            shared.link.add_connection(&shared);
+        }
         Self {
-            shared: Arc::new(Shared { link, remote, stream, outbound, counted_segment_count }),
+            shared,
             inbound: DelayQueue::default(),
             has_inbound_ended: false,
             received_at: Instant::now(),
             timer: Timer::default(),
         }
+    }
+
+    /// Writes `bytes` so that they arrive `delay` later than the link would deliver them.
+    pub fn poll_write_delayed(
+        &self,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+        delay: Duration,
+    ) -> Poll<io::Result<usize>> {
+        let shared = &self.shared;
+        shared.is_relay.get_or_init(|| {
+            shared.link.underlay.network.is_controller_address(shared.remote)
+                && ClientKind::parse(bytes) == Some(ClientKind::Relay)
+        });
+        let conditions = shared.link.get_conditions(shared.get_path(false));
+        let outbound = &mut *shared.outbound.lock();
+        if delay.is_zero() && outbound.segments.is_empty() && conditions == Some(Link::default()) {
+            return shared.stream.lock().as_mut().poll_write(context, bytes);
+        }
+        if outbound.segments.len() >= MAX_SEGMENT_COUNT {
+            outbound.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        let conditions = conditions.unwrap_or_default();
+        let length = bytes.len().min(get_max_segment_size(&conditions));
+        shared.queue_segment(outbound, &conditions, &bytes[..length], delay);
+        Poll::Ready(Ok(length))
     }
 
     /// Moves segments from the socket onto the link. Returns when the rate limit admits more.
@@ -220,20 +276,7 @@ impl AsyncWrite for EmulatedStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let shared = &self.shared;
-        let conditions = shared.link.get_conditions(shared.get_path(false));
-        let outbound = &mut *shared.outbound.lock();
-        if outbound.segments.is_empty() && conditions == Some(Link::default()) {
-            return shared.stream.lock().as_mut().poll_write(context, bytes);
-        }
-        if outbound.segments.len() >= MAX_SEGMENT_COUNT {
-            outbound.writer = Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        let conditions = conditions.unwrap_or_default();
-        let length = bytes.len().min(get_max_segment_size(&conditions));
-        shared.queue_segment(outbound, &conditions, &bytes[..length]);
-        Poll::Ready(Ok(length))
+        self.poll_write_delayed(context, bytes, Duration::ZERO)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -252,7 +295,12 @@ impl Drop for EmulatedStream {
         let conditions = self.shared.link.get_conditions(self.shared.get_path(false));
         if conditions != Some(Link::default()) {
             let outbound = &mut *self.shared.outbound.lock();
-            self.shared.queue_segment(outbound, &conditions.unwrap_or_default(), &[]);
+            self.shared.queue_segment(
+                outbound,
+                &conditions.unwrap_or_default(),
+                &[],
+                Duration::ZERO,
+            );
         }
     }
 }

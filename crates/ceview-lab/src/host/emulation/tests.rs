@@ -11,7 +11,7 @@ use super::*;
 use crate::host::messages::Impairment;
 use crate::network::Network;
 use crate::plan::{Lan, Uplink};
-use crate::scenario::{Direction, Link, Links, NatKind};
+use crate::scenario::{Direction, Link, Links, NatKind, ProxyBehavior};
 
 struct Testbed {
     underlay: Arc<Underlay>,
@@ -31,6 +31,22 @@ impl Testbed {
     fn create_platform(&self, node: u32, uplink: Uplink) -> EmulatedPlatform {
         let link = Arc::new(EmulatedLink::new(node, uplink, self.underlay.clone()));
         EmulatedPlatform::new(link)
+    }
+
+    /// Returns both ends of a connection from node 1 to the proxy, node 0, in one site.
+    async fn connect_to_proxy(&self) -> [(EmulatedPlatform, Box<dyn ByteStream>); 2] {
+        let members = vec![0..1, 1..2];
+        let lan = Some(Arc::new(Lan { link: Link::default(), carries_tunnels: false, members }));
+        // The uplink would make each test time out.
+        let link = Link { delay: Duration::from_secs(3600), ..Link::default() };
+        let uplink = Uplink { link, lan, scope: Scope::Site(0), ..Uplink::default() };
+        let [proxy, node] = [0, 1].map(|node| self.create_platform(node, uplink.clone()));
+        let listener = proxy.listen_tcp(self.underlay.network.get_node_address(0)).unwrap();
+        let address = Scope::Site(0).encode_address(0).to_string();
+        let remote = node.resolve_host(&address).await.unwrap()[0];
+        let dialed = node.connect_tcp(None, remote).await.unwrap();
+        let accepted = listener.accept_stream().await.unwrap().0;
+        [(proxy, accepted), (node, dialed)]
     }
 
     fn bind_node(&self, node: u32, uplink: Uplink) -> Box<dyn DatagramSocket> {
@@ -143,4 +159,64 @@ async fn stream_keeps_its_bytes_through_a_partition_and_obeys_the_rate() {
     received.clear();
     server.read_to_end(&mut received).await.unwrap();
     assert!(received == payload);
+}
+
+#[tokio::test]
+async fn proxy_is_reachable_only_in_its_site_or_if_it_is_public() {
+    let testbed = Testbed::new();
+    let test_cases = [
+        (Scope::Site(1), Scope::Site(1), true),
+        (Scope::Site(1), Scope::Site(2), false),
+        (Scope::Carrier, Scope::Site(1), false),
+        (Scope::Carrier, Scope::Carrier, false),
+        (Scope::Carrier, Scope::Public, true),
+    ];
+    for (scope, proxy_scope, is_reachable) in test_cases {
+        let platform = testbed.create_platform(0, Uplink { scope, ..Uplink::default() });
+        let actual = platform.resolve_host(&proxy_scope.encode_address(7).to_string()).await.ok();
+        let expected = is_reachable.then(|| vec![testbed.underlay.network.get_node_address(7)]);
+        assert_eq!(actual, expected, "scope={scope:?} proxy_scope={proxy_scope:?}");
+    }
+}
+
+#[tokio::test]
+async fn session_on_a_lan_is_not_metered_and_obeys_the_faults_of_both_ends() {
+    let testbed = Testbed::new();
+    let [(proxy, mut accepted), (node, mut dialed)] = testbed.connect_to_proxy().await;
+    let partition = Impairment::Partition { direction: Direction::Both, links: Links::Control };
+    for impairment in [partition, Impairment::Isolate([].into())] {
+        for platform in [&proxy, &node] {
+            platform.link.add_impairment(1, impairment.clone());
+            accepted.write_u8(7).await.unwrap();
+            tokio::time::timeout(Duration::from_millis(50), dialed.read_u8()).await.unwrap_err();
+            platform.link.remove_impairment(1);
+            assert_eq!(dialed.read_u8().await.unwrap(), 7);
+        }
+    }
+    let members = [0, 1].map(|node| testbed.underlay.network.get_node_address(node));
+    proxy.link.add_impairment(1, Impairment::Isolate(members.into()));
+    dialed.write_u8(8).await.unwrap();
+    assert_eq!(accepted.read_u8().await.unwrap(), 8);
+    assert_eq!([&proxy, &node].map(|it| it.link.take_control_byte_count()), [0, 0]);
+}
+
+#[tokio::test]
+async fn each_hostile_behavior_takes_effect() {
+    let testbed = Testbed::new();
+    let [(proxy, mut accepted), (_, mut dialed)] = testbed.connect_to_proxy().await;
+    let latency = Duration::from_millis(30);
+    for (behavior, min_factor) in [(ProxyBehavior::Delay, 1), (ProxyBehavior::Trickle, 3)] {
+        proxy.link.add_behavior(1, behavior, latency);
+        let started_at = Instant::now();
+        accepted.write_u32(7).await.unwrap();
+        assert_eq!(dialed.read_u32().await.unwrap(), 7);
+        assert!(started_at.elapsed() >= latency * min_factor, "behavior={behavior:?}");
+    }
+    proxy.link.add_behavior(1, ProxyBehavior::Corrupt, latency);
+    accepted.write_u32(0).await.unwrap();
+    assert_eq!(dialed.read_u32().await.unwrap().count_ones(), 1);
+    proxy.link.add_behavior(1, ProxyBehavior::Stall, latency);
+    tokio::time::timeout(latency, accepted.write_u8(7)).await.unwrap_err();
+    proxy.link.add_behavior(1, ProxyBehavior::Close, latency);
+    accepted.write_u8(7).await.unwrap_err();
 }
