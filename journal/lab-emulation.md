@@ -33,8 +33,25 @@ Only the last was built, so the others have no numbers.
   second WireGuard endpoint with the node's key would displace the node's own sessions. It is now a separate
   entry point, which calls the normal one and encrypts what that denied.
 
+## Proxies
+
+Controllers match nodes with proxies by address, and every lab node has a loopback or a machine's address. So
+each node reports a virtual one, and the dialer's emulation translates it only where a route would exist.
+
+| choice | why |
+|---|---|
+| A site is a unique local IPv6 /48 | 10.0.0.0/8 has 256 prefixes of /16, and the largest scenario has 2,000 sites. The cost: a site is never offered a public IPv4 proxy |
+| A dialer sends its index first | Nodes share source addresses, and an isolated proxy has to know whether a dialer is inside |
+| A fault selects its proxies when it starts | The nodes of a site use its two lowest IDs, and IDs follow the order of enrollment |
+| `applied_within` reads the history | `enforced` leaves out offline nodes, so a proxy that took its nodes offline would pass an expectation of it |
+| The lab counts metered bytes itself | The agent's counters include a session on the LAN, and omit a proxy's uplinks |
+
+The first hostile fault took only the proxies that had sessions. With `close` and `corrupt` the nodes moved to their
+site's third server, and the metered ones sent no byte over an uplink. It now takes every selected node.
+
 ## Known limits
 
+- The kernel accepts a connection to a partitioned proxy, so the dialer's handshake times out instead of its SYN.
 - A rate limit is for one node, not for a site's shared uplink.
 - Emulated TCP has no congestion window. A lost segment always costs a retransmission timeout, and the
   controller's kernel sees a loopback peer that acknowledges at once.

@@ -38,6 +38,7 @@ fn demo_passes_all_three_transitions_and_a_leader_kill() {
     assert_eq!(list_kinds(&report)[3..], ["policy", "key_rotation", "renumber", "policy"]);
     assert!(report["forbidden_sent_count"].as_u64().unwrap() > 0);
     assert!(report["controller_max_rss_mb"].as_f64().unwrap() > 0.0);
+    assert!(report["measurements"]["proxied_node_count"].as_f64().unwrap() > 0.0);
     assert_measured(&report, &["enrollment_ms", "kill-leader.unavailable_ms"]);
 }
 
@@ -189,6 +190,34 @@ faults = [{ name = "crash", kind = "kill", nodes = "client-0" }]
 expectations = [{ name = "alive", at = "crash.start", nodes = "all", state = "live", within = "0s" }]"#;
     let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(1);
     assert!(report["violations"].to_string().contains("but client-0 is "), "{report}");
+}
+
+#[test]
+fn late_node_and_hostile_proxy_without_sessions_fail_the_run() {
+    let timeline = r#"
+controllers = 1
+uplinks = [{ nodes = "client-0", link.delay = "100ms" }]
+changes = [{ name = "close", applied_within = "50ms", action.policy.remove = "legacy" }]
+faults = [{ name = "unused", kind = "hostile_proxy", behavior = "stall", nodes = "server" }]"#;
+    let report = ScenarioRun::new(&format!("{SMALL_MESH}{timeline}")).run_expecting(1);
+    let violations = report["violations"].to_string();
+    for expected in ["applied_within=50ms, but its last node took", "none of its nodes carries"] {
+        assert!(violations.contains(expected), "{violations}");
+    }
+}
+
+#[test]
+fn nodes_that_never_move_to_their_proxy_fail_the_run() {
+    let scenario = r#"
+controllers = 1
+timeout = "15s"
+sites.lan.delay = "1h"
+settings.proxy_tags = ["tag:server"]
+groups = [{ name = "server", count = 2, per_site = true }]"#;
+    let run = ScenarioRun::new(scenario);
+    let output = run.build_run_command("run").output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains("moving the nodes to proxies"), "{stderr}");
 }
 
 #[test]
