@@ -14,6 +14,9 @@ use crate::common::Common;
 use crate::node_map::iter_ids;
 use crate::{Gate, OldKey};
 
+/// Bounds the time of one sweep (R23).
+const SWEPT_NODE_COUNT: u32 = 8192;
+
 /// The nodes that each rotation selected. Once it has ended, only those that may have an old key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct OldKeyOwners(BTreeMap<ChangeId, RoaringBitmap>);
@@ -39,6 +42,11 @@ impl Rotations {
 
     /// Lists the nodes of rotation `id` whose old key gives access, in ID order.
     pub fn list_old_keys(&self, id: ChangeId, common: &Common) -> Vec<OldKey> {
+        let owners = self.old_key_owners.0.get(&id);
+        owners.map(|owners| self.find_old_keys(id, owners, common)).unwrap_or_default()
+    }
+
+    fn find_old_keys(&self, id: ChangeId, owners: &RoaringBitmap, common: &Common) -> Vec<OldKey> {
         let mut unfinished = RoaringBitmap::new();
         for (&other_id, rotation) in &self.open {
             if other_id == id || other_id > id && rotation.is_owed {
@@ -54,18 +62,25 @@ impl Rotations {
             };
             Some(OldKey { owner, peer })
         };
-        let owners = self.old_key_owners.0.get(&id).into_iter().flat_map(iter_ids);
-        owners.filter_map(find_old_key).collect()
+        iter_ids(owners).filter_map(find_old_key).collect()
     }
 
-    /// Forgets the nodes of ended rotations whose old keys nobody accepts any more.
+    /// Forgets the nodes of ended rotations whose old keys nobody accepts any more. Each second
+    /// covers another range of node IDs.
     pub fn forget_refused_keys(&mut self, common: &Common) {
+        let range_count = common.members.get_next_id().0 / SWEPT_NODE_COUNT + 1;
+        let first = (common.now().0 / 1000 % u64::from(range_count)) as u32 * SWEPT_NODE_COUNT;
+        let mut range = RoaringBitmap::new();
+        range.insert_range(first..first + SWEPT_NODE_COUNT);
         let ended = self.old_key_owners.0.keys().filter(|id| !self.open.contains_key(id));
         for id in Vec::from_iter(ended.copied()) {
-            let old_keys = self.list_old_keys(id, common);
-            match old_keys.is_empty() {
+            let owners = &self.old_key_owners.0[&id];
+            let old_keys = self.find_old_keys(id, &(owners & &range), common);
+            let mut remaining = owners - &range;
+            remaining.extend(old_keys.iter().map(|it| it.owner.0));
+            match remaining.is_empty() {
                 true => self.untrack_old_keys(id),
-                false => self.track_old_keys(id, old_keys.iter().map(|it| it.owner.0).collect()),
+                false => self.track_old_keys(id, remaining),
             }
         }
     }
