@@ -2,12 +2,14 @@
 
 mod lab_support;
 
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use lab_support::{
     RunningProcess, SMALL_MESH, ScenarioRun, assert_status, build_command, list_children,
     wait_until_exited,
 };
+use rustix::process::{Resource, Rlimit, setrlimit};
 use serde_json::Value;
 
 fn list_kinds(report: &Value) -> Vec<&str> {
@@ -218,6 +220,29 @@ groups = [{ name = "server", count = 2, per_site = true }]"#;
     let output = run.build_run_command("run").output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && stderr.contains("moving the nodes to proxies"), "{stderr}");
+}
+
+#[test]
+fn controller_at_its_open_file_limit_admits_uplinks_and_then_every_node() {
+    // The controller holds 128 connections.
+    let limit = Rlimit { current: Some(256), maximum: Some(256) };
+    let scenario = r#"
+controllers = 1
+timeout = "60s"
+nodes_per_process = 25
+sites.count = 4
+settings.proxy_tags = ["tag:server"]
+groups = [{ name = "server", count = 200, per_site = true }]
+rules = [{ name = "echo", src = "*", dst = "*", ip = "udp:7000" }]
+flows = [
+  { name = "echo", from = "server", to = "server", count = 4, port = 7000, interval = "50ms" },
+  { name = "hostile", over = "echo", port = 23, interval = "50ms", skip_egress_check = true },
+]"#;
+    let run = ScenarioRun::new(scenario);
+    let mut command = run.build_run_command("run");
+    // SAFETY: the closure makes one system call, and allocates nothing.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+    assert_status(&command.output().unwrap(), 0);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod admitter;
 mod committer;
 mod connection;
+mod connection_limit;
 mod handshake;
 mod socket;
 mod uplink;
@@ -28,15 +29,13 @@ use crate::relay::RelayListener;
 use crate::state::SharedState;
 use admitter::Admitter;
 use committer::Committer;
+use connection_limit::ConnectionLimit;
 
 /// Admission control (R13): further clients wait in the kernel's accept queue.
 const MAX_HANDSHAKE_COUNT: usize = 512;
 /// These cost fewer packets, and wait longer for each other's round trips.
 const MAX_PROXIED_HANDSHAKE_COUNT: usize = 1024;
-/// File descriptors that node connections leave for Raft, storage and the API.
-const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
-const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A longer burst could overflow the interface's queue.
 pub(crate) const PROMPTS_PER_MILLISECOND: usize = 64;
@@ -50,6 +49,7 @@ struct Server {
     replica_id: ReplicaId,
     committer: Committer,
     admitter: Admitter,
+    connections: ConnectionLimit,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
     proxies: RwLock<ProxyDirectory>,
@@ -85,6 +85,7 @@ pub(crate) async fn serve(
         replica_id,
         committer,
         admitter,
+        connections: ConnectionLimit::new(ceview_proto::get_open_file_limit()),
         redirects: Mutex::default(),
         chunks: ChunkStore::default(),
         proxies: RwLock::default(),
@@ -143,11 +144,7 @@ async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>)
 }
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
-    let file_limit = ceview_proto::get_open_file_limit();
-    let max_connection_count = file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
-    let connections = Arc::new(Semaphore::new(max_connection_count));
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    let mut warns_at = Instant::now();
     loop {
         let handshake_permit = handshakes.clone().acquire_owned().await.expect("never closed");
         let (socket, address) = match listener.accept().await {
@@ -159,16 +156,7 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
             }
         };
         // Closing at once sends the node to another controller.
-        let Ok(connection_permit) = connections.clone().try_acquire_owned() else {
-            if Instant::now() >= warns_at {
-                warns_at = Instant::now() + REFUSAL_WARNING_INTERVAL;
-                tracing::warn!(
-                    max_connection_count,
-                    "refusing nodes at the open-file limit; raise it, or set proxy_tags"
-                );
-            }
-            continue;
-        };
+        let Some(connection_permit) = server.connections.acquire_permit() else { continue };
         tokio::spawn(serve_client(
             server.clone(),
             socket,
@@ -192,6 +180,7 @@ async fn serve_client(
         // The relay needs no majority.
         ClientKind::Relay => server.relay.adopt_connection(socket, address, connection_permit),
         _ if server.committer.get_health() == Health::Stalled => {}
+        ClientKind::Node if !server.connections.admit_direct_session() => {}
         ClientKind::Node => {
             let route = Route { remote_address: address.ip().to_canonical(), proxy: None };
             handshake::serve_node(&server, socket, route, handshake_permit, Some(connection_permit))

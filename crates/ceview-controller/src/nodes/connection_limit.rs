@@ -1,0 +1,57 @@
+//! Shares the open-file limit among the clients of the node port.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// File descriptors that node connections leave for Raft, storage and the API.
+const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
+/// Direct sessions leave one in this many connections free for uplinks. Each uplink takes direct
+/// sessions away, so a controller that refused uplinks too would stay full.
+const UPLINK_HEADROOM_DIVISOR: usize = 32;
+/// Below the reserve that relay connections give up for control connections.
+const MAX_UPLINK_HEADROOM: usize = 512;
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub struct ConnectionLimit {
+    permits: Arc<Semaphore>,
+    max_connection_count: usize,
+    warns_at: Mutex<Instant>,
+}
+
+impl ConnectionLimit {
+    pub fn new(file_limit: usize) -> Self {
+        let max_connection_count =
+            file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
+        let permits = Arc::new(Semaphore::new(max_connection_count));
+        Self { permits, max_connection_count, warns_at: Mutex::new(Instant::now()) }
+    }
+
+    pub fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
+        self.permits.clone().try_acquire_owned().inspect_err(|_| self.log_refusal()).ok()
+    }
+
+    /// Returns whether a connection that holds a permit may keep it as a node's own session.
+    pub fn admit_direct_session(&self) -> bool {
+        let headroom =
+            (self.max_connection_count / UPLINK_HEADROOM_DIVISOR).min(MAX_UPLINK_HEADROOM);
+        let is_admitted = self.permits.available_permits() >= headroom;
+        if !is_admitted {
+            self.log_refusal();
+        }
+        is_admitted
+    }
+
+    fn log_refusal(&self) {
+        let (mut warns_at, now) = (self.warns_at.lock(), Instant::now());
+        if now >= *warns_at {
+            *warns_at = now + WARNING_INTERVAL;
+            tracing::warn!(
+                max_connection_count = self.max_connection_count,
+                "refusing nodes at the open-file limit; raise it, or set proxy_tags"
+            );
+        }
+    }
+}
