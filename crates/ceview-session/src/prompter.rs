@@ -14,10 +14,9 @@ use crate::batcher::MAX_BATCH_INTERVAL;
 const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
 /// The delay before each round of prompts. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
-const ROUND_DELAYS_MS: [u64; 5] = [40, 400, 1000, 2000, 4000];
+const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 /// The rounds before this one spare the nodes of proxies, which change controllers by themselves.
-/// Later ones also reach a node that has moved to a second failed controller.
-const FIRST_LATE_ROUND_INDEX: usize = 2;
+const FIRST_PROXIED_ROUND_INDEX: usize = 3;
 /// When a metered node that has not acknowledged a rule change or a revocation is prompted.
 const LATE_ACK_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(2500)];
 /// Changes that start within this time share one series of prompts.
@@ -99,15 +98,16 @@ impl Prompter {
         }
         let mut prompts = Vec::new();
         for (target, index) in due_rounds {
-            let is_late = index >= FIRST_LATE_ROUND_INDEX;
             let cause = match target.filter(|&it| it != self.replica) {
                 None => Some(PromptCause::Recovery),
-                Some(_) if is_late && silent_leader.is_none() => Some(PromptCause::Lateness),
+                // This also reaches a node that has moved to a second failed controller.
+                Some(_) if index > 0 && silent_leader.is_none() => Some(PromptCause::Lateness),
                 Some(replica) => find_index(mesh, replica).map(PromptCause::Silence),
             };
             let is_shared = cause != Some(PromptCause::Recovery);
+            let spares_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
             let nodes = (mesh.iter_nodes().filter(|node| node.replica == target))
-                .filter(|node| is_late || !is_shared || node.path.proxy_id.is_none())
+                .filter(|node| !spares_proxied || node.path.proxy_id.is_none())
                 .filter(|node| !is_shared || self.is_sender(node, index));
             prompts.extend(self.build_prompts(mesh, cause.unwrap_or(PromptCause::Recovery), nodes));
         }
