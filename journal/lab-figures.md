@@ -31,7 +31,8 @@ verdicts keep theirs.
 |---|---|
 | The controller's own counters | Rejected: they miss retransmissions and bare acknowledgements, and 0.2.0 has none to compare with |
 | `TCP_INFO` of the controller's sockets | Rejected: a socket that closes in the window takes its count with it, and UDP has no such counter |
-| `/proc/net/snmp` | Used where each controller has its own kernel. It includes Raft, the API and packets that are later dropped |
+| `/proc/net/snmp` | Wrong on machines whose network is a tunnel over TCP: it counted 7.5 million segments where the interface sent 3.0 million |
+| `/proc/net/dev` of the interface with the advertised address | Used where each controller has its own kernel. It includes Raft, the API and packets that are later dropped |
 | The nodes' real sockets | Used otherwise. A stream adds its segments when it closes, so none is lost |
 
 For 800 nodes and three controllers, one run each: 25.0 packets for each node from the kernels of six network

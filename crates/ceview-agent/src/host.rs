@@ -213,7 +213,6 @@ impl Host {
             instance: self.0.instance,
             token_secret: token.as_ref().map(|token| token.secret),
             heartbeat_timeout: HeartbeatSettings::new(config.is_metered).timeout,
-            defers_empty_acks: config.is_metered,
             seed: rand::random(),
         };
         let mut client =

@@ -33,10 +33,6 @@ pub struct ClientConfig {
     /// The secret of the enrollment token. Unused once the node has a view.
     pub token_secret: Option<[u8; 32]>,
     pub heartbeat_timeout: Duration,
-    /// Sends the ack of an empty range with the next heartbeat, which saves two packets. No gate
-    /// waits for such an ack, but the node's reported generation lags by one heartbeat, so this
-    /// is only for metered links (`journal/control-connection.md`).
-    pub defers_empty_acks: bool,
     /// Random, and different for each run. Lease request IDs and jitter derive from it.
     pub seed: u64,
 }

@@ -81,7 +81,6 @@ impl Harness {
             instance: InstanceId(1),
             token_secret: Some([9; 32]),
             heartbeat_timeout: Duration::from_secs(10),
-            defers_empty_acks: false,
             seed: 1,
         };
         let clock = ClockReading { boot_id: 1, boot_ms: 1000, unix_ms: 1_000_000 };
@@ -553,7 +552,6 @@ fn peering_request_is_repeated_on_each_connection() {
 #[test]
 fn metered_node_defers_only_the_acks_of_empty_ranges() {
     let mut harness = Harness::start(false);
-    harness.config.defers_empty_acks = true;
     harness.restart();
     harness.reconnect();
     harness.grant_lease(1, false);

@@ -169,11 +169,22 @@ pub struct Request {
     /// Set by `Mesh::prepare_request` for a renumber and for its abort.
     #[serde(with = "ceview_model::encoding::added")]
     pub translation: Option<PolicyTranslation>,
+    /// The event sequence of the state on which the request was validated and authorized. Every entry
+    /// that can change either logs an event, so the request is refused after a later one.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub expected_event_sequence: Option<u64>,
 }
 
 impl Request {
     pub fn new(idempotency_key: u128, actor: &str, action: Action) -> Self {
-        Self { idempotency_key, actor: actor.into(), action, message: None, translation: None }
+        Self {
+            idempotency_key,
+            actor: actor.into(),
+            action,
+            message: None,
+            translation: None,
+            expected_event_sequence: None,
+        }
     }
 }
 

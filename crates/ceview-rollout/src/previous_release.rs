@@ -45,7 +45,7 @@ impl FormatVersion {
     }
 
     /// Controllers of release 0.2.0 may read the log.
-    fn has_restricted_log(self) -> bool {
+    pub fn has_restricted_log(self) -> bool {
         self <= Self::V3
     }
 

@@ -16,6 +16,7 @@ use ceview_rollout::{
 };
 use futures::future::OptionFuture;
 use serde::de::DeserializeOwned;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::auth::Caller;
 use super::bodies::RequestBody;
@@ -246,8 +247,16 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         prepare: Arc<Prepare>,
     ) -> Result<(Option<ChangeId>, Vec<String>), ApiError> {
         // Validation overlaps the round trip to the majority, and is repeated if it was stale.
-        let linearize = async { Ok(self.api.replica.ensure_linearizable().await?) };
-        let (mut prepared, ()) = tokio::try_join!(self.run_prepare(&prepare), linearize)?;
+        let replica = self.api.replica.clone();
+        let linearize =
+            AbortOnDropHandle::new(tokio::spawn(
+                async move { replica.ensure_linearizable().await },
+            ));
+        let mut prepared = self.run_prepare(&prepare).await?;
+        if let Some(saved) = self.commit_rule_change_early(&prepared).await? {
+            return Ok(saved);
+        }
+        linearize.await??;
         let _guard = match &prepared.result {
             Ok((request, _)) => lock_policy(&self.api, request).await,
             Err(_) => None,
@@ -290,6 +299,39 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             return Ok((change_id, Vec::new()));
         }
         Err(refusal.into())
+    }
+
+    /// Proposes a valid rule change without waiting to learn that this replica is up to date, which
+    /// saves a round trip to the majority. The state machine refuses it if the replica was not.
+    /// Returns `None` unless the change is saved.
+    async fn commit_rule_change_early(
+        &self,
+        prepared: &Prepared,
+    ) -> Result<Option<(Option<ChangeId>, Vec<String>)>, ApiError> {
+        let Ok((request @ Request { action: Action::ApplyPolicy(_), .. }, warnings)) =
+            &prepared.result
+        else {
+            return Ok(None);
+        };
+        // A replica that knows of no leader can still say for certain that nothing was saved.
+        if self.api.replica.is_detached()
+            || self.api.state.get_format_version().has_restricted_log()
+        {
+            return Ok(None);
+        }
+        let _guard = lock_policy(&self.api, request).await;
+        let is_authorized = self.caller.authorize_action(&self.api, &request.action).is_ok();
+        let is_current = {
+            let mesh = self.api.read_state();
+            self.caller.revalidate(&mesh).is_ok()
+                && mesh.last_event_sequence() == prepared.event_sequence
+        };
+        if !(is_authorized && is_current) {
+            return Ok(None);
+        }
+        let request =
+            Request { expected_event_sequence: Some(prepared.event_sequence), ..request.clone() };
+        Ok(self.propose(request).await?.ok().map(|change_id| (change_id, warnings.clone())))
     }
 
     async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {

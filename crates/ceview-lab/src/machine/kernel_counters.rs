@@ -1,6 +1,6 @@
 //! What the kernel knows about the controllers' connections and packets.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, bail};
 use netlink_packet_core::{
@@ -11,6 +11,7 @@ use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
 use netlink_sys::Socket;
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 
 use crate::host::messages::PacketCounts;
 
@@ -56,24 +57,41 @@ pub fn count_connections(address: SocketAddr, is_ipv6: bool) -> Result<u64> {
     }
 }
 
-/// Returns what this machine has sent since it booted.
-pub fn read_sent_packets() -> Result<PacketCounts> {
-    parse_sent_packets(&std::fs::read_to_string("/proc/net/snmp")?)
+/// Returns what the interface with `address` has sent or dropped since it was created. The
+/// counters of TCP itself would also include loopback, and a tunnel that carries the interface.
+pub fn read_sent_packets(address: IpAddr) -> Result<PacketCounts> {
+    let has_address = |interface: &InterfaceAddress| {
+        let ipv4 = interface.address.as_ref().and_then(|it| it.as_sockaddr_in());
+        ipv4.is_some_and(|it| it.ip() == address)
+    };
+    let name = getifaddrs()?.find(has_address).map(|interface| interface.interface_name);
+    let name = name.with_context(|| format!("no interface has address={address}"))?;
+    let [devices, snmp] = ["/proc/net/dev", "/proc/net/snmp"].map(std::fs::read_to_string);
+    parse_sent_packets(&name, &devices?, &snmp?)
 }
 
 /// `snmp_text` has a line of names and a line of values for each protocol.
-fn parse_sent_packets(snmp_text: &str) -> Result<PacketCounts> {
-    let get_counter = |protocol: &str, name: &str| {
-        let mut rows = snmp_text.lines().filter_map(|line| line.strip_prefix(protocol));
-        let index = rows.next().and_then(|names| names.split(' ').position(|it| it == name));
-        let value = index.and_then(|index| rows.next()?.split(' ').nth(index)?.parse::<u64>().ok());
-        value.with_context(|| format!("/proc/net/snmp has no counter {protocol}{name}"))
+fn parse_sent_packets(
+    interface_name: &str,
+    devices_text: &str,
+    snmp_text: &str,
+) -> Result<PacketCounts> {
+    let mut rows = snmp_text.lines().filter_map(|line| line.strip_prefix("Udp:"));
+    let index = rows.next().and_then(|names| names.split(' ').position(|it| it == "OutDatagrams"));
+    let udp = index.and_then(|index| rows.next()?.split(' ').nth(index)?.parse::<u64>().ok());
+    let udp = udp.context("/proc/net/snmp has no counter Udp:OutDatagrams")?;
+
+    let row = devices_text
+        .lines()
+        .find_map(|it| it.trim().strip_prefix(interface_name)?.strip_prefix(':'));
+    let counters = Vec::from_iter(
+        row.unwrap_or_default().split_whitespace().map_while(|it| it.parse::<u64>().ok()),
+    );
+    // Eight counters for receiving come first, and then the bytes that were sent.
+    let Some(&[sent_count, _, dropped_count]) = counters.get(9..12) else {
+        bail!("/proc/net/dev has no counters for interface={interface_name}");
     };
-    Ok(PacketCounts {
-        // `OutSegs` excludes retransmissions.
-        tcp: get_counter("Tcp:", "OutSegs")? + get_counter("Tcp:", "RetransSegs")?,
-        udp: get_counter("Udp:", "OutDatagrams")?,
-    })
+    Ok(PacketCounts { tcp: (sent_count + dropped_count).saturating_sub(udp), udp })
 }
 
 #[cfg(test)]
@@ -96,10 +114,13 @@ mod tests {
     }
 
     #[test]
-    fn sent_packets_include_retransmissions() {
-        let text = "Tcp: InSegs OutSegs RetransSegs\nTcp: 1 20 3\n\
-                    Udp: InDatagrams OutDatagrams\nUdp: 4 5\nUdpLite: OutDatagrams\nUdpLite: 9\n";
-        assert_eq!(parse_sent_packets(text).unwrap(), PacketCounts { tcp: 23, udp: 5 });
-        read_sent_packets().unwrap();
+    fn sent_packets_are_those_of_one_interface_with_its_drops() {
+        let devices = "  eth10: 1 1 0 0 0 0 0 0 9 9 0 9 0 0 0 0\n   eth1: 1 1 0 0 0 0 0 0 900 25 0 3 0 0 0 0\n";
+        let snmp = "Udp: InDatagrams OutDatagrams\nUdp: 4 5\nUdpLite: OutDatagrams\nUdpLite: 9\n";
+        assert_eq!(
+            parse_sent_packets("eth1", devices, snmp).unwrap(),
+            PacketCounts { tcp: 23, udp: 5 }
+        );
+        read_sent_packets([127, 0, 0, 1].into()).unwrap();
     }
 }

@@ -242,7 +242,7 @@ impl Machine {
     }
 
     fn count_sent_packets(&self) -> Result<Tally> {
-        let total = kernel_counters::read_sent_packets()?;
+        let total = kernel_counters::read_sent_packets(self.options.advertised_address.into())?;
         let previous = self.previous_packet_counts.lock().replace(total);
         // A resumed machine has lost its previous reading.
         ensure!(previous.is_some() || !self.options.is_resumed, "the machine has restarted");

@@ -32,6 +32,9 @@ impl Mesh {
         }
         let first_id = self.changes.get_next_id();
         let previous_sequence = self.events.last_sequence();
+        if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence) {
+            return Err(Refusal::conflict("the state has changed since the request was validated"));
+        }
         let outcome = self.apply_action(request, observer);
         if let Some(message) = &request.message {
             self.changes.set_message_from(first_id, message);

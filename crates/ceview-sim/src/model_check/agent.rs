@@ -46,7 +46,6 @@ impl Agent {
             instance,
             token_secret: Some(get_token_secret(get_initial_tag(slot))),
             heartbeat_timeout: Duration::from_secs(10),
-            defers_empty_acks: false,
             seed: instance.0 * 100_000 + u64::from(start_count) * 1000,
         };
         let client = ControlClient::restore(config, disk.clone(), read_clock(now_ms))?;

@@ -300,7 +300,6 @@ impl Machine {
             instance: self.instance,
             token_secret: Some(self.token_secret),
             heartbeat_timeout: HeartbeatSettings::new(self.is_metered).timeout,
-            defers_empty_acks: self.is_metered,
             seed: environment.random.random(),
         };
         let mut client = ControlClient::restore(config, self.disk.clone(), self.clock)?;
