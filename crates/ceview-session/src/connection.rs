@@ -79,11 +79,8 @@ pub struct Connection {
     acknowledged_byte_count: u64,
     redirects_at: Instant,
     route: Route,
-    /// When the unacknowledged update was sent, and what its acknowledgement confirms.
-    timed_update: Option<(Instant, Option<ReceiptId>)>,
-    /// The shortest time until an acknowledgement. The kernel's round trip would be too short behind
-    /// a proxy.
-    round_trip_time: Duration,
+    /// What the acknowledgement of the last update confirms.
+    receipt_id: Option<ReceiptId>,
     receipt: Option<Receipt>,
     /// The version of the directory, and the offer that the node has from it.
     proxy_offer: (Option<u64>, Option<Arc<ProxyOffer>>),
@@ -108,8 +105,7 @@ impl Connection {
             acknowledged_byte_count: 0,
             redirects_at: now,
             route,
-            timed_update: Some((now, None)),
-            round_trip_time: Duration::MAX,
+            receipt_id: None,
             receipt: None,
             proxy_offer: (None, None),
         };
@@ -155,7 +151,7 @@ impl Connection {
         if !has_delta {
             return Ok(());
         }
-        self.timed_update = Some((now, receipt_id));
+        self.receipt_id = receipt_id;
         let silence_timeout = self.session.get_silence_timeout(self.options.heartbeat_timeout);
         if silence_timeout < self.options.heartbeat_timeout {
             self.offline_at = self.offline_at.min(now + silence_timeout);
@@ -277,10 +273,8 @@ impl Connection {
 
     fn record_acknowledgement(&mut self, now: Instant) {
         let is_acknowledged = !self.session.is_ack_pending();
-        if let Some((sent_at, receipt_id)) = self.timed_update.take_if(|_| is_acknowledged) {
-            self.round_trip_time = self.round_trip_time.min(now - sent_at);
-            let round_trip_time = self.round_trip_time;
-            self.receipt = receipt_id.map(|id| Receipt { id, received_at: now, round_trip_time });
+        if let Some(id) = self.receipt_id.take_if(|_| is_acknowledged) {
+            self.receipt = Some(Receipt { id, received_at: now });
         }
     }
 

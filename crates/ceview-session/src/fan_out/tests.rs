@@ -33,9 +33,8 @@ fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize
     let (mut interface, mut receipts, mut max_length) = (VecDeque::new(), VecDeque::new(), 0);
     for now_ms in 0.. {
         let is_due = |it: &mut (_, u64)| round_trip_ms.is_some_and(|delay| it.1 + delay <= now_ms);
-        while let Some((id, departed_ms)) = receipts.pop_front_if(is_due) {
-            let (received_at, round_trip_time) = (at(now_ms), at(now_ms) - at(departed_ms));
-            fan_out.handle_receipt(Receipt { id, received_at, round_trip_time });
+        while let Some((id, _)) = receipts.pop_front_if(is_due) {
+            fan_out.handle_receipt(Receipt { id, received_at: at(now_ms) });
         }
         fan_out.release_mailboxes(at(now_ms));
         while let Some(mailbox) = mailboxes.pop_front_if(|mailbox| mailbox.is_ready()) {
@@ -51,12 +50,13 @@ fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize
     unreachable!("the range is unbounded")
 }
 
+/// The updates take 40% of an interface, because their TCP ACKs take as much again.
 #[test]
 fn a_fan_out_follows_the_interface_without_overflowing_it() {
     let test_cases = [
-        (50, Some(3), 160),
-        (250, Some(1), 32),
-        (250, Some(30), 86),
+        (50, Some(3), 359),
+        (250, Some(1), 74),
+        (250, Some(30), 103),
         (10, Some(3), 800),
         (50, None, 395),
     ];
