@@ -18,7 +18,7 @@ const FAILOVER_DELAY: Duration = Duration::from_millis(150);
 /// An uplink is closed after a ping has been unanswered for this long.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The first choice waits this long for the uplinks that are dialed at the same time.
-const SELECTION_DELAY: Duration = Duration::from_millis(60);
+const SELECTION_DELAY: Duration = Duration::from_millis(150);
 /// A controller that connects this much later than the choice has returned from a failure. After
 /// the same time again it gets back the sessions of the proxies that prefer it.
 const RETURN_DELAY: Duration = Duration::from_secs(10);

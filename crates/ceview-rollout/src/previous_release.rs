@@ -44,6 +44,11 @@ impl FormatVersion {
         self <= Self::V3
     }
 
+    /// One entry switches every accept wave that is ready.
+    pub(crate) fn has_unbounded_switch(self) -> bool {
+        self <= Self::V3
+    }
+
     /// Controllers of release 0.2.0 may read the log.
     pub fn has_restricted_log(self) -> bool {
         self <= Self::V3

@@ -29,6 +29,12 @@ fn take_wave(ready: &mut RoaringBitmap, common: &Common) -> RoaringBitmap {
     wave
 }
 
+impl AcceptWave {
+    fn is_ready(&self, common: &Common) -> bool {
+        common.now() >= self.timeout_at || common.is_enforced(self.generation)
+    }
+}
+
 impl Rotation {
     fn is_accept_due(&self, common: &Common) -> bool {
         let expects_more = || !self.generating.is_disjoint(common.members.reachable());
@@ -70,7 +76,11 @@ impl Rotations {
 
     /// Returns whether a step has been cut into waves, of which the next entry drafts another.
     pub fn has_due_wave(&self, common: &Common) -> bool {
-        (self.open.values()).any(|it| it.is_accept_due(common) || it.is_retire_due(common))
+        self.open.values().any(|rotation| {
+            rotation.is_accept_due(common)
+                || rotation.accepting.iter().any(|wave| wave.is_ready(common))
+                || rotation.is_retire_due(common)
+        })
     }
 
     pub fn draft_accept_wave(&mut self, id: ChangeId, common: &Common) -> Option<Draft> {
@@ -105,9 +115,17 @@ impl Rotations {
         common: &Common,
     ) -> Option<(Draft, RoaringBitmap)> {
         let (now, generation) = (common.now(), common.generations.get_next_generation());
-        let is_ready =
-            |wave: &mut AcceptWave| now >= wave.timeout_at || common.is_enforced(wave.generation);
-        let ready = self.get_rotation_mut(id).accepting.extract_if(.., is_ready);
+        let mut capacity = if common.version.has_unbounded_switch() {
+            u64::MAX
+        } else {
+            MAX_WAVE_NODE_COUNT as u64
+        };
+        let is_taken = |wave: &mut AcceptWave| {
+            let is_taken = capacity > 0 && wave.is_ready(common);
+            capacity = capacity.saturating_sub(if is_taken { wave.nodes.len() } else { 0 });
+            is_taken
+        };
+        let ready = self.get_rotation_mut(id).accepting.extract_if(.., is_taken);
         let nodes = ready.fold(RoaringBitmap::new(), |nodes, wave| nodes | wave.nodes);
         if nodes.is_empty() {
             return None;
