@@ -154,6 +154,10 @@ impl Harness {
         self.receive(ControllerMessage::Update(Update { from, to, deltas }));
     }
 
+    fn send_rule_change(&mut self) {
+        self.send_generation(&[Operation::EditRules(Arc::default())]);
+    }
+
     fn send_keys(&mut self, keys: Keys) {
         self.send_generation(&[
             Operation::SetKeys(LOCAL, Arc::new(keys)),
@@ -222,7 +226,7 @@ impl Harness {
 fn update_causes_one_ack_and_the_stored_generation_waits_for_another_report() {
     let mut harness = Harness::start(false);
     for generation in [2, 3] {
-        harness.send_generation(&[Operation::EditRules(Arc::default())]);
+        harness.send_rule_change();
         assert_eq!(harness.take_messages(), [build_early_ack(generation, generation - 1)]);
         harness.persist();
         assert_eq!(harness.take_messages(), []);
@@ -241,9 +245,9 @@ fn ack_covers_only_a_finished_write_for_offline_start_or_an_earlier_controller()
     with_earlier_controller.reconnect();
     with_earlier_controller.take_messages();
     for mut harness in [Harness::start(true), with_earlier_controller] {
-        harness.send_generation(&[]);
+        harness.send_rule_change();
         harness.client.poll_write(harness.clock).unwrap();
-        harness.send_generation(&[]);
+        harness.send_rule_change();
         assert_eq!(harness.take_messages(), []);
         harness.client.handle_write_result(Ok(()), 0);
         assert_eq!(harness.take_messages(), [build_ack(2)]);
@@ -260,12 +264,12 @@ fn ack_waits_for_the_disk_while_a_failed_write_may_have_stored_a_lease() {
     harness.grant_lease(1, false);
     harness.fail_write();
     harness.take_messages();
-    harness.send_generation(&[]);
+    harness.send_rule_change();
     assert_eq!(harness.take_messages(), []);
 
     harness.clock.boot_ms += 1000;
     harness.persist();
-    harness.send_generation(&[]);
+    harness.send_rule_change();
     assert!(harness.take_messages().contains(&build_early_ack(3, 2)));
 }
 
@@ -292,7 +296,7 @@ fn new_epoch_is_acked_only_from_the_disk() {
 fn nothing_is_acked_while_the_kernel_interface_differs_from_the_view() {
     let mut harness = Harness::start(false);
     harness.client.set_interface_error(Some("no route".into()));
-    harness.send_generation(&[]);
+    harness.send_rule_change();
     harness.persist();
     let status = NodeStatus { is_forwarding: true, error: Some("no route".into()) };
     assert_eq!(harness.take_messages(), [NodeMessage::Status(status)]);
@@ -323,9 +327,9 @@ fn ack_of_a_key_request_is_owed_until_the_write_succeeds_or_fails() {
 #[test]
 fn failed_write_is_reported_and_retried_as_a_checkpoint() {
     let mut harness = Harness::start(false);
-    harness.send_generation(&[]);
+    harness.send_rule_change();
     harness.fail_write();
-    harness.send_generation(&[]);
+    harness.send_rule_change();
     harness.persist();
     let status = NodeStatus { is_forwarding: true, error: Some("disk full".into()) };
     assert_eq!(harness.take_messages(), [build_early_ack(3, 1), NodeMessage::Status(status)]);
@@ -561,7 +565,7 @@ fn metered_node_defers_only_the_acks_of_empty_ranges() {
     assert_eq!(harness.take_messages(), []);
     harness.client.request_heartbeat();
     assert_eq!(harness.take_messages(), [build_ack(2), NodeMessage::Heartbeat]);
-    harness.send_generation(&[Operation::EditRules(Arc::default())]);
+    harness.send_rule_change();
     harness.persist();
     assert_eq!(harness.take_messages(), [build_ack(3)]);
 }
