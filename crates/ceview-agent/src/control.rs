@@ -27,12 +27,20 @@ use self::relay_streams::RelayStreams;
 use crate::platform::Platform;
 use crate::{ControlCounters, NodeConfig};
 
+const PROXY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
 pub enum ControlEvent {
     Message(ControllerMessage),
     Disconnected(String),
     Dialed(Box<Dialed>),
-    DialFailed { target_index: usize, failure: DialFailure, cause: String },
+    DialFailed {
+        target_index: usize,
+        failure: DialFailure,
+        cause: String,
+    },
     Resolved(Vec<Vec<SocketAddr>>),
+    /// It is time to repeat a failed [`ControlSockets::start_proxy`].
+    ProxyRetryDue,
 }
 
 type Task = Option<AbortOnDropHandle<ControlEvent>>;
@@ -47,6 +55,7 @@ pub struct ControlSockets {
     dial: Task,
     lookup: Task,
     proxy: Option<Box<ProxyService>>,
+    proxy_retry: Task,
     /// The totals of closed connections.
     counters: ControlCounters,
 }
@@ -62,6 +71,7 @@ impl ControlSockets {
             dial: None,
             lookup: None,
             proxy: None,
+            proxy_retry: None,
             counters: ControlCounters::default(),
         }
     }
@@ -83,7 +93,7 @@ impl ControlSockets {
                 Err(error) => ControlEvent::Disconnected(error.to_string()),
             });
         }
-        let tasks = [&mut self.dial, &mut self.lookup];
+        let tasks = [&mut self.dial, &mut self.lookup, &mut self.proxy_retry];
         tasks.into_iter().find_map(|task| poll_task(task, context))
     }
 
@@ -140,15 +150,20 @@ impl ControlSockets {
         is_metered: bool,
         node: &Node,
     ) -> std::io::Result<()> {
-        let (listener, dialer) =
-            (self.platform.listen_tcp(address)?, self.create_dialer(node.client().cluster()));
+        let listener = self.platform.listen_tcp(address).inspect_err(|_| {
+            self.proxy_retry = spawn_task(async {
+                tokio::time::sleep(PROXY_RETRY_INTERVAL).await;
+                ControlEvent::ProxyRetryDue
+            });
+        })?;
+        let dialer = self.create_dialer(node.client().cluster());
         self.proxy = Some(Box::new(ProxyService::start(listener, dialer, is_metered)));
         self.update_proxy(node);
         Ok(())
     }
 
     pub fn stop_proxy(&mut self) {
-        self.proxy = None;
+        (self.proxy, self.proxy_retry) = (None, None);
     }
 
     /// Gives the proxy the node's current keys and controllers.

@@ -41,4 +41,4 @@ pub use host::{DiskImage, Host};
 pub use packet_port::{PacketBatch, PacketPort, PacketSender, PortEvent, SendError};
 pub use process::{AgentOptions, drop_unused_capabilities, run_agent};
 pub use routes::watch_routes;
-pub use status::{ControlCounters, PeerReport, RelayReport, StatusReport};
+pub use status::{ControlCounters, PeerReport, ProxyReport, RelayReport, StatusReport};

@@ -26,8 +26,15 @@ pub struct StatusReport {
     pub controller: Option<SocketAddr>,
     /// The proxy through which the node reaches `controller`.
     pub proxy: Option<SocketAddr>,
+    /// `None` also once `proxy` is no longer offered.
+    pub proxy_name: Option<SmolStr>,
+    /// The proxies that the node can use, the preferred one first.
+    #[serde(default)]
+    pub offered_proxies: Vec<ProxyReport>,
     /// The sessions that the node carries, if it is a proxy.
     pub proxied_session_count: Option<usize>,
+    /// Why the node cannot listen as a proxy.
+    pub proxy_error: Option<SmolStr>,
     /// The last failure of the control connection or the disk, while it lasts.
     pub error: Option<String>,
     /// Why the node cannot reach its peers.
@@ -45,6 +52,12 @@ pub struct StatusReport {
     /// Dropped packets by reason.
     pub drops: BTreeMap<String, u64>,
     pub control: ControlCounters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProxyReport {
+    pub name: SmolStr,
+    pub address: SocketAddr,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

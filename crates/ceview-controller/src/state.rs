@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::fan_out::SharedFanOut;
+use crate::live_count::LiveCount;
 use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
 /// The mailboxes of deleted nodes are dropped once in this many node IDs.
@@ -50,6 +51,9 @@ pub struct SharedState {
     pub(crate) fan_out: SharedFanOut,
     /// Signals that a step of a transition waits for the next entry.
     pub(crate) unfinished_step: Notify,
+    pub(crate) uplink_count: LiveCount,
+    /// The direct sessions of nodes that are offered a proxy.
+    pub(crate) bypass_count: LiveCount,
 }
 
 impl SharedState {

@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use crate::NodeId;
 
@@ -15,6 +16,8 @@ pub struct ProxyListener {
     pub public_addresses: Vec<SocketAddr>,
     /// The source address of its own session, which the controller fills in.
     pub observed_address: Option<IpAddr>,
+    /// Why the proxy cannot listen. It then has no addresses.
+    pub error: Option<SmolStr>,
 }
 
 impl ProxyListener {
@@ -36,6 +39,14 @@ pub struct ProxyOffer {
     pub is_proxy: bool,
     /// The proxies that the node can use, the preferred one first.
     pub candidates: Vec<ProxyCandidate>,
+    /// The name of each candidate, for `ceview status` and `ceview doctor`.
+    pub names: Vec<SmolStr>,
+}
+
+impl ProxyOffer {
+    pub fn iter_named_candidates(&self) -> impl Iterator<Item = (&SmolStr, &ProxyCandidate)> {
+        self.names.iter().zip(&self.candidates)
+    }
 }
 
 /// How a node's session reaches its controller.

@@ -5,10 +5,11 @@ mod control;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{NodeId, NodeView, Prompt, ViewChange};
+use ceview_model::{NodeId, NodeView, Prompt, ProxyOffer, ViewChange};
 use ceview_tunnel::{
     ComputedHandshakes, Config, Context, DataPlane, DecryptedBatch, Entropy, Event, HandshakeBatch,
     HandshakeClass, Output, PrivateKey,
@@ -63,8 +64,11 @@ pub struct Node {
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
     second_address: Option<IpAddr>,
-    /// Whether the open connection has been told where this node is a proxy, if it has been one.
-    is_proxy_listener_sent: Option<bool>,
+    proxy_offer: Option<Arc<ProxyOffer>>,
+    /// Whether the node listens as a proxy, or why not. `None` unless it has to be one.
+    proxy_state: Option<Result<(), SmolStr>>,
+    /// The open connection has carried `proxy_state`.
+    is_proxy_state_sent: bool,
     saves_timestamp_at: Option<Instant>,
     /// Built on the first lookup by name. Entries of former peers are removed.
     peers_by_name: Option<HashMap<SmolStr, NodeId>>,
@@ -94,7 +98,9 @@ impl Node {
             idle_timeout: None,
             controller_addresses: Vec::new(),
             second_address: None,
-            is_proxy_listener_sent: None,
+            proxy_offer: None,
+            proxy_state: None,
+            is_proxy_state_sent: false,
             saves_timestamp_at: None,
             peers_by_name: None,
         };

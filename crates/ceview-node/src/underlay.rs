@@ -42,7 +42,7 @@ pub(crate) fn build_proxy_listener(
         addresses.copied().filter(|it| is_public_address(it.ip()) && !config.is_metered),
     );
     public_addresses.dedup();
-    ProxyListener { lan_addresses, public_addresses, observed_address: None }
+    ProxyListener { lan_addresses, public_addresses, ..ProxyListener::default() }
 }
 
 fn list_interface_addresses(

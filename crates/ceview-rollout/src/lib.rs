@@ -55,6 +55,6 @@ pub use progress::{Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKi
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};
 pub use retired_ranges::RetiredRange;
-pub use session::{Session, SessionEnd, SessionOutput};
+pub use session::{Session, SessionEnd, SessionOutput, sanitize_error};
 pub use settings::{Settings, format_duration};
 pub use tokens::{Token, TokenHash, TokenScope, WriteScope};

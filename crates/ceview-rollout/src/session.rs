@@ -319,7 +319,7 @@ impl Session {
 }
 
 /// Truncates `error` and replaces its control characters, because operators' terminals print it.
-fn sanitize_error(error: &str) -> SmolStr {
+pub fn sanitize_error(error: &str) -> SmolStr {
     let characters = error.chars().take(MAX_ERROR_LENGTH);
     characters.map(|character| if character.is_control() { ' ' } else { character }).collect()
 }

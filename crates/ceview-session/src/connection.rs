@@ -9,7 +9,7 @@ use ceview_model::control::{
     ANSWER_TIMEOUT, ChunkId, ControllerMessage, IdentityProof, NodeMessage,
 };
 use ceview_model::{ControlPath, Head, NodeId, ProxyListener, ProxyOffer};
-use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput};
+use ceview_rollout::{Notice, Report, Session, SessionEnd, SessionOutput, sanitize_error};
 
 use crate::{ChunkStore, Health, ProxyDirectory, Receipt, ReceiptId, Route};
 
@@ -125,6 +125,12 @@ impl Connection {
     /// Only a metered node asks for a longer timeout than the one for an answer.
     pub fn is_metered(&self) -> bool {
         self.options.heartbeat_timeout > ANSWER_TIMEOUT
+    }
+
+    /// Returns whether the node is connected directly although it has been offered a proxy.
+    pub fn is_bypassing_proxies(&self) -> bool {
+        let offer = self.proxy_offer.1.as_ref();
+        self.route.proxy.is_none() && offer.is_some_and(|offer| !offer.candidates.is_empty())
     }
 
     pub fn take_receipt(&mut self) -> Option<Receipt> {
@@ -281,6 +287,7 @@ impl Connection {
     fn report_listener(&mut self, mut listener: ProxyListener) {
         listener.lan_addresses.truncate(ProxyListener::MAX_ADDRESS_COUNT);
         listener.public_addresses.truncate(ProxyListener::MAX_ADDRESS_COUNT);
+        listener.error = listener.error.as_deref().map(sanitize_error);
         listener.observed_address = Some(self.route.remote_address);
         self.output.reports.push(Report::ProxyListener(Arc::new(listener)));
     }

@@ -3,7 +3,7 @@
 //! A node is offered the proxies whose address shares the longest prefix with its own, and then
 //! public ones. The offer is a guess: a node that cannot reach a proxy stays where it is.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use ceview_model::{NodeId, ProxyCandidate, ProxyListener, ProxyOffer};
 use ceview_rollout::{Mesh, NodeState};
 use ipnet::IpNet;
+use smol_str::SmolStr;
 
 /// The prefix lengths that can make a LAN, the longest first.
 const IPV4_PREFIX_LENGTHS: [u8; 3] = [24, 20, 16];
@@ -27,7 +28,7 @@ type LanKey = (Option<IpAddr>, IpNet);
 pub struct ProxyDirectory {
     version: u64,
     /// The active nodes with a tag in `proxy_tags`.
-    proxy_ids: BTreeSet<NodeId>,
+    names: BTreeMap<NodeId, SmolStr>,
     /// Those that are live and listen, in the order of their IDs, which a new proxy does not disturb.
     listeners: Vec<(NodeId, Arc<ProxyListener>)>,
     lans: HashMap<LanKey, Vec<ProxyCandidate>>,
@@ -41,25 +42,25 @@ impl ProxyDirectory {
     }
 
     pub fn is_proxy(&self, node_id: NodeId) -> bool {
-        self.proxy_ids.contains(&node_id)
+        self.names.contains_key(&node_id)
     }
 
     /// Returns the directory of `mesh`, unless it equals this one.
     pub fn build_successor(&self, mesh: &Mesh) -> Option<Self> {
-        let proxy_ids = BTreeSet::from_iter(mesh.iter_proxies().map(|node| node.id()));
+        let names = BTreeMap::from_iter(mesh.iter_proxies().map(|it| (it.id(), it.name().clone())));
         let live = mesh.iter_proxies().filter(|node| node.get_state(mesh.now()) == NodeState::Live);
         let listeners =
             Vec::from_iter(live.filter_map(|node| Some((node.id(), node.proxy_listener.clone()?))));
-        ((&proxy_ids, &listeners) != (&self.proxy_ids, &self.listeners))
-            .then(|| Self::new(self.version + 1, proxy_ids, listeners))
+        ((&names, &listeners) != (&self.names, &self.listeners))
+            .then(|| Self::new(self.version + 1, names, listeners))
     }
 
     fn new(
         version: u64,
-        proxy_ids: BTreeSet<NodeId>,
+        names: BTreeMap<NodeId, SmolStr>,
         listeners: Vec<(NodeId, Arc<ProxyListener>)>,
     ) -> Self {
-        let mut directory = Self { version, proxy_ids, ..Self::default() };
+        let mut directory = Self { version, names, ..Self::default() };
         for &(node_id, ref listener) in &listeners {
             for &address in &listener.lan_addresses {
                 for key in iter_lan_keys(address.ip(), listener.observed_address) {
@@ -101,7 +102,8 @@ impl ProxyDirectory {
             let public = Vec::from_iter(nearest.filter(|it| is_new(it.address)));
             candidates.extend(public);
         }
-        ProxyOffer { is_proxy: self.is_proxy(node_id), candidates }
+        let names = candidates.iter().map(|it| self.names[&it.node_id].clone()).collect();
+        ProxyOffer { is_proxy: self.is_proxy(node_id), candidates, names }
     }
 }
 
@@ -132,11 +134,12 @@ mod tests {
                 lan_addresses: vec![address],
                 public_addresses: Vec::from_iter(is_public.then_some(address)),
                 observed_address: observed.parse().ok(),
+                error: None,
             };
             (NodeId(id), Arc::new(listener))
         };
-        let proxy_ids = proxies.iter().map(|proxy| NodeId(proxy.0)).collect();
-        ProxyDirectory::new(1, proxy_ids, proxies.iter().map(build_listener).collect())
+        let names = proxies.iter().map(|proxy| (NodeId(proxy.0), proxy.1.into())).collect();
+        ProxyDirectory::new(1, names, proxies.iter().map(build_listener).collect())
     }
 
     #[test]

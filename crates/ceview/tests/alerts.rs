@@ -2,7 +2,6 @@
 
 mod support;
 
-use ceview_api::{Client, Config};
 use support::Cluster;
 
 const ALERTS: &str = include_str!("../../../packaging/prometheus/alerts.yml");
@@ -21,11 +20,7 @@ fn parse_selector(selector: &str) -> (&str, Vec<String>) {
 
 #[test]
 fn alerts_select_exported_series() {
-    let cluster = Cluster::start(1);
-    let config = Config::load(&cluster.get_config_path()).unwrap();
-    let scrape = async { Client::new(&config).unwrap().download("/metrics").await.unwrap() };
-    let body = tokio::runtime::Runtime::new().unwrap().block_on(scrape);
-    let metrics = str::from_utf8(&body).unwrap();
+    let metrics = Cluster::start(1).scrape_metrics();
 
     let selectors =
         ALERTS.match_indices("ceview_").map(|(index, _)| parse_selector(&ALERTS[index..]));

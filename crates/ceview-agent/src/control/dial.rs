@@ -140,6 +140,18 @@ impl NodeDialer {
         Ok((stream, round_trip_time))
     }
 
+    /// Completes a TLS handshake with a controller through the proxy at `remote`. The key is a new
+    /// one and no `Hello` follows, so the node's session is not affected.
+    pub async fn probe_proxy(&self, remote: SocketAddr) -> Result<(), DialError> {
+        let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
+        let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
+        let identity = IdentityKeyPair::from_seed(rand::random());
+        let handshake = self.dialer.budget.run_future(connector.connect(tcp.stream, &identity));
+        let handshake = timeout(AUXILIARY_HANDSHAKE_TIMEOUT, handshake);
+        handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
+        Ok(())
+    }
+
     /// Also returns the controller's time since the Unix epoch.
     pub async fn dial_relay(
         &self,

@@ -8,6 +8,7 @@ use ceview_proto::HandshakeError;
 
 use super::probes::{Controller, Measurements, PROBED_MTUS, Path};
 use super::{Check, Verdict};
+use crate::ProxyReport;
 use crate::control::DialError;
 
 /// A larger offset suggests a clock that nothing synchronizes.
@@ -33,6 +34,23 @@ impl Outcome {
     fn failed(finding: impl Into<String>, remedy: impl Into<String>) -> Self {
         Self(Verdict::Failed, finding.into(), Some(remedy.into()))
     }
+
+    /// For a fault of the direct path to every controller, which a proxy can bypass.
+    fn without_direct_path(
+        measurements: &Measurements,
+        finding: &str,
+        remedy: impl Into<String>,
+    ) -> Self {
+        match measurements.has_working_proxy() {
+            true => Self::warning(
+                format!(
+                    "{finding}; only its proxy connects the node, which cannot restart or use a relay"
+                ),
+                remedy,
+            ),
+            false => Self::failed(finding, remedy),
+        }
+    }
 }
 
 /// Lists causes before their effects, so that the first failure is the one to repair.
@@ -42,6 +60,7 @@ pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
         ("clock", check_clock(measurements)),
         ("mtu", check_mtu(measurements)),
         ("controllers", check_controllers(measurements)),
+        ("proxies", check_proxies(measurements)),
         ("udp", check_udp(measurements)),
         ("address families", check_families(measurements)),
         ("nat", check_nat(measurements)),
@@ -75,8 +94,9 @@ fn check_routes(measurements: &Measurements) -> Outcome {
         Some(_) if paths.any(|path| path.source.is_some()) => {
             Outcome::ok("the controllers have a route outside the tunnel")
         }
-        Some(path) => Outcome::failed(
-            format!("no controller has a route, such as {}", path.remote),
+        Some(path) => Outcome::without_direct_path(
+            measurements,
+            &format!("no controller has a route, such as {}", path.remote),
             "connect the uplink; if it lacks that address family, give the controllers names with A and AAAA records",
         ),
     }
@@ -113,7 +133,8 @@ fn check_mtu(measurements: &Measurements) -> Outcome {
     };
     let is_intact = |path: &Path| path.tls.as_ref().is_ok_and(|tls| tls.carries_full_segments);
     if measurements.iter_paths().any(is_black_hole) && !measurements.iter_paths().any(is_intact) {
-        return Outcome::failed(
+        return Outcome::without_direct_path(
+            measurements,
             "the path to the controllers drops full TCP segments silently",
             REMEDY,
         );
@@ -158,8 +179,46 @@ fn check_controllers(measurements: &Measurements) -> Outcome {
         Ok(None) => ("it has no address".into(), "repair its DNS records".into()),
         Err(error) => (error.clone(), "repair this machine's resolver, or the DNS records".into()),
     };
-    let verdict = if down.len() == total_count { Verdict::Failed } else { Verdict::Warning };
-    Outcome(verdict, format!("{summary}; {name}: {cause}"), Some(remedy))
+    let finding = format!("{summary}; {name}: {cause}");
+    match down.len() == total_count {
+        true => Outcome::without_direct_path(measurements, &finding, remedy),
+        false => Outcome::warning(finding, remedy),
+    }
+}
+
+/// Never fails, because a node without proxies connects directly.
+fn check_proxies(measurements: &Measurements) -> Outcome {
+    let Measurements { proxies, current_proxy, proxy_error, .. } = measurements;
+    if let Some(error) = proxy_error {
+        let remedy = "free that port, or restart the agent with another --listen port";
+        return Outcome::warning(error.as_str(), remedy);
+    }
+    if proxies.is_empty() {
+        return Outcome::skipped("none is offered");
+    }
+    let current = proxies.iter().find(|(proxy, _)| Some(proxy.address) == *current_proxy);
+    let summary = format!(
+        "{} of {} answer, and the node uses {}",
+        proxies.iter().filter(|(_, result)| result.is_ok()).count(),
+        proxies.len(),
+        current.map_or("none of them", |(proxy, _)| &proxy.name)
+    );
+    let failure = proxies.iter().find_map(|(proxy, result)| Some((proxy, result.as_ref().err()?)));
+    let Some((ProxyReport { name, address }, error)) = failure else { return Outcome::ok(summary) };
+    match error {
+        DialError::Handshake(_) | DialError::HandshakeTimeout => Outcome::warning(
+            format!(
+                "{summary}; {name} at {address} accepts connections, but leads to no controller: {error}"
+            ),
+            format!(
+                "run `ceview doctor` on {name}, and check that {address} is its address in this network"
+            ),
+        ),
+        DialError::Connect(_) | DialError::Timeout | DialError::Busy => Outcome::warning(
+            format!("{summary}; {name} at {address}: {error}"),
+            format!("check that its agent runs, and that TCP to {address} is allowed"),
+        ),
+    }
 }
 
 fn check_udp(measurements: &Measurements) -> Outcome {
@@ -271,12 +330,28 @@ mod tests {
         }
     }
 
+    fn use_proxy(measurements: &mut Measurements, result: Result<(), DialError>) {
+        let address = ([192, 168, 1, 10], 7200).into();
+        measurements.proxies.push((ProxyReport { name: "server".into(), address }, result));
+        measurements.current_proxy = Some(address);
+    }
+
     #[test]
     fn each_fault_is_named_by_its_own_check_with_a_remedy() {
         use Verdict::{Failed, Warning};
         type InjectFault = fn(&mut Measurements, &mut Path);
-        let test_cases: [(InjectFault, _); 10] = [
+        let test_cases: [(InjectFault, _); 14] = [
             (|_, _| {}, None),
+            (|it, _| use_proxy(it, Ok(())), None),
+            (|it, _| use_proxy(it, Err(DialError::Timeout)), Some(("proxies", Warning))),
+            (|it, _| it.proxy_error = Some("in use".into()), Some(("proxies", Warning))),
+            (
+                |it, path| {
+                    use_proxy(it, Ok(()));
+                    path.tls = Err(DialError::Timeout)
+                },
+                Some(("controllers", Warning)),
+            ),
             (|_, path| path.source = Some([10, 10, 0, 1].into()), Some(("routes", Failed))),
             (|it, _| it.unrouted_peers.push([10, 10, 0, 2].into()), Some(("routes", Failed))),
             (|_, path| path.tls.as_mut().unwrap().clock_offset_s = -61.0, Some(("clock", Warning))),

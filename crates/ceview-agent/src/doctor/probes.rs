@@ -8,12 +8,13 @@ use ceview_node::StopReason;
 use ceview_proto::create_frame_queue;
 use ceview_tunnel::Transmit;
 use ceview_tunnel::relay::{decode_public_address, encode_query};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use smol_str::SmolStr;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::Subject;
+use crate::ProxyReport;
 use crate::control::{DialError, NodeDialer};
 use crate::platform::{DatagramSocket, ReceiveBuffer};
 use crate::routes::find_source_address;
@@ -37,6 +38,12 @@ pub(super) struct Measurements {
     pub agent_error: Option<String>,
     pub network_error: Option<SmolStr>,
     pub controllers: Vec<Controller>,
+    /// Each offered proxy, and the result of a handshake with a controller through it.
+    pub proxies: Vec<(ProxyReport, Result<(), DialError>)>,
+    /// The proxy that carries the node's session.
+    pub current_proxy: Option<SocketAddr>,
+    /// Why the node cannot listen as a proxy.
+    pub proxy_error: Option<SmolStr>,
     /// The addresses that the node publishes for its socket.
     pub local_addresses: Vec<SocketAddr>,
     /// The peers that have endpoints, none of them in a family of `local_addresses`.
@@ -73,6 +80,12 @@ pub(super) struct TlsMeasurement {
 }
 
 impl Measurements {
+    /// Returns whether the node's session goes through a proxy that reaches a controller.
+    pub fn has_working_proxy(&self) -> bool {
+        let mut proxies = self.proxies.iter();
+        proxies.any(|(proxy, result)| Some(proxy.address) == self.current_proxy && result.is_ok())
+    }
+
     pub fn iter_paths(&self) -> impl Iterator<Item = &Path> + Clone {
         self.controllers.iter().flat_map(Controller::iter_paths)
     }
@@ -98,11 +111,20 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
         !status.addresses.iter().any(|&local| source == Some(local.into()))
     };
     let peer_addresses = peers.iter().filter(|_| has_tun).map(|&(_, address, _)| address);
+    let probe_proxy = async |it: ProxyReport| (it.clone(), dialer.probe_proxy(it.address).await);
+    let (controllers, proxies) = join(
+        join_all(names.map(|name| probe_controller(dialer, name))),
+        join_all(status.offered_proxies.clone().into_iter().map(probe_proxy)),
+    )
+    .await;
     let mut measurements = Measurements {
         stop_reason: status.stop_reason,
         agent_error: status.error.clone(),
         network_error: status.network_error.clone(),
-        controllers: join_all(names.map(|name| probe_controller(dialer, name))).await,
+        controllers,
+        proxies,
+        current_proxy: status.proxy,
+        proxy_error: status.proxy_error.clone(),
         local_addresses: status.endpoints.clone(),
         other_family_peers: other_family_peers.map(|(name, ..)| name.clone()).collect(),
         overlay_addresses: status.addresses.clone(),

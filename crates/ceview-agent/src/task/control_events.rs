@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ceview_model::control::NodeMessage;
 use ceview_node::{ClientEvent, LinkAction, LinkExit, Now};
+use smol_str::format_smolstr;
 
 use super::inbox::Inbox;
 use super::{NodeTask, TurnContext};
@@ -59,7 +60,10 @@ impl NodeTask {
                 }
                 LinkAction::ResolveControllers(cluster) => self.control.start_lookup(cluster),
                 LinkAction::SetProxyEnabled(true) => self.start_proxy(),
-                LinkAction::SetProxyEnabled(false) => self.control.stop_proxy(),
+                LinkAction::SetProxyEnabled(false) => {
+                    self.control.stop_proxy();
+                    self.node.set_proxy_state(None);
+                }
                 LinkAction::LogWarning(warning) => self.log_problem(&warning),
                 LinkAction::Exit(LinkExit::UntrustedController(cause)) => {
                     self.exit = Some(Err(AgentError::InvalidToken(cause)));
@@ -76,12 +80,16 @@ impl NodeTask {
 
     fn start_proxy(&mut self) {
         let address = self.socket.local_address();
-        match self.control.start_proxy(address, self.config.is_metered, &self.node) {
-            Ok(()) => self.node.handle_proxy_started(),
-            Err(error) => self.log_problem(&format!(
-                "cannot be a proxy, because TCP address={address} is unavailable: {error}; restart the agent with another --listen port"
-            )),
+        let result = self.control.start_proxy(address, self.config.is_metered, &self.node);
+        let result = result.map_err(|error| {
+            format_smolstr!("cannot listen as a proxy on TCP address={address}: {error}")
+        });
+        if let Err(error) = &result
+            && self.node.get_proxy_error() != Some(error)
+        {
+            self.log_problem(&format!("{error}; retrying"));
         }
+        self.node.set_proxy_state(Some(result));
     }
 
     pub(super) fn send_messages(&mut self, now: Now) {
@@ -142,6 +150,7 @@ impl NodeTask {
             ControlEvent::DialFailed { target_index, failure, cause } => {
                 self.node.handle_dial_failure(target_index, failure, &cause, now)
             }
+            ControlEvent::ProxyRetryDue => self.start_proxy(),
             ControlEvent::Resolved(addresses) => {
                 self.node.handle_resolved_controllers(addresses, now, turn.output);
                 self.update_second_address(turn);

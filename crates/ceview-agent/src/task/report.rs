@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use ceview_model::{NodeRecord, Peer};
+use ceview_model::{NodeRecord, Peer, ProxyOffer};
 use ceview_node::Now;
 use ceview_tunnel::DataPlane;
 use ceview_tunnel::relay::Hop;
 
 use super::NodeTask;
 use crate::doctor::Subject;
-use crate::{PeerReport, RelayReport, StatusReport};
+use crate::{PeerReport, ProxyReport, RelayReport, StatusReport};
 
 pub(super) const CUT_OFF_NOTICE: &str =
     "a peer says that this node was cut off; it resyncs when it reaches a controller";
@@ -21,6 +21,9 @@ impl NodeTask {
         let local = view.map(|view| &view.local);
         let peers = view.iter().flat_map(|view| view.peers.values());
         let peers: Vec<_> = peers.map(|peer| self.build_peer_report(peer, now)).collect();
+        let proxy = self.node.get_proxy().filter(|_| self.is_connected);
+        let iter_offered =
+            || self.node.get_proxy_offer().into_iter().flat_map(ProxyOffer::iter_named_candidates);
         StatusReport {
             name: local.map_or(&self.config.name, |local| &local.identity.name).clone(),
             node_id: local.map(|local| local.id),
@@ -34,7 +37,14 @@ impl NodeTask {
                 .get_lease_expiry(now.boot_ms)
                 .map(|expiry| expiry - now.boot_ms),
             controller: self.node.get_controller_address().filter(|_| self.is_connected),
-            proxy: self.node.get_proxy().filter(|_| self.is_connected).map(|proxy| proxy.address),
+            proxy: proxy.map(|proxy| proxy.address),
+            proxy_name: iter_offered()
+                .find(|(_, it)| proxy.is_some_and(|proxy| proxy.node_id == it.node_id))
+                .map(|(name, _)| name.clone()),
+            offered_proxies: iter_offered()
+                .map(|(name, it)| ProxyReport { name: name.clone(), address: it.address })
+                .collect(),
+            proxy_error: self.node.get_proxy_error().cloned(),
             proxied_session_count: self.control.count_proxied_sessions(),
             error: self.describe_errors(),
             network_error: client.get_network_error(),

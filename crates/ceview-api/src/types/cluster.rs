@@ -23,15 +23,25 @@ pub struct Overview {
     pub retired_ranges: Vec<crate::RetiredRange>,
     pub epoch: u64,
     pub generation: u64,
+    /// The newest saved rule change, which can be queued.
     pub policy_id: u64,
+    /// The rules of `policy_id`.
     pub rule_count: u64,
+    /// The rules of the newest rule change that has started. Controllers of release 0.2.0 omit it.
+    pub in_force_rule_count: Option<u64>,
     pub peering_count: u64,
     /// Has an entry for every state.
     pub node_counts: BTreeMap<NodeState, u64>,
     /// Live nodes with unacknowledged generations.
     pub lagging_node_count: u64,
-    /// Nodes that report that they cannot apply generations or reach peers.
+    /// Nodes that report that they cannot apply generations, reach peers or listen as a proxy.
     pub failing_node_count: u64,
+    /// Live proxies that listen.
+    #[serde(default)]
+    pub proxy_count: u64,
+    /// Live nodes whose session goes through a proxy.
+    #[serde(default)]
+    pub proxied_node_count: u64,
     pub open_changes: Vec<Change>,
     pub last_event_sequence: u64,
 }

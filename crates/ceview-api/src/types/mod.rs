@@ -96,6 +96,8 @@ pub struct WriteQuery {
     /// Refuse a rule change that ends more connections than this: the `open_count` plus the
     /// `recent_count` of its dry run's `impact`. For approve-retire it limits the `old_address_uses`.
     pub max_ended: Option<u64>,
+    /// The most pairs of nodes that a dry run names in each group of its `impact`; 5 by default.
+    pub max_examples: Option<usize>,
 }
 
 /// The response to a write.

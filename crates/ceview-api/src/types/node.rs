@@ -41,11 +41,30 @@ pub struct Node {
     pub generation: u64,
     /// How many generations affect the node and are unacknowledged.
     pub lag: u64,
-    /// Why the node cannot apply generations or reach peers, if it has said so.
+    /// Why the node cannot apply generations, reach peers or listen as a proxy, if it has said so.
     pub error: Option<String>,
     /// The release that the agent last connected with. Null until the node has had a view,
     /// and until every controller runs release 0.2.0 or a later one.
     pub agent_version: Option<String>,
+    /// The node address of the controller that has the node's session. Null unless it is `live`.
+    pub controller: Option<String>,
+    /// The name of the proxy that carries that session. Null for a direct connection.
+    pub proxy: Option<String>,
+    /// Null unless the node has a tag in `proxy_tags`.
+    pub proxy_service: Option<ProxyService>,
+}
+
+/// Where a proxy listens, as it last reported, and its load.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProxyService {
+    /// The TCP addresses for the nodes on its LAN.
+    #[schema(value_type = Vec<String>)]
+    pub lan_addresses: Vec<SocketAddr>,
+    /// The TCP addresses for every other node.
+    #[schema(value_type = Vec<String>)]
+    pub public_addresses: Vec<SocketAddr>,
+    /// The live nodes that it connects, which can include itself.
+    pub session_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,8 +106,11 @@ pub struct NodeFilter {
     pub state: Option<NodeState>,
     /// Only nodes whose `lag` is at least this.
     pub min_lag: Option<u64>,
-    /// Only nodes with this text in their name, a tag, their user or an address.
+    /// Only nodes with this text in their name, a tag, their user or an address. The node with
+    /// exactly this name or address comes first.
     pub search: Option<String>,
+    /// Only nodes whose session the proxy with this name or address carries.
+    pub proxy: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -73,6 +73,9 @@ pub struct PolicyText {
     /// Controllers of release 0.1.0 omit it.
     pub state: Option<PolicyState>,
     pub text: String,
+    /// Who saved it and why. Only `/v1/policy/versions/{id}` has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<PolicyVersion>,
 }
 
 #[derive(

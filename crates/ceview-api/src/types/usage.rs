@@ -35,7 +35,7 @@ pub struct EndedConnections {
     pub source_count: u64,
     pub destination_count: u64,
     pub last_used_unix_ms: u64,
-    /// The five pairs that used it last.
+    /// The pairs that used it last, cut to the request's `max_examples`.
     pub examples: Vec<NodePair>,
 }
 

@@ -8,6 +8,7 @@ use utoipa_axum::routes;
 use super::context::{Api, JsonResult, Routes};
 use super::convert::{get_node_state, to_change};
 use super::error::ApiError;
+use super::paths::{get_node_error, get_proxy_id, is_listening};
 use super::reader::Reader;
 
 pub fn build_routes() -> Routes {
@@ -53,6 +54,7 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         generation: mesh.head().generation.0,
         policy_id: policy_id.0,
         rule_count: policy.rules.as_slice().len() as u64,
+        in_force_rule_count: Some(mesh.get_current_policy().rules.as_slice().len() as u64),
         peering_count: mesh
             .iter_nodes()
             .map(|node| mesh.iter_peers(node.id()).count() as u64)
@@ -61,6 +63,8 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         node_counts: [Live, Offline, CutOff, Reserved, Revoked].map(|state| (state, 0)).into(),
         lagging_node_count: 0,
         failing_node_count: 0,
+        proxy_count: mesh.iter_proxies().filter(|node| is_listening(mesh, node)).count() as u64,
+        proxied_node_count: 0,
         open_changes: mesh.iter_open_changes().map(|change| to_change(mesh, change)).collect(),
         last_event_sequence: mesh.last_event_sequence(),
     };
@@ -69,7 +73,9 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         *overview.node_counts.entry(state).or_default() += 1;
         overview.lagging_node_count +=
             u64::from(state == Live && mesh.count_backlog(node.id()) > 0);
-        overview.failing_node_count += u64::from(node.is_active() && node.status.error.is_some());
+        overview.failing_node_count +=
+            u64::from(node.is_active() && get_node_error(mesh, node).is_some());
+        overview.proxied_node_count += u64::from(get_proxy_id(mesh, node).is_some());
     }
     overview
 }

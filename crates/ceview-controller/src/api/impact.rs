@@ -16,7 +16,7 @@ use super::survey::{FlowUse, Scope, Survey};
 
 const PERIOD: Duration = Duration::from_hours(24);
 const MAX_GROUP_COUNT: usize = 1000;
-const MAX_EXAMPLE_COUNT: usize = 5;
+const DEFAULT_EXAMPLE_COUNT: usize = 5;
 const MAX_NAME_COUNT: usize = 100;
 
 /// Asks the nodes which of their flows `change` would end. `mesh` has prepared it.
@@ -26,12 +26,15 @@ pub async fn measure_impact(
     api: &Api,
     mesh: Mesh,
     change: PolicyRequest,
+    max_examples: Option<usize>,
 ) -> Result<Impact, ApiError> {
     let (mesh, change) = (Arc::new(mesh), Arc::new(change));
     let inputs = (mesh.clone(), change.clone());
     let scope = tokio::task::spawn_blocking(move || build_scope(&inputs.0, &inputs.1)).await??;
     let survey = Survey::run(&mesh, &scope, |request| api.replica.collect_usage(request)).await;
-    Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &change, &survey)).await??)
+    let max_examples = max_examples.unwrap_or(DEFAULT_EXAMPLE_COUNT);
+    Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &change, &survey, max_examples))
+        .await??)
 }
 
 /// Refuses a change whose `impact` exceeds `max_count`, or may do so unseen.
@@ -58,7 +61,12 @@ fn build_scope(mesh: &Mesh, change: &PolicyRequest) -> Result<Scope, Refusal> {
     Ok(Scope::new(mesh, &removed, retagged.map(|node_id| node_id.0).collect(), PERIOD))
 }
 
-fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<Impact, Refusal> {
+fn build_impact(
+    mesh: &Mesh,
+    change: &PolicyRequest,
+    survey: &Survey,
+    max_examples: usize,
+) -> Result<Impact, Refusal> {
     let (old_rules, new_rules) = (&mesh.get_current_policy().rules, mesh.build_rules_after(change));
     let identities = [BTreeMap::new(), mesh.list_future_identities(&change.retags)?];
     let to_subjects = |ends: [_; 2]| -> [[Subject<'_>; 2]; 2] {
@@ -78,7 +86,9 @@ fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<
         }
     }
     let mut groups = Vec::from_iter(
-        flows_by_rule.into_iter().map(|((rule, port), flows)| build_group(rule, port, flows)),
+        flows_by_rule
+            .into_iter()
+            .map(|((rule, port), flows)| build_group(rule, port, flows, max_examples)),
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
@@ -116,11 +126,16 @@ fn build_impact(mesh: &Mesh, change: &PolicyRequest, survey: &Survey) -> Result<
     })
 }
 
-fn build_group(rule: &Rule, port: u16, mut flows: Vec<([&Node; 2], FlowUse)>) -> EndedConnections {
+fn build_group(
+    rule: &Rule,
+    port: u16,
+    mut flows: Vec<([&Node; 2], FlowUse)>,
+    max_examples: usize,
+) -> EndedConnections {
     flows.sort_unstable_by_key(|(ends, usage)| (usage.age_s, ends.map(Node::id)));
     let count_nodes =
         |side: usize| BTreeSet::from_iter(flows.iter().map(|it| it.0[side].id())).len();
-    let examples = flows.iter().take(MAX_EXAMPLE_COUNT).map(|(ends, _)| {
+    let examples = flows.iter().take(max_examples).map(|(ends, _)| {
         let [source, destination] = ends.map(|node| node.name().to_string());
         NodePair { source, destination }
     });

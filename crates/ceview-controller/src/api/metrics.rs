@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use ceview_api::controllers::ReplicaStatus;
-use ceview_api::{Change, ChangeKind, ChangeState};
+use ceview_api::{Change, ChangeKind, ChangeState, NodeState};
 use ceview_rollout::Mesh;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -39,6 +39,16 @@ async fn get_metrics(_: Caller, State(api): State<Api>) -> Result<impl IntoRespo
         .scan(|mesh| Ok(collect_mesh_metrics(mesh)))
         .await?;
     add_replica_metrics(&mut registry, &api.replica.get_status());
+    for (name, help, counter) in [
+        ("proxy_uplinks", "Connections from proxies to this controller", &api.state.uplink_count),
+        (
+            "proxy_bypassing_sessions",
+            "Direct sessions on this controller of nodes that are offered a proxy",
+            &api.state.bypass_count,
+        ),
+    ] {
+        add_gauge(&mut registry, name, help, counter.get_count());
+    }
     registry.register("api_requests", "API requests", api.metrics.counts.clone());
     registry.register(
         "api_request_duration_seconds",
@@ -121,7 +131,7 @@ fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
         ),
         (
             "failing_nodes",
-            "Nodes that cannot apply generations or reach peers",
+            "Nodes that cannot apply generations, reach peers or listen as a proxy",
             overview.failing_node_count,
         ),
         ("queued_changes", "Rule changes that wait for an earlier one", queued_count as u64),
@@ -131,6 +141,18 @@ fn collect_mesh_metrics(mesh: &Mesh) -> Registry {
     }
     let node_counts = overview.node_counts.iter().map(|(state, &count)| (state, count as f64));
     add_gauges(&mut registry, ("nodes", "Nodes by state"), "state", node_counts);
+    let proxied_count = overview.proxied_node_count as f64;
+    let direct_count = overview.count_nodes(NodeState::Live) as f64 - proxied_count;
+    let session_counts = [("direct", direct_count), ("proxied", proxied_count)];
+    add_gauges(&mut registry, ("sessions", "Live nodes by control path"), "path", session_counts);
+    let up_count = overview.proxy_count as f64;
+    let proxy_counts = [("up", up_count), ("down", mesh.iter_proxies().count() as f64 - up_count)];
+    add_gauges(
+        &mut registry,
+        ("proxies", "Nodes in proxy_tags, by whether they are live and listen"),
+        "state",
+        proxy_counts,
+    );
     add_change_metrics(&mut registry, mesh, &overview.open_changes);
     registry
 }

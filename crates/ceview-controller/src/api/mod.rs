@@ -20,6 +20,7 @@ mod metrics;
 mod nodes;
 mod openapi;
 mod paging;
+mod paths;
 mod policy;
 mod policy_queries;
 mod policy_usage;

@@ -14,6 +14,7 @@ use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, qualify_tag, resolve_node, to_identity};
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, resolve_limit};
+use super::paths::{SessionCounts, find_controller, get_node_error, get_proxy_id};
 use super::progress::get_known_node;
 use super::reader::Reader;
 use super::submission::{BulkSubmission, Submission};
@@ -29,7 +30,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(import_inventory))
 }
 
-fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
+fn to_node(mesh: &Mesh, node: &rollout::Node, session_counts: &mut SessionCounts) -> Node {
     let (record, state) = (&node.record, get_node_state(mesh, node));
     let keys = record.keys.iter().filter(|_| state != NodeState::Reserved);
     Node {
@@ -44,7 +45,10 @@ fn to_node(mesh: &Mesh, node: &rollout::Node) -> Node {
         generation: node.acked.0,
         agent_version: mesh.get_agent_version(node).map(String::from),
         lag: mesh.count_backlog(node.id()) as u64,
-        error: node.status.error.as_deref().map(String::from),
+        error: get_node_error(mesh, node).map(SmolStr::to_string),
+        controller: find_controller(mesh, node).cloned(),
+        proxy: get_proxy_id(mesh, node).and_then(|id| Some(mesh.get_node(id)?.name().to_string())),
+        proxy_service: session_counts.describe_proxy(mesh, node),
     }
 }
 
@@ -71,17 +75,24 @@ async fn list_nodes(
     let search = filter.search.map(|text| text.trim().to_lowercase());
     reader
         .scan_to_json(move |mesh| {
-            let owner = search.as_ref().and_then(|it| mesh.find_node_by_address(it.parse().ok()?));
-            let nodes = mesh.iter_nodes_by_name().filter(|node| {
+            let proxy = filter.proxy.map(|name| resolve_node(mesh, &name)).transpose()?;
+            let exact_match = search.as_ref().and_then(|text| resolve_node(mesh, text).ok());
+            let others = mesh.iter_nodes_by_name().filter(|node| {
+                exact_match.is_none_or(|it| it.id() != node.id())
+                    && search.as_ref().is_none_or(|text| matches_search(node, text))
+            });
+            // No name sorts before this key.
+            let first = exact_match.map(|node| (SmolStr::new_static("!"), node));
+            let nodes = first.into_iter().chain(others.map(|node| (node.name().clone(), node)));
+            let nodes = nodes.filter(|(_, node)| {
                 tag.as_ref().is_none_or(|tag| node.record.identity.tags.contains(tag))
                     && filter.state.is_none_or(|state| state == get_node_state(mesh, node))
                     && filter.min_lag.is_none_or(|lag| mesh.count_backlog(node.id()) as u64 >= lag)
-                    && filter.failing.is_none_or(|it| it == node.status.error.is_some())
-                    && (owner.is_some_and(|owner| owner.id() == node.id())
-                        || search.as_ref().is_none_or(|text| matches_search(node, text)))
+                    && filter.failing.is_none_or(|it| it == get_node_error(mesh, node).is_some())
+                    && proxy.is_none_or(|proxy| get_proxy_id(mesh, node) == Some(proxy.id()))
             });
-            let nodes = nodes.map(|node| (node.name().clone(), node));
-            build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node))
+            let session_counts = &mut SessionCounts::default();
+            build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node, session_counts))
         })
         .await
 }
@@ -108,7 +119,7 @@ fn describe_node(mesh: &Mesh, node: &rollout::Node, limit: usize) -> NodeDetail 
     peers.sort_unstable();
     let cut_off = mesh.predict_cut_off(node.id());
     NodeDetail {
-        node: to_node(mesh, node),
+        node: to_node(mesh, node, &mut SessionCounts::default()),
         cut_off_reason: match node.get_state(mesh.now()) {
             rollout::NodeState::CutOff(reason) => Some(reason.to_string()),
             _ => None,

@@ -5,7 +5,7 @@ use ceview_api::{
 };
 use ceview_model::ChangeId;
 use ceview_policy::diff_texts;
-use ceview_rollout::{Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
+use ceview_rollout::{ChangeKind, Mesh, PolicySnapshot, Refusal, VersionEntry, VersionState};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -31,7 +31,7 @@ async fn get_policy(reader: Reader) -> JsonResult<PolicyText> {
         let is_queued =
             mesh.iter_policy_versions().next().is_some_and(|it| it.state == VersionState::Queued);
         let state = Some(if is_queued { PolicyState::Queued } else { PolicyState::InForce });
-        Ok(PolicyText { id: id.0, state, text: policy.text.to_string() })
+        Ok(PolicyText { id: id.0, state, text: policy.text.to_string(), version: None })
     };
     reader.scan_to_json(read).await
 }
@@ -45,22 +45,7 @@ async fn list_policy_versions(
 ) -> JsonResult<Page<PolicyVersion>> {
     let read = move |mesh: &Mesh| {
         let entries = mesh.iter_policy_versions().map(|entry| (entry.position, entry));
-        build_page(
-            &paging,
-            Order::Descending,
-            entries,
-            |VersionEntry { state, version, .. }| PolicyVersion {
-                id: version.id.0,
-                kind: to_change_kind(version.kind),
-                state: to_policy_state(state),
-                actor: version.actor.to_string(),
-                description: version.description.clone(),
-                message: version.message.as_deref().map(String::from),
-                saved_unix_ms: version.saved_unix_ms,
-                byte_count: version.byte_count,
-                change: mesh.get_change(version.id).ok().map(|change| to_change(mesh, change)),
-            },
-        )
+        build_page(&paging, Order::Descending, entries, |entry| to_version(mesh, entry))
     };
     reader.scan_to_json(read).await
 }
@@ -71,14 +56,16 @@ async fn list_policy_versions(
 async fn get_policy_version(reader: Reader, Path(id): Path<ChangeId>) -> JsonResult<PolicyText> {
     let read = move |mesh: &Mesh| {
         let text = mesh.get_policy_after(id)?.text.to_string();
-        let state = match mesh.find_policy_version(id) {
-            Ok(entry) => entry.state,
-            Err(_) if mesh.iter_policy_versions().any(|it| it.state == VersionState::InForce) => {
+        let entry = mesh.find_policy_version(id).ok();
+        let state = match entry {
+            Some(entry) => entry.state,
+            None if mesh.iter_policy_versions().any(|it| it.state == VersionState::InForce) => {
                 VersionState::Superseded
             }
-            Err(_) => VersionState::InForce,
+            None => VersionState::InForce,
         };
-        Ok(PolicyText { id: id.0, state: Some(to_policy_state(state)), text })
+        let version = entry.map(|entry| to_version(mesh, entry));
+        Ok(PolicyText { id: id.0, state: Some(to_policy_state(state)), text, version })
     };
     reader.scan_to_json(read).await
 }
@@ -95,7 +82,11 @@ fn build_diff(mesh: &Mesh, query: DiffQuery) -> Result<PolicyDiff, Refusal> {
     let new = mesh.get_policy_after(to)?;
     let (from, old) = match (query.from, mesh.find_policy_version(to)) {
         (None, Ok(entry)) => {
-            (find_version_before(mesh, entry.position), mesh.get_policy_before(entry))
+            let from = find_version_before(mesh, entry.position);
+            // An abort replaces the text of its renumber, which is not listed as a version.
+            let listed = (entry.version.kind == ChangeKind::Renumber)
+                .then(|| mesh.get_policy_after(from).ok());
+            (from, listed.flatten().unwrap_or_else(|| mesh.get_policy_before(entry)))
         }
         (from, _) => {
             let from = from.map_or(to, ChangeId);
@@ -118,6 +109,20 @@ fn find_version_before(mesh: &Mesh, position: u64) -> ChangeId {
     let mut entries = mesh.iter_policy_versions();
     let entry = entries.find(|it| it.position < position && it.state != VersionState::Aborted);
     entry.map_or(ChangeId(0), |entry| entry.version.id)
+}
+
+fn to_version(mesh: &Mesh, VersionEntry { state, version, .. }: VersionEntry<'_>) -> PolicyVersion {
+    PolicyVersion {
+        id: version.id.0,
+        kind: to_change_kind(version.kind),
+        state: to_policy_state(state),
+        actor: version.actor.to_string(),
+        description: version.description.clone(),
+        message: version.message.as_deref().map(String::from),
+        saved_unix_ms: version.saved_unix_ms,
+        byte_count: version.byte_count,
+        change: mesh.get_change(version.id).ok().map(|change| to_change(mesh, change)),
+    }
 }
 
 fn to_policy_state(state: VersionState) -> PolicyState {

@@ -206,9 +206,12 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         let (result, reader) = self.prepare_copy(prepare).await?;
         let (request, warnings) = result?;
         let impact = match &request.action {
-            Action::ApplyPolicy(change) => {
-                Some(measure_impact(&self.api, reader.mesh.clone(), change.clone()))
-            }
+            Action::ApplyPolicy(change) => Some(measure_impact(
+                &self.api,
+                reader.mesh.clone(),
+                change.clone(),
+                self.query.max_examples,
+            )),
             _ => None,
         };
         let preview = reader.scan(move |mesh| preview_request(mesh, request));
@@ -238,7 +241,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             }
             Err(refusal) => return Ok(Some(refusal)),
         };
-        let impact = measure_impact(&self.api, reader.mesh.clone(), change).await?;
+        let impact = measure_impact(&self.api, reader.mesh.clone(), change, None).await?;
         Ok(check_impact(&impact, max_count).err())
     }
 

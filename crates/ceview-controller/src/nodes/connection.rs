@@ -15,6 +15,7 @@ use tokio::time::sleep_until;
 
 use super::Server;
 use super::socket::SessionSocket;
+use crate::live_count::LiveGuard;
 
 /// No further message is encoded while this much waits for the socket.
 const MAX_QUEUED_BYTES: usize = 16 << 10;
@@ -66,7 +67,11 @@ impl<S: SessionSocket> ConnectionTask<S> {
 
     async fn exchange_messages(&mut self, server: &Server) -> anyhow::Result<Infallible> {
         let mut timer = std::pin::pin!(sleep_until(self.connection.poll_timeout().into()));
+        let mut bypass: Option<LiveGuard> = None;
         loop {
+            let count_bypass =
+                || bypass.take().unwrap_or_else(|| server.state.bypass_count.create_guard());
+            bypass = self.connection.is_bypassing_proxies().then(count_bypass);
             self.dispatch_output(server).await;
             if self.can_queue() && std::mem::take(&mut self.has_unanswered_heartbeat) {
                 self.handle_message(server, NodeMessage::Heartbeat)?;

@@ -41,7 +41,7 @@ pub async fn serve_proxy(
     let node_id = lookup.await?.context("the key is not that of an active proxy")?;
     drop(handshake_permit);
 
-    let _registration = register_uplink(server, node_id)?;
+    let _guards = (register_uplink(server, node_id)?, server.state.uplink_count.create_guard());
     let route =
         Route { remote_address, proxy: Some(ProxyRoute { node_id, opened_at: Instant::now() }) };
     let uplink = Uplink::new(Role::Controller);

@@ -35,7 +35,7 @@ pub enum LinkAction {
     Close,
     /// Resolves each controller's address, for [`crate::Node::handle_resolved_controllers`].
     ResolveControllers(Arc<ClusterInfo>),
-    /// Starts or stops carrying other nodes' sessions. See [`crate::Node::handle_proxy_started`].
+    /// Starts or stops carrying other nodes' sessions. See [`crate::Node::set_proxy_state`].
     SetProxyEnabled(bool),
     LogWarning(String),
     /// Ends the node, which cannot continue without an operator.

@@ -3,10 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use ceview_model::ProxyCandidate;
 use ceview_model::control::{ControllerMessage, IdentityProof, NodeMessage, Rejection};
+use ceview_model::{ProxyCandidate, ProxyListener, ProxyOffer};
 use ceview_tunnel::relay::Underlay;
 use ceview_tunnel::{DataPlane, Output};
+use smol_str::SmolStr;
 
 use super::{Node, Now};
 use crate::link::{FailureKind, MessageKind};
@@ -47,9 +48,20 @@ impl Node {
         self.link.get_proxy()
     }
 
-    /// Answers [`LinkAction::SetProxyEnabled`]: the node accepts sessions on its tunnel's port.
-    pub fn handle_proxy_started(&mut self) {
-        self.is_proxy_listener_sent = Some(false);
+    pub fn get_proxy_offer(&self) -> Option<&ProxyOffer> {
+        self.proxy_offer.as_deref()
+    }
+
+    /// Answers [`LinkAction::SetProxyEnabled`]: whether the node accepts sessions on its tunnel's
+    /// port, or `None` if it is no proxy. The caller retries after an error.
+    pub fn set_proxy_state(&mut self, state: Option<Result<(), SmolStr>>) {
+        self.is_proxy_state_sent &= self.proxy_state == state;
+        self.proxy_state = state;
+    }
+
+    /// Returns why the node cannot listen as a proxy.
+    pub fn get_proxy_error(&self) -> Option<&SmolStr> {
+        self.proxy_state.as_ref()?.as_ref().err()
     }
 
     /// Reports that the dial in progress succeeded, and returns the first message to send. The
@@ -70,7 +82,7 @@ impl Node {
             let addresses = list_lan_addresses(&self.link.config, &info, self.second_address);
             hello.lan_addresses = addresses.iter().map(SocketAddr::ip).collect();
         }
-        self.is_proxy_listener_sent = self.is_proxy_listener_sent.map(|_| false);
+        self.is_proxy_state_sent = false;
         message
     }
 
@@ -133,7 +145,10 @@ impl Node {
             ControllerMessage::Redirect { address, .. } => {
                 self.link.handle_redirect(address.clone())
             }
-            ControllerMessage::Proxies(offer) => self.link.handle_proxy_offer(offer, now.instant),
+            ControllerMessage::Proxies(offer) => {
+                self.link.handle_proxy_offer(offer, now.instant);
+                self.proxy_offer = Some(offer.clone());
+            }
             ControllerMessage::QueryUsage(query) => {
                 if let Some(data_plane) = &mut self.data_plane {
                     data_plane.start_usage_query(query.clone(), now.instant);
@@ -249,13 +264,19 @@ impl Node {
     }
 
     fn poll_proxy_listener(&mut self) -> Option<NodeMessage> {
-        if self.is_proxy_listener_sent != Some(false) || !self.client.is_established() {
+        if self.is_proxy_state_sent || !self.client.is_established() {
             return None;
         }
-        self.is_proxy_listener_sent = Some(true);
         let (config, connection) = (&self.link.config, self.link.get_connection()?);
-        let lan_addresses = list_lan_addresses(config, connection, self.second_address);
-        Some(NodeMessage::ProxyListener(build_proxy_listener(config, lan_addresses).into()))
+        let listener = match self.proxy_state.clone()? {
+            Ok(()) => build_proxy_listener(
+                config,
+                list_lan_addresses(config, connection, self.second_address),
+            ),
+            Err(error) => ProxyListener { error: Some(error), ..ProxyListener::default() },
+        };
+        self.is_proxy_state_sent = true;
+        Some(NodeMessage::ProxyListener(listener.into()))
     }
 
     fn poll_address_report(&mut self, now: Now) -> Option<NodeMessage> {

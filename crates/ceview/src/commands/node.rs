@@ -10,7 +10,7 @@ use ceview_api::{
 };
 
 use crate::operator::format::{
-    format_count, format_fields, format_list, format_table, format_time, indent,
+    format_count, format_fields, format_list, format_quantity, format_table, format_time, indent,
 };
 use crate::operator::submit::{
     DryRunArguments, RuleChangeArguments, SubmitArguments, submit_action, submit_change,
@@ -40,9 +40,12 @@ pub enum Arguments {
         /// Only nodes that report an error
         #[arg(long)]
         failing: bool,
-        /// Only nodes with this text in their name, tags, user or address
+        /// Only nodes with this text in their name, tags, user or address; an exact match comes first
         #[arg(long, value_name = "TEXT")]
         search: Option<String>,
+        /// Only nodes that are connected through this proxy
+        #[arg(long, value_name = "NAME")]
+        proxy: Option<String>,
     },
     /// Show a node's state, lease, keys and peers
     Show {
@@ -112,7 +115,7 @@ pub struct TagEdit {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     match arguments {
-        Arguments::List { tag, state, lag, failing, search } => {
+        Arguments::List { tag, state, lag, failing, search, proxy } => {
             options.run_with_client(async |client| {
                 let nodes = client
                     .list_nodes(&NodeFilter {
@@ -121,6 +124,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
                         min_lag: lag,
                         failing: failing.then_some(true),
                         search,
+                        proxy,
                     })
                     .await?;
                 print_result(options.json, &nodes, |nodes| render_list(nodes))
@@ -207,6 +211,16 @@ fn render_detail(detail: &NodeDetail) -> String {
     let ellipsis = if detail.peers.len() as u64 == detail.peer_count { "" } else { " ..." };
     let peers =
         format!("{}: {}{ellipsis}", format_count(detail.peer_count), format_list(&detail.peers));
+    let controller = node.controller.as_ref().map(|controller| match &node.proxy {
+        Some(proxy) => format!("{controller}, through proxy {proxy}"),
+        None => format!("{controller}, directly"),
+    });
+    let service = node.proxy_service.as_ref().map(|service| {
+        let public = service.public_addresses.iter().map(|address| format!("{address} (public)"));
+        let lan = service.lan_addresses.iter().filter(|it| !service.public_addresses.contains(it));
+        let addresses = format_list(lan.map(ToString::to_string).chain(public));
+        format!("{} on TCP {addresses}", format_quantity(service.session_count, "session"))
+    });
     let fields = format_fields([
         ("state", Some(state)),
         ("error", node.error.clone()),
@@ -219,6 +233,8 @@ fn render_detail(detail: &NodeDetail) -> String {
             (!detail.awaited_by.is_empty())
                 .then(|| format!("change {}", format_list(&detail.awaited_by))),
         ),
+        ("controller", controller),
+        ("as a proxy", service),
         ("agent version", node.agent_version.clone()),
         (
             "duplicate",

@@ -20,6 +20,10 @@ fn render(overview: &Overview) -> String {
     let describe_if_any =
         |count, remark| (count > 0).then(|| format!("{} {remark}", format_quantity(count, "node")));
     let retired = Vec::from_iter(overview.retired_ranges.iter().map(super::range::render_summary));
+    let in_force = overview.in_force_rule_count.filter(|&count| count != overview.rule_count);
+    let queue_note = in_force.map_or(String::new(), |count| {
+        format!(", which is queued; {} in force", format_count(count))
+    });
     let fields = format_fields([
         ("range", Some(format_list(overview.range))),
         (
@@ -32,11 +36,21 @@ fn render(overview: &Overview) -> String {
             describe_if_any(overview.lagging_node_count, "(`ceview node list --state live --lag`)"),
         ),
         ("failing", describe_if_any(overview.failing_node_count, "(marked in `ceview node list`)")),
+        (
+            "proxies",
+            (overview.proxy_count > 0).then(|| {
+                format!(
+                    "{} for {}",
+                    format_count(overview.proxy_count),
+                    format_quantity(overview.proxied_node_count, "node")
+                )
+            }),
+        ),
         ("peerings", Some(format_count(overview.peering_count))),
         (
             "policy",
             Some(format!(
-                "{} from change {}",
+                "{} from change {}{queue_note}",
                 format_quantity(overview.rule_count, "rule"),
                 overview.policy_id
             )),

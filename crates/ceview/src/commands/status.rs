@@ -65,6 +65,16 @@ fn format_report(report: &StatusReport) -> String {
         Some(RelayReport::Tls(address)) => format!("{address} over TLS"),
         None => "none".into(),
     };
+    let proxy = report.proxy.map(|address| match &report.proxy_name {
+        Some(name) => format!("{name} at {address}"),
+        None => address.to_string(),
+    });
+    let offered = report.offered_proxies.iter().map(|it| format!("{} at {}", it.name, it.address));
+    let unused = || format!("none, although offered {}", format_list(offered));
+    let proxy = proxy.or((!report.offered_proxies.is_empty()).then(unused));
+    let service = report.proxied_session_count.map(|count| {
+        format!("{} on TCP {}", format_quantity(count as u64, "session"), report.listen)
+    });
     let fields = format_fields([
         ("name", Some(report.name.to_string())),
         ("state", Some(format_state(report))),
@@ -76,6 +86,8 @@ fn format_report(report: &StatusReport) -> String {
         ("generation", Some(generation)),
         ("lease", lease.or(Some("none".into()))),
         ("controller", Some(report.controller.map_or("none".into(), |it| it.to_string()))),
+        ("proxy", proxy),
+        ("as a proxy", service.or(report.proxy_error.as_deref().map(String::from))),
         ("control traffic", Some(traffic)),
         ("listen", Some(report.listen.to_string())),
         ("endpoints", Some(format_list(&report.endpoints))),

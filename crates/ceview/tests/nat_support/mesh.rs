@@ -115,8 +115,21 @@ pub fn transfer_through_changes(
         Transfer::start(client_host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap()));
     transfer.wait_for_progress();
     wait_for_path();
-    let before = gateway.get_status();
+    run_changes(cluster, [&client, &gateway], &transfer, during_rotation);
+    wait_for_path();
+    transfer.finish();
+    [client, gateway]
+}
 
+/// Completes a rule change, a rotation and a renumber while `transfer` makes progress.
+pub fn run_changes(
+    cluster: &Cluster,
+    agents: [&Agent; 2],
+    transfer: &Transfer,
+    during_rotation: impl FnOnce(),
+) {
+    let [_, gateway] = agents;
+    let before = gateway.get_status();
     cluster.apply_policy(ALLOW_ECHO, "complete");
     transfer.wait_for_progress();
     let rotation = cluster.submit_change(&["key", "rotate", "--all"], "saved")["id"].to_string();
@@ -125,14 +138,11 @@ pub fn transfer_through_changes(
     transfer.wait_for_progress();
     cluster.run_ok(&["change", "wait", &rotation, "--until", "complete", "--wait-timeout", "90s"]);
     cluster.submit_change(&["renumber", "100.64.0.0/10"], "complete");
-    for agent in [&client, &gateway] {
+    for agent in agents {
         agent.wait_for_status(|status| status["addresses"][1].is_null());
     }
     transfer.wait_for_progress();
-    wait_for_path();
-    transfer.finish();
     let after = gateway.get_status();
     assert_ne!(after["addresses"][0], before["addresses"][0]);
     assert_ne!(after["public_keys"][0], before["public_keys"][0]);
-    [client, gateway]
 }

@@ -102,6 +102,37 @@ impl Site {
         Self { number, router, host }
     }
 
+    /// Adds `COUNT` hosts to the LAN, from `192.168.NUMBER.10` on. The first host bridges them.
+    pub fn add_hosts<const COUNT: usize>(&self) -> [Namespace; COUNT] {
+        let prefix = format!("192.168.{}", self.number);
+        let configure = |device: &str, host: usize| {
+            run_script(&format!(
+                "ip address add {prefix}.{host}/24 dev {device}
+                 ip link set {device} up
+                 ip route replace default via {prefix}.1"
+            ))
+        };
+        self.host.run(|| {
+            run_script(
+                "ip address flush dev eth0
+                 ip link add name switch type bridge
+                 ip link set eth0 master switch",
+            );
+            configure("switch", 2)
+        });
+        std::array::from_fn(|index| {
+            let host = Namespace::create();
+            let script = format!(
+                "ip link add name port{index} type veth peer name eth0 netns {}
+                 ip link set port{index} master switch up",
+                host.get_path()
+            );
+            self.host.run(|| run_script(&script));
+            host.run(|| configure("eth0", 10 + index));
+            host
+        })
+    }
+
     /// Replaces the host's IPv4 address with an IPv6 address behind a stateful firewall.
     pub fn switch_to_ipv6(&self) {
         let number = self.number;

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use ceview_api::{Client, Config};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -172,6 +173,24 @@ impl Cluster {
         self.run_json(&["node", "show", name])
     }
 
+    /// Waits until the controllers list `proxy` as the path of each of `names`. `None` is direct.
+    #[track_caller]
+    pub fn wait_for_proxy(&self, names: &[&str], proxy: Option<&str>) {
+        for name in names {
+            let is_expected =
+                |node: &Value| node["controller"].is_string() && node["proxy"].as_str() == proxy;
+            wait_until(|| self.get_node(name), is_expected);
+        }
+    }
+
+    /// Returns the metrics of one controller.
+    pub fn scrape_metrics(&self) -> String {
+        let config = Config::load(&self.get_config_path()).unwrap();
+        let scrape = async { Client::new(&config).unwrap().download("/metrics").await.unwrap() };
+        let body = tokio::runtime::Runtime::new().unwrap().block_on(scrape);
+        str::from_utf8(&body).unwrap().into()
+    }
+
     /// Enrolls an agent with the tag `tag:NAME`, and waits until the controllers list it as live.
     pub fn start_agent(&self, name: &str, arguments: &[&str]) -> Agent {
         let token = self.create_token(&format!("tag:{name}"));
@@ -232,6 +251,17 @@ impl Agent {
         let output =
             command.args(["status", "--json", "--data-dir"]).arg(&self.data_directory).output();
         serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+    }
+
+    /// Returns the check `name` of `ceview doctor`, which has to find that the node carries traffic.
+    #[track_caller]
+    pub fn run_check(&self, name: &str) -> Value {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        command.args(["doctor", "--json", "--data-dir"]).arg(&self.data_directory);
+        let output = command.output().unwrap();
+        let checks: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(output.status.success(), "checks={checks:?}");
+        checks.into_iter().find(|check| check["name"] == name).unwrap()
     }
 
     #[track_caller]
