@@ -13,7 +13,9 @@ export interface Overview {
   epoch: number;
   generation: number;
   policy_id: number;
-  rule_count: number;
+  in_force_rule_count: number;
+  proxy_count: number;
+  proxied_node_count: number;
   peering_count: number;
   node_counts: Record<string, number>;
   lagging_node_count: number;
@@ -94,6 +96,13 @@ export interface MeshNode {
   user: string | null;
   generation: number;
   lag: number;
+  controller: string | null;
+  proxy: string | null;
+  proxy_service: {
+    lan_addresses: string[];
+    public_addresses: string[];
+    session_count: number;
+  } | null;
   error: string | null;
 }
 
@@ -153,6 +162,7 @@ export interface Impact extends Coverage {
     service: string;
     open_count: number;
     recent_count: number;
+    pair_count: number;
     last_used_unix_ms: number;
     examples: { source: string; destination: string }[];
   }[];

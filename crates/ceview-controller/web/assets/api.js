@@ -14,6 +14,9 @@ export class ApiError extends Error {
   }
 }
 
+/** No usable response arrived. The message is a sentence for the operator. */
+export class ConnectionError extends Error {}
+
 /** @type {Promise<boolean> | null} The check that `confirmMajority` has in flight. */
 let majorityCheck = null;
 
@@ -44,10 +47,23 @@ export function formatQuery(parameters) {
 async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(`/v1/${path}`, { headers, signal, cache: "no-store", ...options });
+  const request = fetch(`/v1/${path}`, { headers, signal, cache: "no-store", ...options });
+  const response = await request.catch(() => {
+    throw new ConnectionError("The controller did not answer.");
+  });
   setControllerTime(response.headers.get("date"));
-  if (!response.ok) throw new ApiError(await response.json());
-  return response;
+  if (response.ok) return response;
+  // A load balancer in front of the controller has an error format of its own.
+  const problem = await response.json().catch(() => null);
+  if (problem?.code && problem.message) throw new ApiError(problem);
+  throw new ConnectionError(`The controller is unavailable (HTTP status ${response.status}).`);
+}
+
+/** @param {Response} response */
+function readJson(response) {
+  return response.json().catch(() => {
+    throw new ConnectionError("The controller's answer was incomplete.");
+  });
 }
 
 /**
@@ -58,18 +74,20 @@ async function sendRequest(path, options = {}) {
  * @returns {Promise<T>}
  */
 export async function fetchJson(path, parameters = {}) {
-  return (await sendRequest(path + formatQuery({ ...parameters, stale: true }))).json();
+  return readJson(await sendRequest(path + formatQuery({ ...parameters, stale: true })));
 }
 
 /**
  * Makes a dry run, which changes nothing and which any token may make.
  * @param {string} path
  * @param {object} body
+ * @param {number} maxExamples
  * @returns {Promise<import("../types.d.ts").Outcome>}
  */
-export async function fetchPreview(path, body) {
+export async function fetchPreview(path, body, maxExamples) {
   const options = { method: "POST", body: JSON.stringify(body) };
-  return (await sendRequest(`${path}?dry_run=true&force=true`, options)).json();
+  const query = formatQuery({ dry_run: true, force: true, max_examples: maxExamples });
+  return readJson(await sendRequest(path + query, options));
 }
 
 /**

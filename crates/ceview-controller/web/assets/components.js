@@ -70,18 +70,18 @@ export function renderNote(content) {
  */
 export function renderTable(headings, rows, emptyText) {
   if (rows.length === 0) return renderNote(emptyText);
+  const labels = headings.map((heading) => heading.replace(">", ""));
   /** @type {(tag: string, cells: Content[]) => Element} */
   const renderRow = (tag, cells) =>
     createElement(
       "tr",
       cells.map((cell, index) =>
-        createElement(headings[index].startsWith(">") ? `${tag}.number` : tag, cell),
+        createElement(headings[index].startsWith(">") ? `${tag}.number` : tag, cell, {
+          "data-label": labels[index],
+        }),
       ),
     );
-  const head = renderRow(
-    "th",
-    headings.map((heading) => heading.replace(">", "")),
-  );
+  const head = renderRow("th", labels);
   const body = rows.map((cells) => renderRow("td", cells));
   const table = createElement("table", [
     createElement("thead", head),
@@ -123,7 +123,7 @@ export function getListLimit(parameters) {
  * @param {number} shownCount
  * @param {number} totalCount
  * @param {string} screen
- * @param {Record<string, string | number>} parameters
+ * @param {Record<string, string | number | null>} parameters
  */
 export function renderOmissions(shownCount, totalCount, screen, parameters) {
   if (shownCount >= totalCount) return null;

@@ -61,3 +61,11 @@ export function formatTimestamp(unixMs) {
 export function formatLabel(identifier) {
   return identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll("_", " ");
 }
+
+/**
+ * Turns an error message of the API into a sentence.
+ * @param {string} message
+ */
+export function formatSentence(message) {
+  return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+}

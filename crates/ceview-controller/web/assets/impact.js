@@ -1,13 +1,22 @@
 // The dry run of a policy or a rollback, with the connections in use that it would end.
 
 import { ApiError, createCache, fetchPreview } from "./api.js";
-import { renderCard, renderNodeLink, renderNote, renderTable, renderTime } from "./components.js";
+import {
+  renderCard,
+  renderNodeLink,
+  renderNote,
+  renderOmissions,
+  renderTable,
+  renderTime,
+} from "./components.js";
 import { renderFlowDiff } from "./diff.js";
 import { createElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { renderCheckTime, renderCoverage } from "./usage.js";
 
 /** @import { Impact, Outcome, View } from "../types.d.ts" */
+
+const DEFAULT_EXAMPLE_COUNT = 5;
 
 /** @type {ReturnType<typeof createCache<Outcome>>} */
 const fetchCachedPreview = createCache(300_000);
@@ -27,12 +36,13 @@ export async function renderImpact(parameters, overview) {
       renderNote("Paste a policy to see which connections it would end. Nothing is applied."),
     );
   }
+  const limit = Number(parameters.get("limit")) || DEFAULT_EXAMPLE_COUNT;
   const { result, unixMs } = await fetchCachedPreview(
-    `${rollbackId}/${draft.sequence}/${overview.epoch}/${overview.policy_id}`,
+    `${rollbackId}/${draft.sequence}/${overview.epoch}/${overview.policy_id}/${limit}`,
     () =>
       rollbackId === null
-        ? fetchPreview("policy", { text: draft.text })
-        : fetchPreview("policy/rollback", { id: Number(rollbackId) }),
+        ? fetchPreview("policy", { text: draft.text }, limit)
+        : fetchPreview("policy/rollback", { id: Number(rollbackId) }, limit),
   );
   if (result instanceof ApiError)
     return renderCard("Refused", createElement("pre.note.error", result.message));
@@ -42,15 +52,18 @@ export async function renderImpact(parameters, overview) {
     result.warnings.map((warning) => createElement("p.card.cause", warning)),
     renderCard(
       `Connections that ${subject} would end`,
-      impact ? renderConnections(impact) : renderNote("The nodes were not asked."),
+      impact ? renderConnections(impact, rollbackId) : renderNote("The nodes were not asked."),
       renderCheckTime(unixMs),
     ),
     flows && renderFlowDiff(flows, false),
   ];
 }
 
-/** @param {Impact} impact */
-function renderConnections(impact) {
+/**
+ * @param {Impact} impact
+ * @param {string | null} rollback
+ */
+function renderConnections(impact, rollback) {
   const rows = impact.groups.map((group) => [
     createElement("code", group.rule),
     createElement("code", group.service),
@@ -61,7 +74,9 @@ function renderConnections(impact) {
       createElement("div", [renderNodeLink(source), " → ", renderNodeLink(destination)]),
     ),
   ]);
-  const headings = ["Rule", "Service", ">Open", ">Other pairs in 24 h", "Last used", "Examples"];
+  const headings = ["Rule", "Service", ">Open", ">Other pairs in 24 h", "Last used", "Pairs"];
+  const shownCount = impact.groups.reduce((sum, group) => sum + group.examples.length, 0);
+  const pairCount = impact.groups.reduce((sum, group) => sum + group.pair_count, 0);
   const unknownCount = impact.unknown_pair_count;
   const omittedCount = impact.group_count - rows.length;
   return [
@@ -77,6 +92,7 @@ function renderConnections(impact) {
         rows,
         "None that is open, or that a node remembers from the last 24 h.",
       ),
+    renderOmissions(shownCount, pairCount, "impact", { rollback }),
     omittedCount > 0 && renderNote(`${formatQuantity(omittedCount, "smaller group")} not shown.`),
   ];
 }

@@ -2,6 +2,7 @@
 
 import {
   ApiError,
+  ConnectionError,
   confirmMajority,
   expireCaches,
   fetchJson,
@@ -14,6 +15,7 @@ import { renderAudit } from "./audit.js";
 import { renderChanges } from "./changes.js";
 import { hasData, setControllers, setDataTime, showConnection } from "./connection.js";
 import { getElement, patchChildren } from "./dom.js";
+import { formatSentence } from "./format.js";
 import { renderImpact, setDraft } from "./impact.js";
 import { renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
@@ -35,6 +37,8 @@ const VIEWS = new Map([
 /** These screens query the nodes, which is too costly for every refresh. */
 const SNAPSHOT_SCREENS = new Set(["#impact", "#usage"]);
 
+const NUMERIC_PARAMETERS = new Set(["id", "rollback", "limit", "min_lag"]);
+
 // Acknowledgements and heartbeats are not events, so the page also refreshes on a timer.
 const OPEN_CHANGE_INTERVAL_MS = 1000;
 const IDLE_INTERVAL_MS = 2000;
@@ -46,6 +50,7 @@ const SEARCH_DELAY_MS = 150;
 const STALE_MESSAGE = "This controller cannot reach a majority in time.";
 
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
+const draftInput = /** @type {HTMLTextAreaElement} */ (getElement("draft-text"));
 const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 
 /** Aborted when the screen or the token changes. */
@@ -60,6 +65,24 @@ function parseRoute() {
   };
 }
 
+/**
+ * Refuses a mistyped link, which the API would answer with the message of its parser.
+ * @param {URLSearchParams} parameters
+ * @param {Overview} overview
+ */
+function validateParameters(parameters, overview) {
+  /** @type {(name: string, value: string) => boolean} */
+  const isValid = (name, value) => {
+    if (NUMERIC_PARAMETERS.has(name)) return /^\d{1,15}$/.test(value);
+    if (name === "state") return Object.hasOwn(overview.node_counts, value);
+    return name !== "failing" || ["true", "false"].includes(value);
+  };
+  for (const [name, value] of parameters) {
+    const message = `this link has an invalid ${name}: “${value}”`;
+    if (!isValid(name, value)) throw new ApiError({ code: "invalid", message, help: null });
+  }
+}
+
 /** @param {number} durationMs */
 function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
@@ -67,11 +90,14 @@ function sleep(durationMs) {
 
 /** @param {unknown} error */
 function showError(error) {
-  if (!(error instanceof ApiError)) {
-    showConnection("disconnected", `The controller did not answer (${error}). Retrying.`);
+  if (error instanceof ConnectionError) {
+    showConnection("disconnected", `${error.message} Retrying.`);
+  } else if (!(error instanceof ApiError)) {
+    reportError(error);
+    showConnection("stale", "This screen cannot be shown. Reload the page.");
   } else if (error.code === "unauthenticated") {
     signOut();
-    showConnection("disconnected", error.message);
+    showConnection("disconnected", formatSentence(error.message));
   } else if (error.code === "unavailable" && !hasData()) {
     signOut();
     showConnection(
@@ -80,7 +106,7 @@ function showError(error) {
     );
   } else {
     patchChildren(getElement("content"), null);
-    showConnection(error.code === "unavailable" ? "stale" : "live", error.message);
+    showConnection(error.code === "unavailable" ? "stale" : "live", formatSentence(error.message));
   }
 }
 
@@ -101,6 +127,7 @@ async function refreshScreen(signal) {
       setDataTime(overview.unix_ms);
       fetchJson("controllers").then(setControllers, () => {});
     }
+    validateParameters(parameters, overview);
     const content = await (VIEWS.get(screen) ?? renderOverview)(parameters, overview);
     if (!signal.aborted) {
       patchChildren(getElement("content"), content);
@@ -158,6 +185,8 @@ function openScreen() {
 
 function signOut() {
   setToken(null);
+  setDraft("");
+  draftInput.value = "";
   setDataTime(null);
   patchChildren(getElement("content"), null);
   patchChildren(getElement("banner"), null);
@@ -179,7 +208,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("draft").addEventListener("submit", (event) => {
   event.preventDefault();
-  setDraft(/** @type {HTMLTextAreaElement} */ (getElement("draft-text")).value);
+  setDraft(draftInput.value);
   history.replaceState(null, "", "#impact");
   patchChildren(getElement("content"), null);
   openScreen();

@@ -34,9 +34,10 @@ export async function renderNodes(parameters, overview) {
       await fetchJson(`nodes/${encodeURIComponent(name)}`, { limit: getListLimit(parameters) }),
     );
 
-  const [search, tag, state, failing, min_lag, after] = [
+  const [search, tag, proxy, state, failing, min_lag, after] = [
     "search",
     "tag",
+    "proxy",
     "state",
     "failing",
     "min_lag",
@@ -44,14 +45,21 @@ export async function renderNodes(parameters, overview) {
   ].map((key) => parameters.get(key));
   const selection = { state, failing, min_lag };
   /** @type {Page<MeshNode>} */
-  const page = await fetchJson("nodes", { search, tag, ...selection, after, limit: PAGE_SIZE });
+  const page = await fetchJson("nodes", {
+    search,
+    tag,
+    proxy,
+    ...selection,
+    after,
+    limit: PAGE_SIZE,
+  });
   const states = Object.keys(overview.node_counts).map((key) => [key, { state: key }]);
   const options = { all: {}, ...Object.fromEntries(states), ...HEALTH_FILTERS };
   const filters = Object.entries(options).map(([label, option]) =>
     renderLink(
       formatLabel(label),
       "nodes",
-      { search, tag, ...option },
+      { search, tag, proxy, ...option },
       { "aria-current": String(formatQuery(option) === formatQuery(selection)) },
     ),
   );
@@ -60,13 +68,15 @@ export async function renderNodes(parameters, overview) {
     renderBadge(node.state),
     renderAddresses(node),
     node.tags.length > 0 ? renderTags(node.tags) : node.user,
+    node.controller && (node.proxy ? ["through ", renderNodeLink(node.proxy)] : "direct"),
     formatCount(node.generation),
     formatCount(node.lag),
   ]);
-  const headings = ["Name", "State", "Addresses", "Tags or user", ">Generation", ">Lag"];
+  const headings = ["Name", "State", "Addresses", "Tags or user", "Path", ">Generation", ">Lag"];
   const title = [
     formatQuantity(page.total_count, "node"),
     tag && ` with ${tag}`,
+    proxy && ` connected through ${proxy}`,
     search && ` matching “${search}”`,
   ];
   const content = [
@@ -100,6 +110,22 @@ function renderTags(tags) {
   return tags.map((tag) => renderLink(tag, "nodes", { tag }, { class: "tag" }));
 }
 
+/** @param {MeshNode} node */
+function renderProxyService({ name, proxy_service }) {
+  if (proxy_service === null) return null;
+  const { lan_addresses, public_addresses, session_count } = proxy_service;
+  const addresses = [...new Set([...lan_addresses, ...public_addresses])].map((address) =>
+    createElement("div", [
+      createElement("code", `TCP ${address}`),
+      public_addresses.includes(address) && createElement("span.muted", " public"),
+    ]),
+  );
+  return [
+    renderLink(formatQuantity(session_count, "session"), "nodes", { proxy: name }),
+    addresses,
+  ];
+}
+
 /** @param {NodeDetail} node */
 function renderDetail(node) {
   const fields = renderFields([
@@ -109,6 +135,14 @@ function renderDetail(node) {
     ["Public keys", renderValues(node.public_keys)],
     ["Keys created", renderTime(node.keys_created_unix_ms)],
     ["Tags", renderTags(node.tags)],
+    [
+      "Controller",
+      node.controller && [
+        node.controller,
+        node.proxy ? [", through proxy ", renderNodeLink(node.proxy)] : ", directly",
+      ],
+    ],
+    ["As a proxy", renderProxyService(node)],
     ["Agent", node.agent_version],
     ["User", node.user],
     ["Generation", `${formatCount(node.generation)}, with ${formatCount(node.lag)} unacknowledged`],

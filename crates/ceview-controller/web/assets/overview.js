@@ -64,7 +64,9 @@ function renderTotals(overview) {
     renderProblem("Cut off", cut_off, "danger", { state: "cut_off" }),
     renderProblem("Failing", overview.failing_node_count, "danger", HEALTH_FILTERS.failing),
     renderProblem("Lagging", overview.lagging_node_count, "warning", HEALTH_FILTERS.lagging),
-    renderLink(renderTotal("Rules", formatCount(overview.rule_count)), "policy"),
+    renderLink(renderTotal("Rules", formatCount(overview.in_force_rule_count)), "policy"),
+    overview.proxy_count > 0 &&
+      createElement("div", renderTotal("Proxied nodes", formatCount(overview.proxied_node_count))),
     createElement("div", renderTotal("Peerings", formatCount(overview.peering_count))),
     createElement("div", renderTotal("Generation", formatCount(overview.generation))),
     createElement("div", renderTotal("Address range", overview.range ?? "none")),

@@ -45,25 +45,27 @@ export async function renderPolicy(parameters, overview) {
       { class: "version", "aria-current": String(id === selectedId) },
     ),
   );
-  const selected = page.items.find(({ id }) => id === selectedId);
+  const selected =
+    page.items.find(({ id }) => id === selectedId) ?? (await fetchVersion(selectedId));
   return createElement("div.sidebar-layout", [
     renderCard("Versions", [versions, renderPager(page, "policy", parameters)]),
-    createElement(
-      "div.stack",
-      await renderVersion(
-        selected ?? (await fetchJson(`policy/versions/${selectedId}`)),
-        overview.epoch,
-      ),
-    ),
+    createElement("div.stack", await renderVersion(selected, overview.epoch)),
   ]);
+}
+
+/** @param {number} id 0 is the initial policy, which nobody saved. */
+async function fetchVersion(id) {
+  /** @type {{state: string, version?: PolicyVersion}} */
+  const { state, version } = await fetchJson(`policy/versions/${id}`);
+  return version ?? { id, state };
 }
 
 /**
  * @param {Pick<PolicyVersion, "id" | "state"> & Partial<PolicyVersion>} version
  * @param {number} epoch A restore from backup reuses IDs in a new epoch.
  */
-async function renderVersion({ id, state, description, message }, epoch) {
-  const { result: diff } = await fetchCachedDiff(`${epoch}/${id}`, () =>
+async function renderVersion({ id, state, description, message, actor, saved_unix_ms }, epoch) {
+  const { result: diff } = await fetchCachedDiff(`${epoch}/${id}/${saved_unix_ms}`, () =>
     fetchJson("policy/diff", { to: id }),
   );
   const title = [`Policy #${id}`, renderBadge(state)];
@@ -72,6 +74,7 @@ async function renderVersion({ id, state, description, message }, epoch) {
   const fields = description
     ? renderFields([
         ["Change", description],
+        ["Saved", [`by ${actor}, `, renderTime(saved_unix_ms ?? null)]],
         ["Message", message ?? null],
       ])
     : null;

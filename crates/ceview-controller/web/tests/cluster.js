@@ -67,7 +67,10 @@ export class Cluster {
     ];
     args.push("--nodes", nodeCount, "--listen", "127.0.0.1:0", ...options);
     this.#agents.set(name, spawn(BINARY, args, { stdio: "ignore" }));
-    await this.waitForNodes(tag, "live", nodeCount);
+    await waitUntil(`the ${nodeCount} nodes of ${name} are live`, async () => {
+      const filter = ["--tag", tag, "--search", `${name}-`, "--state", "live"];
+      return (await this.readJson("node", "list", ...filter)).length === nodeCount;
+    });
   }
 
   async killAgent(name) {

@@ -20,6 +20,7 @@ const GROUPS = {
   "truck-south": [9, "tag:gateway-south"],
 };
 const OFFLINE_GROUPS = ["truck-north", "truck-south"];
+const FORKLIFTS = [..."abcdef"].map((letter) => `forklift-${letter}`);
 const MARKUP = '<img src="x" onerror="alert(1)">';
 
 const cluster = new Cluster();
@@ -46,6 +47,20 @@ async function saveScreenshot(name) {
 const waitForText = (text, parent = page) => parent.getByText(text).first().waitFor();
 const findCard = (name) => page.locator(".card", { has: page.getByRole("heading", { name }) });
 const openScreen = (name) => page.getByRole("navigation").getByRole("link", { name }).click();
+
+/** Asserts that nothing on the current screen needs horizontal scrolling at a phone's width. */
+async function assertFitsPhone(screenshotName) {
+  await page.setViewportSize({ width: 390, height: 800 });
+  const overflowing = await page
+    .locator("html, .card, .scroll")
+    .evaluateAll((all) =>
+      all.filter((it) => it.scrollWidth > it.clientWidth).map((it) => it.textContent),
+    );
+  await saveScreenshot(`${screenshotName}-phone`);
+  assert.deepEqual(overflowing, []);
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await saveScreenshot(screenshotName);
+}
 
 before(async () => {
   await cluster.start();
@@ -105,12 +120,21 @@ test("nodes can be searched, paged and inspected", async () => {
   await waitForText("30 of 130");
   await page.getByLabel("Search nodes").fill("truck-south");
   await waitForText("9 nodes matching");
-  await saveScreenshot("nodes");
+  await assertFitsPhone("nodes");
   await page.getByRole("link", { name: "truck-south-3" }).click();
   await waitForText("server-1", findCard("Peers"));
-  await saveScreenshot("node");
+  await assertFitsPhone("node");
   assert.equal(await page.title(), "truck-south-3 · Nodes · Ceview");
   await waitForText(/Keys created(just now|\d+ s ago)/);
+});
+
+test("the node with exactly the searched address is the first result", async () => {
+  const nodes = await cluster.readJson("node", "list");
+  const findFirstMatch = (address) => nodes.find((node) => node.addresses[0].includes(address));
+  const { name, addresses } = nodes.find((node) => findFirstMatch(node.addresses[0]) !== node);
+  await page.getByLabel("Search nodes").fill(addresses[0]);
+  await waitForText(`nodes matching “${addresses[0]}”`);
+  assert.equal(await page.locator("td").first().textContent(), name);
 });
 
 test("a new search drops the filters", async () => {
@@ -141,7 +165,7 @@ test("a new policy appears with its diff, and markup stays text", async () => {
   await waitForText(MARKUP, page.locator("ins"));
   await waitForText("tag:scannertag:servertcp:443130 → 81,040", findCard("Flows closed"));
   assert.equal(await page.locator("main img").count(), 0);
-  await saveScreenshot("policy");
+  await assertFitsPhone("policy");
 });
 
 test("open changes show their steps and stragglers until they complete", async () => {
@@ -159,7 +183,7 @@ test("open changes show their steps and stragglers until they complete", async (
     return (await rotation.locator(".stage strong").allTextContents()).join() === "26,0,0,1,137";
   });
   assert.equal(await rotation.locator("circle").count(), 164);
-  await saveScreenshot("rotation");
+  await assertFitsPhone("rotation");
   await waitForText("3 of 26", rotation);
   await rotation.getByText("Show all").click();
   await waitUntil(
@@ -185,7 +209,7 @@ test("a staged renumber shows its next command, and each node's two addresses", 
   const { id } = await cluster.readJson("renumber", "10.20.0.0/16", "--staged", "--wait", "saved");
   await waitForText(`change advance ${id}`, findCard("Renumber #"));
   await cluster.runCommand("change", "advance", id, "--tag", "tag:server");
-  await saveScreenshot("staged");
+  await assertFitsPhone("staged");
   await page.goto(`${url}#nodes?name=server-1`);
   await waitForText(/10\.20\.[\d.]+ new, in use100\.64\.[\d.]+ old/);
   await page.goto(`${url}#nodes?name=scanner-1`);
@@ -193,24 +217,14 @@ test("a staged renumber shows its next command, and each node's two addresses", 
   await cluster.runCommand("change", "abort", id, "--wait", "aborted");
 });
 
-test("a dry run names the connection that a policy would end, and usage the unused rule", async () => {
-  const [service, reservation] = [createServer(), createServer()].map((it) =>
-    it.listen(0, "127.0.0.1").unref(),
-  );
-  await once(reservation, "listening");
-  const { port } = reservation.address();
-  reservation.close();
+test("a dry run names every connection that a policy would end, and usage the unused rule", async () => {
+  const service = createServer((socket) => socket.on("error", () => {}).unref());
+  await once(service.listen(0, "127.0.0.1").unref(), "listening");
   await cluster.startAgent(
     "dock",
     1,
     "tag:dock",
     `--expose=tcp:7=127.0.0.1:${service.address().port}`,
-  );
-  await cluster.startAgent(
-    "forklift",
-    1,
-    "tag:forklift",
-    `--forward=tcp:127.0.0.1:${port}=dock-1:7`,
   );
   const grants = ["tcp:7", "tcp:9"].map((ip) => ({
     src: ["tag:forklift"],
@@ -218,9 +232,17 @@ test("a dry run names the connection that a policy would end, and usage the unus
     ip: [ip],
   }));
   await cluster.applyPolicy(JSON.stringify({ grants }, null, 1));
-  const client = connect(port, "127.0.0.1");
-  for (const socket of [client, ...(await once(service, "connection"))])
-    socket.on("error", () => {}).unref();
+  for (const name of FORKLIFTS) {
+    const reservation = createServer().listen(0, "127.0.0.1");
+    await once(reservation, "listening");
+    const { port } = reservation.address();
+    reservation.close();
+    await cluster.startAgent(name, 1, "tag:forklift", `--forward=tcp:127.0.0.1:${port}=dock-1:7`);
+    connect(port, "127.0.0.1")
+      .on("error", () => {})
+      .unref();
+    await once(service, "connection");
+  }
 
   await openScreen("Impact");
   await page.getByLabel("Policy to check").fill("{");
@@ -228,20 +250,22 @@ test("a dry run names the connection that a policy would end, and usage the unus
   await findCard("Refused").waitFor();
   await page.getByLabel("Policy to check").fill('{"grants": []}');
   await page.getByRole("button", { name: "Dry run" }).click();
-  await waitForText("forklift-1 → dock-1", findCard("Connections that this policy would end"));
-  await saveScreenshot("impact");
+  await waitForText("5 of 6", findCard("Connections that this policy would end"));
+  await page.getByText("Show all").click();
+  for (const name of FORKLIFTS) await waitForText(`${name}-1 → dock-1`);
+  await assertFitsPhone("impact");
   await openScreen("Usage");
   await waitForText("1 of 2 rules unused");
   await waitForText("Snapshot", page.locator("#connection"));
-  await saveScreenshot("usage");
+  await assertFitsPhone("usage");
 });
 
 test("usage and impact are unknown once both ends are silent", async () => {
-  for (const name of ["dock", "forklift"]) await cluster.killAgent(name);
+  for (const name of ["dock", ...FORKLIFTS]) await cluster.killAgent(name);
   await page.getByRole("button", { name: "Check again" }).click();
   await waitForText("0 of 2 rules unused, 2 unknown");
   await openScreen("Impact");
-  await waitForText("Unknown for 1 affected pair");
+  await waitForText("Unknown for 6 affected pairs");
 });
 
 test("a queued or aborted policy does not look like the one in force", async () => {
@@ -257,6 +281,9 @@ test("a queued or aborted policy does not look like the one in force", async () 
   await waitForText("In force", findCard(`Policy #${removal.id}`));
   await page.getByRole("link", { name: `#${id}` }).click();
   await waitForText("Queued", findCard(`Policy #${id}`));
+  await openScreen("Overview");
+  await waitForText(/^Rules3$/);
+  await page.goBack();
   await cluster.runCommand("change", "abort", id);
   await waitForText("Aborted", findCard(`Policy #${id}`));
   await waitForText("Ticket 12");
@@ -265,7 +292,7 @@ test("a queued or aborted policy does not look like the one in force", async () 
 
   await cluster.runCommand("change", "set-deadline", removal.id, "1s");
   await page.goto(`${url}#changes?id=${removal.id}`);
-  await waitForText("The deadline cut off 2 nodes");
+  await waitForText("The deadline cut off 7 nodes");
 });
 
 test("a retag shows the flows that it opened", async () => {
@@ -278,18 +305,65 @@ test("a retag shows the flows that it opened", async () => {
 test("the audit log lists the renumber", async () => {
   await openScreen("Audit log");
   await waitForText("100.64.0.0/10", findCard("Audit log"));
-  await saveScreenshot("audit");
+  await assertFitsPhone("audit");
 });
 
-test("the page fits a phone", async () => {
-  await page.setViewportSize({ width: 390, height: 800 });
+test("an aborted renumber is compared with the version that it names", async () => {
+  const [address] = (await cluster.readJson("node", "show", "server-1")).addresses;
+  const text = formatPolicy(443, "").replace("server-1", address);
+  const previous = await cluster.applyPolicy(text);
+  const { id } = await cluster.readJson("renumber", "10.30.0.0/16", "--staged", "--wait", "saved");
+  await page.goto(`${url}#policy?id=${id}`);
+  await waitForText("10.30.", page.locator("ins"));
+  await cluster.runCommand("change", "abort", id, "--wait", "aborted");
+  const card = findCard(`Policy #${id}`);
+  await waitForText("abort the renumber", card);
+  await waitForText(`compared with #${previous.id}`, card);
+  assert.equal(await card.getByText("The text is unchanged.").count(), 1);
+});
+
+test("a version beyond the first page has its author and message", async () => {
+  const { id, actor } = await cluster.applyPolicy(formatPolicy(1000, ""), ["-m", "Ticket 13"]);
+  for (let port = 1001; port <= 1015; port++) await cluster.applyPolicy(formatPolicy(port, ""));
+  await page.goto(`${url}#policy?id=${id}`);
+  await waitForText(`by ${actor}`, findCard(`Policy #${id}`));
+  await waitForText("Ticket 13", findCard(`Policy #${id}`));
+  assert.equal(await page.getByRole("link", { name: `#${id} ` }).count(), 0);
+});
+
+test("a node shows its proxy, and a proxy its address and sessions", async () => {
+  await cluster.runCommand("settings", "set", "proxy_tags=tag:depot");
+  await cluster.startAgent("depot", 1, "tag:depot");
+  await page.goto(`${url}#nodes?name=scanner-1`);
+  await waitForText(/:\d+, through proxy depot-1/);
+  await page.getByRole("link", { name: "depot-1" }).click();
+  await waitForText(/TCP 127\.0\.0\.1:\d+/);
+  await waitForText("165 sessions");
+  await assertFitsPhone("proxy");
+  await page.getByRole("link", { name: "165 sessions" }).click();
+  await waitForText("165 nodes connected through depot-1");
   await openScreen("Overview");
-  await waitForText("Recent changes");
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
-  const { x, width } = await findCard("Recent changes").locator(".badge").first().boundingBox();
-  assert.ok(x + width <= 390, `the state ends at x=${x + width}`);
-  await saveScreenshot("phone");
-  await page.setViewportSize({ width: 1280, height: 720 });
+  await waitForText("Proxied nodes165");
+  await assertFitsPhone("overview");
+});
+
+test("the banner explains a mistyped link and a failed request in plain sentences", async () => {
+  const waitForBanner = (text) => page.getByRole("alert").getByText(text).waitFor();
+  await page.goto(`${url}#changes?id=x`);
+  await waitForBanner(/^This link has an invalid id: “x”\.$/);
+  await page.goto(`${url}#nodes?state=x`);
+  await waitForBanner(/^This link has an invalid state: “x”\.$/);
+  await openScreen("Overview");
+  for (const [respond, expected] of [
+    [(route) => route.abort(), /^The controller did not answer\. Retrying\./],
+    [(route) => route.fulfill({ status: 502, body: "<p>" }), /unavailable \(HTTP status 502\)/],
+    [(route) => route.fulfill({ body: "{" }), /^The controller's answer was incomplete\./],
+  ]) {
+    await page.route("**/v1/overview*", respond);
+    await waitForBanner(expected);
+    await page.unrouteAll();
+  }
+  await waitForText("Live", page.getByRole("status"));
 });
 
 test("a paused controller's data is marked as old, with links to the others", async () => {
@@ -311,8 +385,10 @@ test("without a majority the page shows local data and says so", async () => {
   await saveScreenshot("no-majority");
 });
 
-test("signing out removes the token and the data", async () => {
+test("signing out removes the token, the data and the pasted policy", async () => {
+  assert.notEqual(await page.locator("#draft-text").inputValue(), "");
   await page.getByRole("button", { name: "Sign out" }).click();
+  assert.equal(await page.locator("#draft-text").inputValue(), "");
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
   assert.equal(await page.locator("main").textContent(), "");
 });
@@ -320,6 +396,12 @@ test("signing out removes the token and the data", async () => {
 test("without a majority a wrong token gets an explanation", async () => {
   await signIn(page, "wrong");
   await waitForText("does not know the token", page.getByRole("alert"));
+});
+
+test("the next operator gets no dry run of the earlier one's policy", async () => {
+  await signIn(page, token);
+  await openScreen("Impact");
+  await waitForText("Paste a policy");
 });
 
 test("no script failed or violated the content security policy", () => {
