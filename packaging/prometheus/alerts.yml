@@ -68,8 +68,26 @@ groups:
         labels:
           severity: ticket
         annotations:
-          summary: "{{ $value }} nodes cannot apply generations or reach their peers"
+          summary: "{{ $value }} nodes cannot apply generations, reach their peers or listen as a proxy"
           description: "`ceview node list` shows their errors. Check the disk, and run `ceview doctor` on the node."
+
+      - alert: CeviewProxiesBypassed
+        expr: sum by (job) (ceview_proxy_bypassing_sessions) > 0.1 * max by (job) (ceview_sessions{path="proxied"})
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "{{ $value }} nodes are offered a proxy, but connect directly"
+          description: "Run `ceview doctor` on a node whose `proxy` is null in `ceview node list --json`. A firewall may block the proxy's TCP port."
+
+      - alert: CeviewProxiesDown
+        expr: max by (job) (ceview_proxies{state="down"}) > 0.25 * max by (job) (ceview_proxies{state="up"})
+        for: 30m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Over a fifth of the proxies are offline or cannot listen"
+          description: "Their nodes load the controllers directly. `ceview node list --tag TAG` shows the state of each."
 
       - alert: CeviewNodesCutOff
         expr: max by (job) (ceview_nodes{state="cut_off"}) > 0

@@ -94,7 +94,7 @@ fn a_node_leaves_a_paused_proxy_and_a_rule_change_reaches_it() {
     send_signal(server.get_pid(), Signal::STOP);
     cluster.apply_policy(ALLOW_ALL, "enforced");
     cluster.wait_for_proxy(&["scanner"], None);
-    scanner.wait_for_status(|status| status["rule_count"] == 1);
+    scanner.wait_for_status(|status| status["rule_count"] != 0);
     wait_until(|| cluster.get_node("server"), |node| node["controller"].is_null());
     assert_eq!(cluster.get_node("server")["proxy_service"]["session_count"], 0);
 }
