@@ -77,12 +77,12 @@ fn every_setting_can_be_set_read_and_audited() {
     let cluster = Cluster::start(1);
     let assignments = "drain=3s grace=11s key_lifetime=90d offline_deadline=2h offline_start_tags=tag:a,tag:b \
         overlap=false peering_idle_timeout=7h prepeer_large_group_size=9 prepeer_small_group_size=8 \
-        replica_timeout=12s step_timeout=4s";
+        proxy_tags=tag:c replica_timeout=12s step_timeout=4s";
     cluster.succeed(&format!("settings set {assignments} offline_deadline_by_tag.tag:a=3h"));
     for (name, value) in assignments.split_whitespace().filter_map(|it| it.split_once('=')) {
         assert_eq!(cluster.succeed(&format!("settings get {name}")).trim(), value, "name={name}");
     }
-    assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 12);
+    assert_eq!(cluster.get_json("settings get").as_object().unwrap().len(), 13);
     cluster.succeed("settings set key-lifetime=none offline_deadline_by_tag.a=none");
     assert_eq!(
         cluster.get_json("audit --limit 1")[0]["message"],
