@@ -37,7 +37,7 @@ pub(crate) enum Command {
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadNode(NodeReader),
     AttachInterface(Box<Interface>),
-    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<bool>),
+    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<Option<bool>>),
     Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),
@@ -118,7 +118,12 @@ impl NodeHandle {
     /// Repairs the kernel interface, which exempts the addresses of `controllers`. Returns whether
     /// it needs frequent refreshes: in a renumber, with a retired address, or after an error.
     pub(crate) async fn refresh_interface(&self, controllers: BTreeSet<Ipv4Addr>) -> bool {
-        self.request(|reply| Command::RefreshInterface(controllers, reply)).await.unwrap_or(false)
+        loop {
+            let reply = self.request(|reply| Command::RefreshInterface(controllers.clone(), reply));
+            if let Some(is_busy) = reply.await.unwrap_or(Some(false)) {
+                return is_busy;
+            }
+        }
     }
 
     pub(crate) async fn stop_with_error(&self, error: AgentError) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{AddressReport, Addresses, InterfaceReport, NodeView, ViewChange};
-use ceview_tunnel::DataPlane;
+use ceview_tunnel::{DataPlane, OldFlowScan};
 
 /// Keeps the reports of userspace nodes, which no gate reads, out of the steps of a renumber. A
 /// node adds up to the same time again, so that a fleet does not report at once.
@@ -22,6 +22,8 @@ pub(crate) struct AddressReporter {
     is_sent: bool,
     scan_at: Option<Instant>,
     scan_interval: Duration,
+    /// `scan_at` is in the past while this is in progress.
+    scan: Option<Box<OldFlowScan>>,
 }
 
 impl AddressReporter {
@@ -59,24 +61,30 @@ impl AddressReporter {
         let jitter = FIRST_SCAN_DELAY * (view.local.id.0 % 100) / 100;
         let due_at = if self.interface.is_some() { now } else { now + FIRST_SCAN_DELAY + jitter };
         self.scan_at = Some(self.scan_at.map_or(due_at, |scan_at| scan_at.min(due_at)));
-        self.is_outdated = true;
+        (self.is_outdated, self.scan) = (true, None);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.scan_at
     }
 
-    /// Scans the flows if that is due.
+    /// Scans the flows if that is due, on a hub in several calls.
     pub fn handle_timeout(&mut self, view: &NodeView, data_plane: &DataPlane, now: Instant) {
         if self.scan_at.take_if(|scan_at| *scan_at <= now).is_none() {
             return;
         }
         let is_renumbering = is_renumbering(view);
         if self.interface.is_none() && !is_renumbering {
-            self.report = None;
+            (self.report, self.scan) = (None, None);
             return;
         }
-        let mut flows = data_plane.list_old_flows(view, now);
+        let mut scan = self.scan.take().unwrap_or_else(|| data_plane.start_old_flow_scan().into());
+        let precedes_ack = self.interface.is_some() && (self.is_outdated || self.report.is_none());
+        if !precedes_ack && !data_plane.advance_old_flow_scan(&mut scan, view, now) {
+            (self.scan, self.scan_at) = (Some(scan), Some(now));
+            return;
+        }
+        let mut flows = data_plane.list_old_flows(Some(*scan), view, now);
         // Without a kernel interface a flow holds no address, so its client's report is enough.
         flows.retain(|flow| self.interface.is_some() || !flow.is_inbound);
         let needs_scan = is_renumbering || !flows.is_empty();

@@ -27,7 +27,7 @@ mod tunnel;
 mod wire_samples;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
-pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch};
+pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch, OldFlowScan};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};

@@ -13,6 +13,15 @@ use super::NodeTask;
 impl NodeTask {
     /// Runs before the task answers a lookup, delivers a packet or reports on behalf of `event`.
     pub(super) fn prepare_interface(&mut self, event: &ClientEvent, now: Now) {
+        if let (Some(interface), Some(view)) = (&mut self.interface, self.node.client().view()) {
+            match event {
+                ClientEvent::Applied { change, .. } if !change.has_renumber_step(view) => {}
+                ClientEvent::Applied { .. } | ClientEvent::SnapshotApplied(_) => {
+                    interface.discard_scan()
+                }
+                _ => {}
+            }
+        }
         match event {
             ClientEvent::Applied { change, .. } if !change.previous_records.is_empty() => {
                 self.update_interface(Some(change), now)
@@ -52,14 +61,23 @@ impl NodeTask {
         self.interface_error = error;
     }
 
-    /// See [`crate::NodeHandle::refresh_interface`].
-    pub(super) fn refresh_interface(&mut self, controllers: BTreeSet<Ipv4Addr>, now: Now) -> bool {
+    /// See [`crate::NodeHandle::refresh_interface`]. Returns `None` while flows are left to scan.
+    pub(super) fn refresh_interface(
+        &mut self,
+        controllers: BTreeSet<Ipv4Addr>,
+        now: Now,
+    ) -> Option<bool> {
         if let Some(interface) = &mut self.interface {
+            if !interface.advance_scan(&self.node, now.instant) {
+                return None;
+            }
             interface.invalidate(controllers);
         }
         self.update_interface(None, now);
-        self.interface_error.is_some()
-            || self.interface.as_ref().is_some_and(|interface| interface.has_old_flows())
-            || !matches!(self.published.addresses, None | Some(Addresses::Single(_)))
+        Some(
+            self.interface_error.is_some()
+                || self.interface.as_ref().is_some_and(|interface| interface.has_old_flows())
+                || !matches!(self.published.addresses, None | Some(Addresses::Single(_))),
+        )
     }
 }

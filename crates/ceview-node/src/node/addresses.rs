@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use ceview_model::{FlowSummary, InterfaceReport};
+use ceview_tunnel::OldFlowScan;
 use smol_str::SmolStr;
 
 use super::Node;
@@ -20,12 +21,16 @@ impl Node {
     }
 
     /// Returns the flows that hold a replaced address, and those that it has just ended because
-    /// their address has a new owner.
-    pub fn partition_old_flows(&mut self, now: Instant) -> (Vec<FlowSummary>, Vec<FlowSummary>) {
+    /// their address has a new owner. `scan` must be newer than the last step of a renumber.
+    pub fn partition_old_flows(
+        &mut self,
+        scan: Option<OldFlowScan>,
+        now: Instant,
+    ) -> (Vec<FlowSummary>, Vec<FlowSummary>) {
         let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
             return Default::default();
         };
-        let mut flows = data_plane.list_old_flows(view, now);
+        let mut flows = data_plane.list_old_flows(scan, view, now);
         let ended_flows = data_plane.remove_ambiguous_flows(view, &mut flows);
         (flows, ended_flows)
     }

@@ -32,6 +32,7 @@ use crate::shared_state::SharedState;
 use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
 use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
 pub use decryption::{DatagramBatch, DecryptedBatch};
+pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;

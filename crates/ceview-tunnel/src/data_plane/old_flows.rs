@@ -1,29 +1,68 @@
 //! The flows that still use an address which a renumber has replaced (R24).
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use ceview_model::{FlowSummary, NodeView};
+use ceview_model::{FlowSummary, NodeId, NodeView};
 
 use super::DataPlane;
+use super::usage::MAX_ENTRIES_PER_CALL;
 use crate::filter::AddressPair;
 
+/// One pass over the peers that the data plane had at its start. A step of a renumber outdates it.
+pub struct OldFlowScan {
+    remaining: Vec<NodeId>,
+    flows: Vec<FlowSummary>,
+}
+
 impl DataPlane {
-    /// Lists the open flows of which an address is retired or no longer in use, sorted and without
-    /// duplicates. Takes time in proportion to the number of all flows.
-    pub fn list_old_flows(&self, view: &NodeView, now: Instant) -> Vec<FlowSummary> {
-        let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter));
-        let mut flows = Vec::new();
-        for (peer_id, filter) in active.chain(self.suspensions.iter_filters()) {
+    pub fn start_old_flow_scan(&self) -> OldFlowScan {
+        let suspended = self.suspensions.iter_filters().map(|(peer_id, _)| peer_id);
+        let mut remaining = Vec::from_iter(self.peers.keys().copied().chain(suspended));
+        remaining.sort_unstable();
+        remaining.dedup();
+        OldFlowScan { remaining, flows: Vec::new() }
+    }
+
+    /// Visits the next peers, and returns whether none is left. A hub forwards packets in between.
+    pub fn advance_old_flow_scan(
+        &self,
+        scan: &mut OldFlowScan,
+        view: &NodeView,
+        now: Instant,
+    ) -> bool {
+        let mut entry_count = 0;
+        while let Some(peer_id) = scan.remaining.pop_if(|_| entry_count < MAX_ENTRIES_PER_CALL) {
+            let filters = [
+                self.peers.get(&peer_id).map(|it| &it.filter),
+                self.suspensions.get_filter(peer_id),
+            ];
+            let open_flows =
+                filters.into_iter().flatten().flat_map(|it| it.iter_open_flows(peer_id, now));
             let peer = view.get_record(peer_id);
-            flows.extend(filter.iter_open_flows(peer_id, now).filter(|flow| {
+            let old_flows = open_flows.inspect(|_| entry_count += 1).filter(|flow| {
                 view.local.addresses.has_replaced(flow.local)
                     || peer.is_some_and(|peer| peer.addresses.has_replaced(flow.remote))
-            }));
+            });
+            scan.flows.extend(BTreeSet::from_iter(old_flows));
+            entry_count += 1;
         }
-        flows.sort_unstable();
-        flows.dedup();
-        flows
+        scan.remaining.is_empty()
+    }
+
+    /// Lists the open flows of which an address is retired or no longer in use, sorted and without
+    /// duplicates. Without a finished `scan`, that takes time in proportion to all flows.
+    pub fn list_old_flows(
+        &self,
+        scan: Option<OldFlowScan>,
+        view: &NodeView,
+        now: Instant,
+    ) -> Vec<FlowSummary> {
+        let mut scan = scan.unwrap_or_else(|| self.start_old_flow_scan());
+        while !self.advance_old_flow_scan(&mut scan, view, now) {}
+        scan.flows.sort_unstable();
+        scan.flows
     }
 
     /// Removes those of `flows` of which an address now belongs to another node, from the list and

@@ -11,7 +11,7 @@ use crate::HashMap;
 use crate::filter::{Filter, ServiceHistory, ServiceKey};
 
 /// A call visits no further peer after this many flows, so a hub forwards packets in between.
-const MAX_ENTRIES_PER_CALL: usize = 4096;
+pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
 
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {

@@ -11,6 +11,7 @@ use crate::filter::{
 };
 use crate::support::packets::{build_tcp, build_udp, build_unreachable, parse_reset, split_packet};
 use crate::support::{Network, build_rule, get_new_address, get_old_address, millis, seconds};
+use crate::usage::{LEAF_COUNT, create_busy_hub};
 
 fn renumber(network: &mut Network, steps: std::ops::Range<usize>) {
     for step in steps {
@@ -100,7 +101,7 @@ fn one_way_flow_on_retired_addresses_outlives_the_entry_of_its_receiver() {
     renumber(&mut network, 0..3);
     let count_old_flows = |network: &Network| {
         [&network[0], &network[1]].map(|node| {
-            let flows = node.data_plane.list_old_flows(&node.view, network.now);
+            let flows = node.data_plane.list_old_flows(None, &node.view, network.now);
             flows.iter().filter(|flow| flow.port == 22).count()
         })
     };
@@ -118,6 +119,19 @@ fn one_way_flow_on_retired_addresses_outlives_the_entry_of_its_receiver() {
     assert_eq!(network.transfer(0, 1, &datagram), [expected]);
     network.run_for(seconds(200));
     assert_eq!(count_old_flows(&network), [0, 0]);
+}
+
+#[test]
+fn hub_scans_its_old_flows_in_bounded_calls() {
+    let mut network = create_busy_hub();
+    renumber(&mut network, 0..LEAF_COUNT + 1);
+    let (data_plane, view, now) = (&network[0].data_plane, &network[0].view, network.now);
+    let mut scan = data_plane.start_old_flow_scan();
+    let call_count = (1..).find(|_| data_plane.advance_old_flow_scan(&mut scan, view, now));
+    assert_eq!(call_count, Some(LEAF_COUNT));
+    let flows = data_plane.list_old_flows(Some(scan), view, now);
+    let remotes = Vec::from_iter(flows.iter().map(|flow| flow.remote));
+    assert_eq!(remotes, Vec::from_iter((1..=LEAF_COUNT).map(get_old_address)));
 }
 
 #[test]

@@ -64,10 +64,11 @@ fn port_scan_leaves_a_bounded_record_with_a_shorter_coverage() {
     assert!(report.coverage.as_secs().abs_diff(oldest_age_s) <= 1, "{:?}", report.coverage);
 }
 
-#[test]
-fn hub_answers_concurrent_queries_in_two_passes_of_bounded_calls() {
-    const LEAF_COUNT: usize = 8;
-    const FLOW_COUNT: u16 = 5000;
+pub const LEAF_COUNT: usize = 8;
+const FLOW_COUNT: u16 = 5000;
+
+/// Node 0 has `FLOW_COUNT` flows from each of `LEAF_COUNT` leaves.
+pub fn create_busy_hub() -> Network {
     let mut network = Network::new_star(1, LEAF_COUNT + 1);
     let rules: Vec<_> = (1..=LEAF_COUNT).map(|leaf| build_rule(leaf, 0, UDP, None)).collect();
     network.set_rules(&Vec::from_iter(0..=LEAF_COUNT), &rules);
@@ -79,6 +80,12 @@ fn hub_answers_concurrent_queries_in_two_passes_of_bounded_calls() {
         }
     }
     network.run_for(millis(100));
+    network
+}
+
+#[test]
+fn hub_answers_concurrent_queries_in_two_passes_of_bounded_calls() {
+    let mut network = create_busy_hub();
 
     (0..32).for_each(|id| start_query(&mut network, 0, id, seconds(60)));
     let (mut reports, mut call_count) = (Vec::new(), 1);

@@ -11,6 +11,7 @@ use anyhow::Context;
 use ceview_model::control::PeerTarget;
 use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
 use ceview_node::Node;
+use ceview_tunnel::OldFlowScan;
 use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
@@ -42,6 +43,8 @@ pub struct Interface {
     /// The addresses in the ingress filters, or `None` if those have to be read again.
     filtered_addresses: Option<BTreeSet<Ipv4Addr>>,
     old_flows: Vec<FlowSummary>,
+    /// The next `old_flows`, which a periodic refresh collects in several turns.
+    scan: Option<OldFlowScan>,
     /// The addresses that containers' connections used at the start. A retired one stays until
     /// `is_probed`, because deleting it would leave those connections without a reset.
     masqueraded_addresses: BTreeSet<Ipv4Addr>,
@@ -68,6 +71,7 @@ impl Interface {
             links: LinkRoles::default(),
             filtered_addresses: None,
             old_flows: Vec::new(),
+            scan: None,
             retired_resolvers: RetiredResolvers::default(),
             masqueraded_addresses: list_masqueraded_connections()
                 .map(|it| *it.local.ip())
@@ -98,10 +102,23 @@ impl Interface {
         !self.old_flows.is_empty()
     }
 
+    /// Scans some of the flows of `node`, and returns whether [`Self::update_all`] has none left.
+    pub fn advance_scan(&mut self, node: &Node, now: Instant) -> bool {
+        node.data_plane().zip(node.client().view()).is_none_or(|(data_plane, view)| {
+            let scan = self.scan.get_or_insert_with(|| data_plane.start_old_flow_scan());
+            data_plane.advance_old_flow_scan(scan, view, now)
+        })
+    }
+
+    /// Forgets the flows that were scanned under an earlier view.
+    pub fn discard_scan(&mut self) {
+        self.scan = None;
+    }
+
     /// Follows the view and the flows of `node`, and gives it the interface's report.
     pub fn update_all(&mut self, node: &mut Node, now: Instant) -> anyhow::Result<()> {
         let ambiguous_flows;
-        (self.old_flows, ambiguous_flows) = node.partition_old_flows(now);
+        (self.old_flows, ambiguous_flows) = node.partition_old_flows(self.scan.take(), now);
         let Some(view) = node.client().view() else { return Ok(()) };
         if !ambiguous_flows.is_empty() {
             tracing::warn!(flows = ?ambiguous_flows, "aborting flows whose address has a new owner");
