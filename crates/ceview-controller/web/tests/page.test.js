@@ -293,6 +293,8 @@ test("a queued or aborted policy does not look like the one in force", async () 
   await cluster.runCommand("change", "set-deadline", removal.id, "1s");
   await page.goto(`${url}#changes?id=${removal.id}`);
   await waitForText("The deadline cut off 7 nodes");
+  for (const name of ["dock", ...FORKLIFTS])
+    await cluster.runCommand("node", "confirm-down", `${name}-1`);
 });
 
 test("a retag shows the flows that it opened", async () => {
