@@ -11,7 +11,8 @@ use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::apps::Interface;
-use crate::{AgentError, PacketBatch, PacketPort, PacketSender, PortEvent, StatusReport, doctor};
+use crate::command::Command;
+use crate::{AgentError, PacketPort, PacketSender, StatusReport, doctor};
 
 const PORT_QUEUE_LENGTH: usize = 256;
 
@@ -25,26 +26,6 @@ pub struct NodeState {
     pub forwarding: Result<(), StopReason>,
     /// Set when the node's task has ended.
     pub exit: Option<Result<(), AgentError>>,
-}
-
-type NodeReader = Box<dyn FnOnce(&Node) + Send>;
-
-pub(crate) enum Command {
-    SendPackets(PacketBatch),
-    #[cfg(feature = "egress-bypass")]
-    SendPacketsIgnoringRules(PacketBatch),
-    OpenPort(mpsc::Sender<PortEvent>),
-    Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
-    ReadNode(NodeReader),
-    AttachInterface(Box<Interface>),
-    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<Option<bool>>),
-    Fail(Box<AgentError>),
-    GetStatus(oneshot::Sender<StatusReport>),
-    GetDoctorSubject(oneshot::Sender<doctor::Subject>),
-    SetListenersBound,
-    HandleRouteChange,
-    ShutDown,
-    Crash,
 }
 
 /// A cheap reference to a running node. Dropping it leaves the node running.

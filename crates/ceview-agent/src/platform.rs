@@ -5,7 +5,6 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::task::{Context, Poll};
 
 pub use ceview_proto::StreamStatistics;
 pub use ceview_tunnel::Transmit;
@@ -15,8 +14,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 pub use crate::store::WriteResult;
-pub use crate::udp::ReceiveBuffer;
 use crate::udp::TunnelSocket;
+pub use crate::udp::{DatagramSocket, ReceiveBuffer};
 
 /// A write that starts when it is first polled, and completes once it is durable.
 pub type DiskWrite = BoxFuture<'static, WriteResult>;
@@ -44,16 +43,6 @@ pub trait Platform: Send + Sync {
 
     /// Returns the future that the node polls in order to run `write`.
     fn schedule_write(&self, write: DiskWrite) -> DiskWrite;
-}
-
-pub trait DatagramSocket: Send + Sync {
-    fn local_address(&self) -> SocketAddr;
-
-    /// Replaces the contents of `buffer`. Unless it is then full, `context` is woken for more.
-    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()>;
-
-    /// Sends without waiting, and returns the number of datagrams that the kernel refused.
-    fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
 }
 
 /// A TCP connection.

@@ -14,7 +14,15 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::platform::DatagramSocket;
+pub trait DatagramSocket: Send + Sync {
+    fn local_address(&self) -> SocketAddr;
+
+    /// Replaces the contents of `buffer`. Unless it is then full, `context` is woken for more.
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()>;
+
+    /// Sends without waiting, and returns the number of datagrams that the kernel refused.
+    fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
+}
 
 const RECEIVE_BATCH_SIZE: usize = 16;
 /// The most that generic receive offload returns in one message.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Capabilities, NodeId, Subject, WireguardKey};
+use crate::{Capabilities, NodeId, WireguardKey};
 
 /// The attributes by which rules select a node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -148,12 +148,6 @@ pub struct NodeRecord {
     pub keys: Keys,
     /// Peers exchange no traffic with a cut-off node until it has resynced (R18).
     pub is_cut_off: bool,
-}
-
-impl NodeRecord {
-    pub fn as_subject(&self) -> Subject<'_> {
-        Subject { identity: &self.identity, address: self.addresses.target() }
-    }
 }
 
 /// Where a node's UDP socket can be reached. Endpoints are hints, and not part of any generation.

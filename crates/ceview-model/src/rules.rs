@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
-use crate::Identity;
+use crate::{Identity, NodeRecord};
 
 pub const ICMP: u8 = 1;
 pub const TCP: u8 = 6;
@@ -22,6 +22,12 @@ const MAX_IN_PLACE_EDIT_COUNT: usize = 4;
 pub struct Subject<'a> {
     pub identity: &'a Identity,
     pub address: Ipv4Addr,
+}
+
+impl NodeRecord {
+    pub fn as_subject(&self) -> Subject<'_> {
+        Subject { identity: &self.identity, address: self.addresses.target() }
+    }
 }
 
 impl Subject<'_> {

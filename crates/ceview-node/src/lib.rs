@@ -22,9 +22,10 @@ pub use link::{
     ConnectionInfo, DialFailure, DialRequest, DialTarget, HeartbeatSettings, LinkAction,
     LinkConfig, LinkExit,
 };
-pub use node::{Node, Now};
+pub use node::Node;
 pub use persistence::{Checkpoint, Header, LogRecord, StoredNode, Write};
 pub use refusal::{FlowRefusal, Refusal, StopReason};
+pub use suspend::Now;
 
 /// Milliseconds on a monotonic clock that includes suspend, such as `CLOCK_BOOTTIME`.
 pub type Millis = u64;

@@ -18,21 +18,14 @@ use smol_str::SmolStr;
 
 use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
-use crate::suspend::SuspendDetector;
+use crate::suspend::{Now, SuspendDetector};
 use crate::{
-    ClientEvent, ClockReading, ControlClient, KeyPair, LinkConfig, Millis, Refusal, StopReason,
-    Write, to_millis,
+    ClientEvent, ClockReading, ControlClient, KeyPair, LinkConfig, Refusal, StopReason, Write,
+    to_millis,
 };
 
 /// The longest time for which a handshake's timestamp stays unsaved.
 const TIMESTAMP_SAVE_DELAY: Duration = Duration::from_secs(5);
-
-/// One moment on the data plane's clock and on the lease clock. Only the latter includes suspend.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    pub instant: Instant,
-    pub boot_ms: Millis,
-}
 
 /// A [`ControlClient`] and the [`DataPlane`] that enforces its view.
 ///

@@ -1,8 +1,15 @@
 //! Detects the time for which the machine was suspended, which `Instant` does not count.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use crate::Now;
+use crate::Millis;
+
+/// One moment on the data plane's clock and on the lease clock. Only the latter includes suspend.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub instant: Instant,
+    pub boot_ms: Millis,
+}
 
 /// Shorter differences add up until they reach this. It is far above the error of one reading.
 const MIN_SUSPEND_TIME: Duration = Duration::from_millis(500);

@@ -7,7 +7,7 @@ use ipnet::{Ipv4Net, Ipv4Subnets, Ipv6Net};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
-use crate::error::quote;
+use crate::names::quote;
 
 /// An IPv4 address, CIDR or address range in the policy text.
 #[derive(Clone, Debug)]

@@ -10,8 +10,9 @@ use smallvec::{SmallVec, smallvec};
 use smol_str::SmolStr;
 
 use crate::address::{Literal, is_address_like, is_ipv6, parse_networks};
-use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::error::{Diagnostic, Diagnostics, Result};
 use crate::limits::MAX_SELECTOR_COUNT;
+use crate::names::quote;
 use crate::names::{normalize_name, validate_name, validate_tag, validate_user};
 use crate::syntax::{read_list, read_map, read_string};
 

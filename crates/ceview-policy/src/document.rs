@@ -5,8 +5,9 @@ use jsonc_parser::ast::{StringLit, Value};
 use jsonc_parser::common::Ranged;
 
 use crate::alias::{References, Resolver, Selectors};
-use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::error::{Diagnostic, Diagnostics, Result};
 use crate::limits::{MAX_ASSERTION_COUNT, MAX_RULE_COUNT};
+use crate::names::quote;
 use crate::service::{self, Services};
 use crate::statement::Statement;
 use crate::syntax::{Schema, parse_hujson, read_list, read_string};

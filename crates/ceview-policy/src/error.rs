@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::find_similar;
+use crate::names::{find_similar, quote};
 
 /// A position in a text. Both fields start at 1, and `column` counts characters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,11 +190,4 @@ impl Diagnostic {
         let location = Location::from_offset(text, self.offset);
         PolicyError { location, message: self.message, help: self.help }
     }
-}
-
-/// Formats user input for a message: quoted, with control characters escaped, and truncated.
-pub(crate) fn quote(value: &str) -> String {
-    const MAX_QUOTED_BYTES: usize = 100;
-    let prefix = &value[..value.floor_char_boundary(MAX_QUOTED_BYTES)];
-    format!("{prefix:?}{}", if prefix.len() < value.len() { "..." } else { "" })
 }

@@ -9,7 +9,7 @@ use ceview_model::{Identity, Subject};
 use foldhash::HashMap;
 use smol_str::{SmolStr, format_smolstr};
 
-use crate::error::quote;
+use crate::names::quote;
 use crate::names::{normalize_name, validate_name, validate_tag, validate_user};
 use crate::table::{Column, CsvError, read_table, write_table};
 

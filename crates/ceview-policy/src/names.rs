@@ -2,7 +2,12 @@
 
 use std::borrow::Cow;
 
-use crate::error::quote;
+/// Formats user input for a message: quoted, with control characters escaped, and truncated.
+pub(crate) fn quote(value: &str) -> String {
+    const MAX_QUOTED_BYTES: usize = 100;
+    let prefix = &value[..value.floor_char_boundary(MAX_QUOTED_BYTES)];
+    format!("{prefix:?}{}", if prefix.len() < value.len() { "..." } else { "" })
+}
 
 const MAX_LABEL_BYTES: usize = 63;
 const MAX_USER_BYTES: usize = 254;

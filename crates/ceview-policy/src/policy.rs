@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::document::Document;
-use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors, quote};
+use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors};
+use crate::names::quote;
 use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
 use crate::test_runner::run_assertions;

@@ -3,8 +3,8 @@
 use ceview_model::{ICMP, Service, TCP, UDP};
 use smallvec::SmallVec;
 
-use crate::error::quote;
 use crate::names::normalize_name;
+use crate::names::quote;
 
 pub(crate) type Services = SmallVec<[Service; 4]>;
 

@@ -5,8 +5,9 @@ use jsonc_parser::common::Ranged;
 use jsonc_parser::tokens::Token;
 use jsonc_parser::{CollectOptions, ParseOptions, Scanner, ScannerOptions};
 
-use crate::error::{Diagnostic, Diagnostics, Result, quote};
+use crate::error::{Diagnostic, Diagnostics, Result};
 use crate::limits::{MAX_POLICY_BYTES, MAX_VALUE_COUNT};
+use crate::names::quote;
 
 /// HuJSON adds only comments and trailing commas to JSON.
 const HUJSON: ParseOptions = ParseOptions {

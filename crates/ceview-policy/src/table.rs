@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use csv::{Reader, ReaderBuilder, StringRecord};
 
-use crate::error::quote;
+use crate::names::quote;
 use crate::{MAX_CSV_BYTES, find_similar};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";

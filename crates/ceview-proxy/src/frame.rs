@@ -4,7 +4,17 @@ use std::time::Duration;
 
 use bytes::BufMut;
 
-use crate::ProtocolError;
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("unknown frame_type={frame_type}")]
+    UnknownFrame { frame_type: u8 },
+    #[error("stream_id={stream_id} cannot be opened")]
+    InvalidOpen { stream_id: u32 },
+    #[error("stream_id={stream_id} exceeded its window")]
+    WindowExceeded { stream_id: u32 },
+    #[error("the other end sends frames and reads none")]
+    NotReading,
+}
 
 pub(crate) const HEADER_BYTES: usize = 7;
 /// The unit in which a `Credit` frame counts.

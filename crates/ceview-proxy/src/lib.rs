@@ -10,6 +10,7 @@ mod monitor;
 mod multiplexer;
 mod uplink;
 
+pub use frame::ProtocolError;
 pub use monitor::{MonitorAction, UplinkMonitor};
-pub use multiplexer::{MAX_STREAM_COUNT, Multiplexer, ProtocolError, RemoteStatus, Role};
+pub use multiplexer::{MAX_STREAM_COUNT, Multiplexer, RemoteStatus, Role};
 pub use uplink::{Stream, Uplink, UplinkError};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, BytesMut};
 use foldhash::HashMap;
 
-use crate::frame::{CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, StreamId};
+use crate::frame::{CREDIT_UNIT_BYTES, Frame, HEADER_BYTES, ProtocolError, StreamId};
 
 /// The most sessions that one proxy carries.
 pub const MAX_STREAM_COUNT: usize = 4096;
@@ -41,18 +41,6 @@ impl Role {
             Self::Controller => (DOWNSTREAM_WINDOW_BYTES, UPSTREAM_WINDOW_BYTES),
         }
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ProtocolError {
-    #[error("unknown frame_type={frame_type}")]
-    UnknownFrame { frame_type: u8 },
-    #[error("stream_id={stream_id} cannot be opened")]
-    InvalidOpen { stream_id: u32 },
-    #[error("stream_id={stream_id} exceeded its window")]
-    WindowExceeded { stream_id: u32 },
-    #[error("the other end sends frames and reads none")]
-    NotReading,
 }
 
 /// What the other end of an uplink has shown of itself.

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Stamp;
 
+/// How often the work that is proportional to the node count runs.
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The most that one entry advances the clock. Time without a quorum is time in which no node
 /// could report, so it must not count against any node.
 const MAX_STEP_MS: u64 = 1000;

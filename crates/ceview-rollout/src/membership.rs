@@ -20,10 +20,10 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use self::failover::MAX_REPORT_INTERVAL;
 use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
-pub(crate) use self::presence::MAX_REPORT_INTERVAL;
 use self::presence::ReplicaPresence;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;

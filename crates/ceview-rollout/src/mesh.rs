@@ -34,7 +34,6 @@ mod version_2;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ceview_model::control::ClusterInfo;
 use ceview_model::{Head, NodeId, NodeView};
@@ -48,6 +47,7 @@ pub(crate) use self::rotations::AUTOMATIC_ACTOR;
 use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
 use crate::change::{ChangeLog, Deadlines, Enforcements};
+use crate::clock::SWEEP_INTERVAL;
 use crate::common::Common;
 use crate::events::EventLog;
 use crate::peering::Prepeering;
@@ -62,9 +62,6 @@ use crate::tokens::{TokenCleanup, Tokens};
 use crate::{
     ClusterTime, Command, Entry, Node, NodeSelection, Observer, Refusal, ReplicaId, Reply, Settings,
 };
-
-/// How often the work that is proportional to the node count runs.
-pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The replicated state. Cloning is cheap, because clones share what neither has written to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

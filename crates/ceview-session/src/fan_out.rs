@@ -5,9 +5,10 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{NodeId, Operation};
+use ceview_model::NodeId;
 use ceview_rollout::Notice;
 
+use crate::mailbox::Priority;
 use crate::pacer::Pacer;
 use crate::{Mailbox, Receipt};
 
@@ -17,31 +18,6 @@ const WINDOW: f64 = 900.0;
 const TRANSITION_WINDOW: f64 = 450.0;
 /// Bounds the time for which the first waves of a step wait for its last one.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
-    /// Changes who may talk to whom: rules, tags, revocations and cut-offs.
-    RuleChange,
-    Other,
-    /// A step of a rotation or of a renumber.
-    Transition,
-}
-
-impl From<&Notice> for Priority {
-    fn from(notice: &Notice) -> Self {
-        let Notice::Delta { delta, .. } = notice else { return Self::Other };
-        let classify = |operation: &Operation| match operation {
-            Operation::AddPeer(_) => Self::Other,
-            _ if operation.is_transition_step() => Self::Transition,
-            _ => Self::RuleChange,
-        };
-        // A renumber also translates the rules, which changes no verdict (R10).
-        if delta.iter().any(|operation| matches!(operation, Operation::SetAddresses(..))) {
-            return Self::Transition;
-        }
-        delta.iter().map(classify).min().unwrap_or(Self::Other)
-    }
-}
 
 enum Entry {
     Direct(Arc<Mailbox>),

@@ -6,8 +6,32 @@ use ceview_model::{NodeId, Operation};
 use ceview_rollout::Notice;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::fan_out::Priority;
 use crate::{ReceiptId, Route};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Changes who may talk to whom: rules, tags, revocations and cut-offs.
+    RuleChange,
+    Other,
+    /// A step of a rotation or of a renumber.
+    Transition,
+}
+
+impl From<&Notice> for Priority {
+    fn from(notice: &Notice) -> Self {
+        let Notice::Delta { delta, .. } = notice else { return Self::Other };
+        let classify = |operation: &Operation| match operation {
+            Operation::AddPeer(_) => Self::Other,
+            _ if operation.is_transition_step() => Self::Transition,
+            _ => Self::RuleChange,
+        };
+        // A renumber also translates the rules, which changes no verdict (R10).
+        if delta.iter().any(|operation| matches!(operation, Operation::SetAddresses(..))) {
+            return Self::Transition;
+        }
+        delta.iter().map(classify).min().unwrap_or(Self::Other)
+    }
+}
 
 /// A connection this far behind is closed. Its node loses nothing, because it can replay.
 /// One batch can bring a hub a notice for each of its peers, so the limit is above that count.

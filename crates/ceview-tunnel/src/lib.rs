@@ -4,6 +4,7 @@
 //! its inputs. `docs/data-plane.md` describes the protocol.
 
 mod confirmations;
+mod context;
 mod data_plane;
 mod directory;
 mod entropy;
@@ -27,7 +28,8 @@ mod tunnel;
 mod wire_samples;
 
 pub use ceview_wireguard::{PrivateKey, generate_secret};
-pub use data_plane::{Config, Context, DataPlane, DatagramBatch, DecryptedBatch, OldFlowScan};
+pub use context::{Config, Context};
+pub use data_plane::{DataPlane, DatagramBatch, DecryptedBatch, OldFlowScan};
 pub use entropy::Entropy;
 pub use event::{Counters, DropReason, Event, FlowRefusal, PeerStatus, RefusalReason};
 pub use handshake::{ComputedHandshakes, HandshakeBatch, HandshakeClass};

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use ceview_model::WireguardKey;
 
-use crate::key::{AgreementKey, PrivateKey, generate_secret};
+use crate::agreement::AgreementKey;
+use crate::key::{PrivateKey, generate_secret};
 use crate::message::{
     INITIATION_TYPE, Initiation, InitiationBody, RESPONSE_TYPE, Response, ResponseBody,
     SessionIndex,

@@ -3,14 +3,16 @@
 use std::fmt;
 use std::sync::Arc;
 
-use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use ceview_model::WireguardKey;
-use zeroize::Zeroizing;
 
-use crate::message::derive_mac1_key;
-use crate::noise::{HANDSHAKE_STACK_SIZE, run_and_erase_stack};
+use crate::agreement::{AgreementKey, Secret};
+use crate::noise::{HANDSHAKE_STACK_SIZE, compute_hash, run_and_erase_stack};
 
-pub(crate) type Secret = Zeroizing<[u8; 32]>;
+const LABEL_MAC1: &[u8] = b"mac1----";
+
+pub(crate) fn derive_mac1_key(receiver_key: WireguardKey) -> [u8; 32] {
+    compute_hash(LABEL_MAC1, &receiver_key.0)
+}
 
 /// Reads from the operating system, because the state of a generator in this process would reveal
 /// keys that have been erased.
@@ -18,28 +20,6 @@ pub fn generate_secret() -> Secret {
     let mut secret = Secret::default();
     getrandom::fill(&mut *secret).expect("the operating system provides random bytes");
     secret
-}
-
-/// An X25519 private key on the heap of AWS-LC, which erases it on drop.
-pub(crate) struct AgreementKey(agreement::PrivateKey);
-
-impl AgreementKey {
-    pub fn new(bytes: &[u8; 32]) -> Self {
-        let key = agreement::PrivateKey::from_private_key(&X25519, bytes);
-        Self(key.expect("any 32 bytes are an X25519 key"))
-    }
-
-    pub fn get_public_key(&self) -> [u8; 32] {
-        let key = self.0.compute_public_key().expect("an X25519 key has a public key");
-        key.as_ref().try_into().expect("an X25519 public key has 32 bytes")
-    }
-
-    /// Returns `None` if `public_key` is a low-order point.
-    pub fn compute_shared_secret(&self, public_key: &[u8; 32]) -> Option<Secret> {
-        let public_key = UnparsedPublicKey::new(&X25519, public_key);
-        let copy_secret = |secret: &[u8]| secret.try_into().map(Secret::new).map_err(drop);
-        agreement::agree(&self.0, public_key, (), copy_secret).ok()
-    }
 }
 
 /// A static private key and its public key. Dropping the last clone erases it.

@@ -12,6 +12,7 @@
 //! - as the responder, send nothing on a session until it has received on it;
 //! - drop a [`Cipher`] after 180 s.
 
+mod agreement;
 mod cookie;
 mod handshake;
 mod key;

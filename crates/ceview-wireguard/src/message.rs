@@ -7,15 +7,14 @@ use ceview_model::WireguardKey;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::PrivateKey;
-use crate::noise::{TAG_SIZE, compute_hash};
+use crate::key::{PrivateKey, derive_mac1_key};
+use crate::noise::TAG_SIZE;
 
 pub(crate) const INITIATION_TYPE: u32 = 1;
 pub(crate) const RESPONSE_TYPE: u32 = 2;
 pub(crate) const COOKIE_REPLY_TYPE: u32 = 3;
 pub(crate) const TRANSPORT_TYPE: u32 = 4;
 
-const LABEL_MAC1: &[u8] = b"mac1----";
 const PADDING_MULTIPLE: usize = 16;
 
 pub type Mac = [u8; 16];
@@ -105,10 +104,6 @@ impl TransportHeader {
 /// Returns the size of the transport message that carries `plaintext_size` bytes.
 pub const fn get_datagram_size(plaintext_size: usize) -> usize {
     TransportHeader::SIZE + plaintext_size.next_multiple_of(PADDING_MULTIPLE) + TAG_SIZE
-}
-
-pub(crate) fn derive_mac1_key(receiver_key: WireguardKey) -> [u8; 32] {
-    compute_hash(LABEL_MAC1, &receiver_key.0)
 }
 
 fn start_mac(key: &[u8], input: &[u8]) -> Blake2sMac<U16> {

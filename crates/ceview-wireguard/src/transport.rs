@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::key::Secret;
+use crate::agreement::Secret;
 use crate::message::{SessionIndex, TRANSPORT_TYPE, TransportHeader};
 use crate::noise::{TRANSPORT_STACK_SIZE, open_in_place, run_and_erase_stack, seal_in_place};
 use crate::replay::ReplayWindow;

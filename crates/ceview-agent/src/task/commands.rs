@@ -9,7 +9,7 @@ use ceview_node::{Now, Refusal, StopReason};
 use tokio::sync::oneshot;
 
 use super::{NodeTask, TurnContext};
-use crate::handle::Command;
+use crate::command::Command;
 use crate::wakers::Source;
 
 /// A turn takes commands until it has handled this many packets, or this many other commands.

@@ -1,11 +1,10 @@
 //! P6: every change takes effect on all of its live audience.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::Context;
-use super::latency::measure_change;
+use super::latency::{find_effect_time, measure_change, to_address};
 use crate::changes::Change;
 use crate::node::Credential;
 use crate::report::{Findings, Promise};
@@ -180,31 +179,6 @@ fn is_controller_failing_over(history: &History, time: Timestamp) -> bool {
         offline_from < fault.end
             && (offline_from..offline_from + history.run.recovery_timeout).contains(&time)
     })
-}
-
-/// Returns when `node` enforced the rules of `change`, or switched its address or key.
-pub(super) fn find_effect_time(
-    context: &Context,
-    index: NodeIndex,
-    change: &Change,
-) -> Option<Timestamp> {
-    let node = context.history.get_node(index);
-    let Some(credential) = Credential::from_kind(change.get_kind()) else {
-        return node.find_time_of(change.generation?);
-    };
-    let (old, _) = node.get_values(credential, change.requested_at)?;
-    let mut later = node.iter_values(credential).filter(|entry| entry.0 > change.requested_at);
-    let switch = later.find(|&(time, active, _)| match credential {
-        Credential::Key => active != old,
-        Credential::Address => {
-            context.plans.is_planned(change.id, false, index, to_address(active), time)
-        }
-    });
-    switch.map(|entry| entry.0)
-}
-
-fn to_address(value: u64) -> Ipv4Addr {
-    Ipv4Addr::from_bits(value as u32)
 }
 
 /// Checks the API's claim of `enforced`, and that no node switches before its stage.

@@ -5,11 +5,38 @@
 
 use std::time::Duration;
 
+use std::net::Ipv4Addr;
+
 use super::Context;
-use super::completion::find_effect_time;
 use crate::changes::Change;
+use crate::node::Credential;
 use crate::report::to_millis;
 use crate::{ChangeKind, ChangeReport, ChangeState, FaultKind, NodeIndex, Timestamp};
+
+pub(super) fn to_address(value: u64) -> Ipv4Addr {
+    Ipv4Addr::from_bits(value as u32)
+}
+
+/// Returns when `node` enforced the rules of `change`, or switched its address or key.
+pub(super) fn find_effect_time(
+    context: &Context,
+    index: NodeIndex,
+    change: &Change,
+) -> Option<Timestamp> {
+    let node = context.history.get_node(index);
+    let Some(credential) = Credential::from_kind(change.get_kind()) else {
+        return node.find_time_of(change.generation?);
+    };
+    let (old, _) = node.get_values(credential, change.requested_at)?;
+    let mut later = node.iter_values(credential).filter(|entry| entry.0 > change.requested_at);
+    let switch = later.find(|&(time, active, _)| match credential {
+        Credential::Key => active != old,
+        Credential::Address => {
+            context.plans.is_planned(change.id, false, index, to_address(active), time)
+        }
+    });
+    switch.map(|entry| entry.0)
+}
 
 /// `closed_pairs` are the tunnels that lose traffic, each by the ends that can enforce that.
 pub(super) fn measure_change(

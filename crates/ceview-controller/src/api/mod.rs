@@ -18,6 +18,7 @@ mod impact;
 mod listener;
 mod metrics;
 mod nodes;
+mod old_addresses;
 mod openapi;
 mod paging;
 mod paths;

@@ -14,10 +14,10 @@ use ceview_rollout::{
 
 use super::context::get_unix_ms;
 use super::convert::{describe_address_plan, get_node_state, to_change, to_change_kind};
+use super::old_addresses::list_old_address_uses;
 use super::paging::resolve_limit;
 use super::policy_queries::{diff_flows, iter_unrevoked_nodes};
 use super::progress::{describe_hold, describe_progress, get_known_node};
-use super::retirement::list_old_address_uses;
 
 /// Previews `request`, which `before` has prepared.
 pub fn preview_request(before: &Mesh, request: Request) -> Result<Preview, Refusal> {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ceview_api::{OldAddressKind, OldAddressUse, Outcome, WriteQuery};
-use ceview_model::{ChangeId, Service};
+use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, Mesh, OldAddressEntry, Refusal, format_examples};
 
 use super::context::JsonResult;
 use super::extract::Path;
-use super::progress::get_known_node;
+use super::old_addresses::{describe_entry, iter_entries};
 use super::submission::{Proposal, Submission};
 
 /// A new flow to an old address counts as a use for this long.
@@ -43,15 +43,6 @@ pub async fn approve_retire(
     submission.submit(prepare).await
 }
 
-/// Lists nothing for a change that has no old addresses to retire.
-pub fn list_old_address_uses(mesh: &Mesh, id: ChangeId) -> Vec<OldAddressUse> {
-    iter_entries(mesh, id).map(|entry| describe_entry(mesh, entry)).collect()
-}
-
-fn iter_entries(mesh: &Mesh, id: ChangeId) -> impl Iterator<Item = OldAddressEntry> {
-    mesh.iter_old_address_entries(id).into_iter().flatten().flat_map(|(_, entries)| entries)
-}
-
 /// Returns one sentence for each kind of entry, the most harmful first.
 fn summarize_entries(mesh: &Mesh, entries: &[OldAddressEntry]) -> Vec<String> {
     let uses = Vec::from_iter(entries.iter().map(|&entry| describe_entry(mesh, entry)));
@@ -73,24 +64,4 @@ fn summarize_entries(mesh: &Mesh, entries: &[OldAddressEntry]) -> Vec<String> {
         (OldAddressKind::Unreported, "nodes that have not reported"),
     ];
     kinds.into_iter().filter_map(summarize_kind).collect()
-}
-
-pub fn describe_entry(mesh: &Mesh, entry: rollout::OldAddressEntry) -> OldAddressUse {
-    let (kind, reason) = match entry.kind {
-        rollout::OldAddressKind::OpenFlow => (OldAddressKind::OpenFlow, None),
-        rollout::OldAddressKind::NewFlow => (OldAddressKind::NewFlow, None),
-        rollout::OldAddressKind::Listener => (OldAddressKind::Listener, None),
-        rollout::OldAddressKind::Unreported(reason) => (OldAddressKind::Unreported, Some(reason)),
-    };
-    let [source, destination] = entry.ends.map(|end| get_known_node(mesh, end).name().to_string());
-    let service = entry.service.map(|(protocol, port)| Service::format_port(protocol, port));
-    OldAddressUse {
-        kind,
-        source,
-        destination,
-        old_address: entry.address,
-        service: service.unwrap_or_default(),
-        reason: reason.map(|reason| reason.to_string()),
-        last_reported_unix_ms: entry.reported_at.map_or(0, |time| mesh.to_unix_ms(time)),
-    }
 }

@@ -11,9 +11,10 @@ use utoipa_axum::routes;
 use super::context::{JsonResult, Routes};
 use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
+use super::old_addresses::describe_entry;
 use super::paging::{Order, build_page};
 use super::reader::Reader;
-use super::retirement::{self, describe_entry};
+use super::retirement;
 use super::submission::{BulkSubmission, Submission};
 
 pub fn build_routes() -> Routes {

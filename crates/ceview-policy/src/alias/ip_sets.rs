@@ -13,8 +13,9 @@ use smol_str::SmolStr;
 
 use super::{Resolver, Selectors, get_definition};
 use crate::address::is_address_like;
-use crate::error::{Diagnostic, Result, quote};
+use crate::error::{Diagnostic, Result};
 use crate::names::normalize_name;
+use crate::names::quote;
 use crate::syntax::read_string;
 
 const MAX_NESTING_DEPTH: usize = 32;

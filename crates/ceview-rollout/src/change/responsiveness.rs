@@ -12,9 +12,9 @@ use ceview_model::NodeId;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::SWEEP_INTERVAL;
 use crate::common::Common;
 use crate::membership::MAX_REPORT_INTERVAL;
-use crate::mesh::SWEEP_INTERVAL;
 use crate::{ClusterTime, Node};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

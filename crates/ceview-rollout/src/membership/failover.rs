@@ -8,8 +8,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Members;
-use super::presence::{MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
 use crate::{ClusterTime, Command, ReplicaId, Report};
+
+/// The longest heartbeat timeout, after which every node has left a silent controller.
+pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
+
+/// A replica that has not reported for this long may have failed.
+pub(crate) const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A failover has ended when no node has moved for this long.
 const MAX_ARRIVAL_INTERVAL: Duration = Duration::from_secs(2);

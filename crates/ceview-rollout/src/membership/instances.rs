@@ -7,8 +7,8 @@ use ceview_model::{Generation, InstanceId, NodeId, Release};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::failover::MAX_FAILOVER_TIME;
 use super::leases::compute_lease_end;
-use super::presence::MAX_FAILOVER_TIME;
 use super::{Members, Membership, Node};
 use crate::node_map::iter_ids;
 use crate::{ClusterTime, Gate, Notice, Observer, Settings};

@@ -6,13 +6,8 @@ use ceview_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Members;
-use super::failover::Failover;
+use super::failover::{Failover, MAX_FAILOVER_TIME, MAX_REPORT_INTERVAL};
 use crate::{ClusterTime, FormatVersion, Gate, Node, Notice, Observer, ReplicaId};
-
-/// A replica that has not reported for this long may have failed.
-pub(crate) const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest heartbeat timeout, after which every node has left a silent controller.
-pub(super) const MAX_FAILOVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaPresence {

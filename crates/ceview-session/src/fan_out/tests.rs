@@ -1,4 +1,4 @@
-use ceview_model::{Generation, Head, RuleDelta};
+use ceview_model::{Generation, Head, Operation, RuleDelta};
 
 use super::*;
 use crate::{ProxyRoute, ReceiptId, Route};

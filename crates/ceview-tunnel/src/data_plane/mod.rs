@@ -30,28 +30,13 @@ use crate::peering::PeeringRequests;
 use crate::relay::{Hop, NetworkFault, Underlay};
 use crate::shared_state::SharedState;
 use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
-use crate::{Counters, Entropy, HashMap, Output, PeerStatus, PrivateKey};
+use crate::{Config, Context, Counters, HashMap, PeerStatus, PrivateKey};
 pub use decryption::{DatagramBatch, DecryptedBatch};
 pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
 use suspension::Suspensions;
 use timers::RevocationSweep;
 use usage::{UsageArchive, UsageQueries};
-
-pub struct Config {
-    pub entropy: Entropy,
-    /// The time since the Unix epoch at creation: the later of the wall clock and the persisted
-    /// [`DataPlane::get_timestamp_high_water`]. Peers reject handshakes if it goes backwards.
-    pub unix_time: Duration,
-}
-
-/// What each call borrows from the driver.
-pub struct Context<'a> {
-    pub view: &'a NodeView,
-    /// Must not decrease between calls.
-    pub now: Instant,
-    pub output: &'a mut Output,
-}
 
 /// The tunnels, filter and address translation of one node.
 ///

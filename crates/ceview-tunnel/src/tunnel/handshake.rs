@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use ceview_wireguard::{Cipher, CookieReply, Initiator, Response, Timestamp};
 
-use super::reachability::{Arrival, PathScope};
+use super::reachability::Arrival;
+use super::session::PathScope;
 use super::session::{Attempt, INITIATION_REUSE_TIME, Session, State};
 use super::{Tunnel, TunnelContext};
 use crate::DropReason;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::message::TunnelMessage;
 use super::retries::MAX_IDLE_RETRY_INTERVAL;
-use super::session::State;
+use super::session::{PathScope, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
@@ -93,19 +93,6 @@ impl Probe {
     fn new(now: Instant, is_background: bool) -> Self {
         Self { started_at: now, pings: Backoff::default(), is_copy_due: false, is_background }
     }
-}
-
-/// The paths on which a message is sent. Each scope includes the earlier ones.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum PathScope {
-    #[default]
-    Current,
-    /// The peer's addresses.
-    Direct,
-    /// The peer's home relay.
-    Published,
-    /// For a peer behind NAT, also every relay that can be its standby.
-    AllRelays,
 }
 
 impl Reachability {

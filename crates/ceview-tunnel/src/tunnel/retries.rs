@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::reachability::PathScope;
+use super::session::PathScope;
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 
 /// From this round on, silence is more than a lost datagram or a short backlog.

@@ -8,8 +8,8 @@ use smallvec::{SmallVec, smallvec};
 
 use super::key_choice::{KeyChoice, get_replaced_key};
 use super::message::TunnelMessage;
-use super::reachability::PathScope;
 use super::retries::{MAX_IDLE_RETRY_INTERVAL, PERSISTENT_FAILURE_ROUND};
+use super::session::PathScope;
 use super::session::{REKEY_AFTER_TIME, SEND_TIMEOUT, Session, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::HandshakeClass;

@@ -9,12 +9,24 @@ use ceview_wireguard::{
 
 use super::TunnelContext;
 use super::message::{MAX_MESSAGE_SIZE, TunnelMessage};
-use super::reachability::PathScope;
 use crate::handshake::InitiationDigest;
 use crate::local_keys::StaticKeys;
 use crate::path::Path;
 use crate::shared_state::SharedState;
 use crate::time::Backoff;
+
+/// The paths on which a message is sent. Each scope includes the earlier ones.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PathScope {
+    #[default]
+    Current,
+    /// The peer's addresses.
+    Direct,
+    /// The peer's home relay.
+    Published,
+    /// For a peer behind NAT, also every relay that can be its standby.
+    AllRelays,
+}
 
 /// From the WireGuard specification.
 pub(super) const REKEY_AFTER_TIME: Duration = Duration::from_secs(120);

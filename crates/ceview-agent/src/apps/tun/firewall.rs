@@ -13,8 +13,11 @@ use netlink_packet_netfilter::nftables::InetHookNumber;
 
 use super::collisions::Collisions;
 use super::nftables::{Chain, Condition, Rule, Ruleset};
-use super::packets::{IPV4_DESTINATION_OFFSET, IPV4_SOURCE_OFFSET};
 use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT};
+
+pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
+
+pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 
 const SOURCE_PORT_OFFSET: usize = 0;
 const DESTINATION_PORT_OFFSET: usize = 2;

@@ -15,9 +15,9 @@ use netlink_packet_route::tc::{
 };
 use netlink_sys::protocols::NETLINK_ROUTE;
 
+use super::firewall::IPV4_DESTINATION_OFFSET;
 use super::links::list_links;
 use super::netlink::{dump_objects, ignore_absence, send_request};
-use super::packets::IPV4_DESTINATION_OFFSET;
 use super::routing::{create_object, delete_object, get_table};
 
 /// Before the filters to which `tc` gives a priority itself.

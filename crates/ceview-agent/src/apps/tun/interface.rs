@@ -15,12 +15,12 @@ use ceview_tunnel::OldFlowScan;
 use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
+use super::conntrack::list_masqueraded_connections;
 use super::firewall::Firewall;
 use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
 use super::nftables::Table;
 use super::plan::Configuration;
-use super::probes::list_masqueraded_connections;
 use super::resolvers::{RetiredResolvers, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;

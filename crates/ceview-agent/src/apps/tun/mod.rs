@@ -4,6 +4,7 @@
 //! therefore bind its address at any time, and overlay packets never take another route (R27).
 
 mod collisions;
+mod conntrack;
 mod firewall;
 mod ingress;
 mod interface;

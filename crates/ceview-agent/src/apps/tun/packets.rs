@@ -12,13 +12,12 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tun_rs::{AsyncDevice, GROTable, IDEAL_BATCH_SIZE, VIRTIO_NET_HDR_LEN};
 
+use super::firewall::{IPV4_DESTINATION_OFFSET, IPV4_SOURCE_OFFSET};
 use crate::log_limit::log_limited;
 use crate::{PacketBatch, PacketSender, PortEvent};
 
 /// Holds one offloaded super-packet.
 const BUFFER_CAPACITY: usize = VIRTIO_NET_HDR_LEN + u16::MAX as usize;
-pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
-pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 /// The reader stops adding to a batch at this many packets, so a large batch never has to grow.
 const MAX_READ_BATCH_LENGTH: usize = 32;
 const WRITER_COUNT: usize = 16;

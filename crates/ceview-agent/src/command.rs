@@ -1,0 +1,31 @@
+//! What handles and packet ports ask a node's task to do.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use ceview_model::control::PeerTarget;
+use ceview_node::{Node, Refusal};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::apps::Interface;
+use crate::{AgentError, PacketBatch, PortEvent, StatusReport, doctor};
+
+type NodeReader = Box<dyn FnOnce(&Node) + Send>;
+
+pub(crate) enum Command {
+    SendPackets(PacketBatch),
+    #[cfg(feature = "egress-bypass")]
+    SendPacketsIgnoringRules(PacketBatch),
+    OpenPort(mpsc::Sender<PortEvent>),
+    Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
+    ReadNode(NodeReader),
+    AttachInterface(Box<Interface>),
+    RefreshInterface(BTreeSet<Ipv4Addr>, oneshot::Sender<Option<bool>>),
+    Fail(Box<AgentError>),
+    GetStatus(oneshot::Sender<StatusReport>),
+    GetDoctorSubject(oneshot::Sender<doctor::Subject>),
+    SetListenersBound,
+    HandleRouteChange,
+    ShutDown,
+    Crash,
+}
