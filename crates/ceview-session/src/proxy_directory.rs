@@ -8,10 +8,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use ceview_model::{NodeId, ProxyCandidate, ProxyListener, ProxyOffer};
+use ceview_model::{Identity, NodeId, ProxyCandidate, ProxyListener, ProxyOffer};
 use ceview_rollout::{Mesh, NodeState};
 use ipnet::IpNet;
-use smol_str::SmolStr;
 
 /// The prefix lengths that can make a LAN, the longest first.
 const IPV4_PREFIX_LENGTHS: [u8; 3] = [24, 20, 16];
@@ -28,7 +27,7 @@ type LanKey = (Option<IpAddr>, IpNet);
 pub struct ProxyDirectory {
     version: u64,
     /// The active nodes with a tag in `proxy_tags`.
-    names: BTreeMap<NodeId, SmolStr>,
+    identities: BTreeMap<NodeId, Arc<Identity>>,
     /// Those that are live and listen, in the order of their IDs, which a new proxy does not disturb.
     listeners: Vec<(NodeId, Arc<ProxyListener>)>,
     lans: HashMap<LanKey, Vec<ProxyCandidate>>,
@@ -42,25 +41,27 @@ impl ProxyDirectory {
     }
 
     pub fn is_proxy(&self, node_id: NodeId) -> bool {
-        self.names.contains_key(&node_id)
+        self.identities.contains_key(&node_id)
     }
 
     /// Returns the directory of `mesh`, unless it equals this one.
     pub fn build_successor(&self, mesh: &Mesh) -> Option<Self> {
-        let names = BTreeMap::from_iter(mesh.iter_proxies().map(|it| (it.id(), it.name().clone())));
+        let identities = BTreeMap::from_iter(
+            mesh.iter_proxies().map(|it| (it.id(), it.record.identity.clone())),
+        );
         let live = mesh.iter_proxies().filter(|node| node.get_state(mesh.now()) == NodeState::Live);
         let listeners =
             Vec::from_iter(live.filter_map(|node| Some((node.id(), node.proxy_listener.clone()?))));
-        ((&names, &listeners) != (&self.names, &self.listeners))
-            .then(|| Self::new(self.version + 1, names, listeners))
+        ((&identities, &listeners) != (&self.identities, &self.listeners))
+            .then(|| Self::new(self.version + 1, identities, listeners))
     }
 
     fn new(
         version: u64,
-        names: BTreeMap<NodeId, SmolStr>,
+        identities: BTreeMap<NodeId, Arc<Identity>>,
         listeners: Vec<(NodeId, Arc<ProxyListener>)>,
     ) -> Self {
-        let mut directory = Self { version, names, ..Self::default() };
+        let mut directory = Self { version, identities, ..Self::default() };
         for &(node_id, ref listener) in &listeners {
             for &address in &listener.lan_addresses {
                 for key in iter_lan_keys(address.ip(), listener.observed_address) {
@@ -102,7 +103,7 @@ impl ProxyDirectory {
             let public = Vec::from_iter(nearest.filter(|it| is_new(it.address)));
             candidates.extend(public);
         }
-        let names = candidates.iter().map(|it| self.names[&it.node_id].clone()).collect();
+        let names = candidates.iter().map(|it| self.identities[&it.node_id].name.clone()).collect();
         ProxyOffer { is_proxy: self.is_proxy(node_id), candidates, names }
     }
 }
@@ -138,8 +139,16 @@ mod tests {
             };
             (NodeId(id), Arc::new(listener))
         };
-        let names = proxies.iter().map(|proxy| (NodeId(proxy.0), proxy.1.into())).collect();
-        ProxyDirectory::new(1, names, proxies.iter().map(build_listener).collect())
+        let identities = proxies
+            .iter()
+            .map(|proxy| {
+                (
+                    NodeId(proxy.0),
+                    Arc::new(Identity { name: proxy.1.into(), tags: Vec::new(), user: None }),
+                )
+            })
+            .collect();
+        ProxyDirectory::new(1, identities, proxies.iter().map(build_listener).collect())
     }
 
     #[test]
