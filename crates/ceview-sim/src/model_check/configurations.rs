@@ -208,7 +208,6 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_offline_start(),
         new("keys-full-disk", &[Rotate(Some(0))], budget!(ticks: 1, full_disks: 1, crashes: 1))
             .with_two_faulty_nodes(),
-        new("addresses-early-ack", &renumber, budget!(ticks: 2, early_reports: 3, crashes: 1)),
         new("rules-failover", &close, budget!(failovers: 1, shutdowns: 1, rollbacks: 1)),
         new("rules-clone", &close, budget!(ticks: 1, clones: 1, disconnects: 1)),
         new("revoke-clone", &[Revoke(1)], budget!(ticks: 1, clones: 1, disconnects: 1)),
@@ -434,6 +433,11 @@ pub fn list_full_configurations() -> Vec<Configuration> {
             "rules-early-ack-clone",
             &close_twice[..1],
             budget!(ticks: 1, early_reports: 1, clones: 1, disconnects: 1),
+        ),
+        new(
+            "addresses-early-ack",
+            std::slice::from_ref(&renumber),
+            budget!(ticks: 2, early_reports: 3, crashes: 1),
         ),
         new("all-kinds", &[renumber, rotate, allow_ports(&[1])], budget!(ticks: 1)),
     ]
