@@ -54,3 +54,9 @@ The model check gained the steps `ReportEarly` and `FillDisk`, and the invariant
 to resync for an old one. The history checker's rule "the disk is not behind an acknowledgement" was the old R4, and is
 gone. What it protected is still judged: forwarding behind an acknowledgement violates P5, and a snapshot without a fault
 violates P1.
+
+The model finds a four-step counterexample when a node with a stored lease acknowledges early, and a five-step one when admission
+replays only from the acknowledged generation. The simulation now counts a full disk as a fault only once it has refused keys, a new
+epoch or a lease, so any other cut-off of such a node fails a seed. 5,000 seeds passed.
+
+A metered agent on loopback sent 46 TCP segments during 40 rule changes that were 100 ms apart. The other six were not traced.
