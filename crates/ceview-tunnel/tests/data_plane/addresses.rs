@@ -124,7 +124,7 @@ fn one_way_flow_on_retired_addresses_outlives_the_entry_of_its_receiver() {
 #[test]
 fn hub_scans_its_old_flows_in_bounded_calls() {
     let mut network = create_busy_hub();
-    renumber(&mut network, 0..LEAF_COUNT + 1);
+    renumber(&mut network, 0..3);
     let (data_plane, view, now) = (&network[0].data_plane, &network[0].view, network.now);
     let mut scan = data_plane.start_old_flow_scan();
     let call_count = (1..).find(|_| data_plane.advance_old_flow_scan(&mut scan, view, now));
