@@ -1,13 +1,12 @@
-//! What the nodes of one process share, and how a node starts.
+//! Locks a data directory, and starts its nodes.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use ceview_model::InstanceId;
 use ceview_model::control::ClusterInfo;
 use ceview_node::{
     ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
@@ -22,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use crate::budget::CryptoBudget;
 use crate::clock::{read_clocks, read_now};
 use crate::control::Dialer;
+use crate::host_state::HostState;
 use crate::instance::compute_instance_id;
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
@@ -30,9 +30,6 @@ use crate::{AgentError, NodeConfig, NodeHandle, NodeState};
 
 const LOCK_FILE_NAME: &str = "lock";
 const COMMAND_QUEUE_LENGTH: usize = 256;
-/// A host logs at most this many warnings in each interval, however many nodes share a problem.
-const MAX_WARNING_COUNT: usize = 8;
-const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Everything that one node has on disk. The default is an empty disk.
 #[derive(Clone, Default)]
@@ -42,24 +39,6 @@ pub struct DiskImage(StoredNode);
 /// dropped and every node has stopped.
 #[derive(Clone)]
 pub struct Host(Arc<HostState>);
-
-pub(crate) struct HostState {
-    pub store: Store,
-    pub scheduler: Scheduler,
-    /// Without one, jobs share the queues and the workers of the nodes.
-    job_scheduler: Option<Scheduler>,
-    /// Whether a job can run beside the node that started it.
-    pub is_parallel: bool,
-    pub dialer: Arc<Dialer>,
-    data_directory: PathBuf,
-    instance: InstanceId,
-    /// The names that may have state in `store`. Other nodes start without waiting for it.
-    stored_names: Mutex<HashSet<SmolStr>>,
-    running_names: Mutex<HashSet<SmolStr>>,
-    /// The start of the current interval, and the warnings in it.
-    warnings: Mutex<(Instant, usize)>,
-    _lock_file: File,
-}
 
 /// Keeps a second node from running under the same name.
 struct NameClaim {
@@ -246,22 +225,6 @@ impl Host {
 
     fn to_storage_error(&self, cause: impl ToString) -> AgentError {
         AgentError::Storage { path: self.0.data_directory.clone(), cause: cause.to_string() }
-    }
-}
-
-impl HostState {
-    pub fn get_job_scheduler(&self) -> &Scheduler {
-        self.job_scheduler.as_ref().unwrap_or(&self.scheduler)
-    }
-
-    /// Returns whether the next problem is logged as a warning, and counts it.
-    pub fn should_warn(&self) -> bool {
-        let mut warnings = self.warnings.lock();
-        if warnings.0.elapsed() > WARNING_INTERVAL {
-            *warnings = (Instant::now(), 0);
-        }
-        warnings.1 += 1;
-        warnings.1 <= MAX_WARNING_COUNT
     }
 }
 

@@ -16,6 +16,7 @@ mod error;
 mod handle;
 pub mod hooks;
 mod host;
+mod host_state;
 mod instance;
 pub mod local;
 mod log_limit;

@@ -35,7 +35,7 @@ use crate::clock::{read_clocks, read_now};
 use crate::command::Command;
 use crate::control::ControlSockets;
 use crate::hooks::NodeEvent;
-use crate::host::HostState;
+use crate::host_state::HostState;
 use crate::platform::{DatagramSocket, DiskWrite};
 use crate::scheduler::{Events, Slot, Task};
 use crate::store::{Mutation, WriteResult, flatten_reply};

@@ -5,7 +5,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Stamp;
+/// The leader's clocks when it proposed an entry. The replicated clock derives from them (R5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Random for each process. Only readings with the same `clock_id` are compared.
+    pub clock_id: u64,
+    pub monotonic_ms: u64,
+    /// Used for display and token expiry, never by a gate.
+    pub unix_ms: u64,
+}
 
 /// How often the work that is proportional to the node count runs.
 pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(1);

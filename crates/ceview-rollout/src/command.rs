@@ -15,22 +15,12 @@ use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Refusal, Settings, Token, TokenHash};
+use crate::{Refusal, Settings, Stamp, Token, TokenHash};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub stamp: Stamp,
     pub command: Command,
-}
-
-/// The leader's clocks when it proposed an entry. The replicated clock derives from them (R5).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    /// Random for each process. Only readings with the same `clock_id` are compared.
-    pub clock_id: u64,
-    pub monotonic_ms: u64,
-    /// Used for display and token expiry, never by a gate.
-    pub unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ mod tokens;
 pub use address_plan::AddressPlan;
 pub use address_reports::Collision;
 pub use change::{Change, ChangeKind, ChangeState};
-pub use clock::ClusterTime;
+pub use clock::{ClusterTime, Stamp};
 pub use command::*;
 pub use events::{Event, EventKind, format_examples};
 pub use gates::Gate;

@@ -1,4 +1,4 @@
-//! Splits a transport message that may exceed the path MTU, and reassembles it at the receiver.
+//! The fragments of a transport message that may exceed the path MTU, and their reassembly.
 //!
 //! Each fragment is a UDP datagram of its own, so it passes NATs and firewalls that drop IP
 //! fragments. Fragments are not authenticated; the reassembled message is.
@@ -10,13 +10,9 @@ use std::time::{Duration, Instant};
 use ceview_model::NodeId;
 use ceview_wireguard::SessionIndex;
 
-use crate::Context;
-use crate::path::Path;
-use crate::shared_state::SharedState;
-
-const FRAGMENT_TYPE: u8 = 0x86;
+pub(crate) const FRAGMENT_TYPE: u8 = 0x86;
 /// The type, the fragment's index, the fragment count, a zero and the [`MessageId`].
-const HEADER_SIZE: usize = 12;
+pub(crate) const HEADER_SIZE: usize = 12;
 const MAX_FRAGMENT_SIZE: usize = 1500;
 
 const MAX_PENDING_COUNT: usize = 512;
@@ -46,27 +42,6 @@ impl<'a> Fragment<'a> {
 
     pub fn is_first(&self) -> bool {
         self.index == 0
-    }
-}
-
-impl SharedState {
-    /// Sends the transport message `datagram` in equal fragments of at most `max_size` bytes.
-    pub fn send_fragments(
-        &mut self,
-        context: &mut Context<'_>,
-        path: Path,
-        datagram: &[u8],
-        max_size: usize,
-    ) {
-        let count = datagram.len().div_ceil(max_size - HEADER_SIZE);
-        let payloads = datagram.chunks(datagram.len().div_ceil(count));
-        let count = payloads.len() as u8;
-        for (payload, index) in payloads.zip(0..) {
-            let fragment = self.allocate_datagram(context, path, HEADER_SIZE + payload.len());
-            fragment[..4].copy_from_slice(&[FRAGMENT_TYPE, index, count, 0]);
-            fragment[4..HEADER_SIZE].copy_from_slice(&datagram[4..HEADER_SIZE]);
-            fragment[HEADER_SIZE..].copy_from_slice(payload);
-        }
     }
 }
 

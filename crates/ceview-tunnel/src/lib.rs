@@ -20,6 +20,7 @@ mod packet_queue;
 mod path;
 mod peering;
 pub mod relay;
+mod retry_budget;
 mod shared_state;
 mod shedding;
 mod time;

@@ -8,13 +8,14 @@ use ceview_wireguard::{CookieIssuer, SessionIndex};
 use foldhash::fast::FixedState;
 
 use crate::entropy::RandomSource;
-use crate::fragment::Reassembler;
+use crate::fragment::{FRAGMENT_TYPE, HEADER_SIZE, Reassembler};
 use crate::handshake::{HandshakeQueue, InitiationDigest};
 use crate::local_keys::LocalKeys;
 use crate::path::Path;
 use crate::relay::RelayClient;
+use crate::retry_budget::RetryBudget;
 use crate::time::TimestampClock;
-use crate::tunnel::{ChangeCounts, RetryBudget};
+use crate::tunnel::ChangeCounts;
 use crate::{Config, Context, Counters, HashMap};
 
 /// Starts the unauthenticated answer to a transport message for an unknown session. The receiver
@@ -111,6 +112,25 @@ impl SharedState {
     ) {
         let datagram = [UNKNOWN_SESSION_TYPE, receiver_index.0];
         self.send_datagram(context, path, datagram.as_flattened());
+    }
+
+    /// Sends the transport message `datagram` in equal fragments of at most `max_size` bytes.
+    pub fn send_fragments(
+        &mut self,
+        context: &mut Context<'_>,
+        path: Path,
+        datagram: &[u8],
+        max_size: usize,
+    ) {
+        let count = datagram.len().div_ceil(max_size - HEADER_SIZE);
+        let payloads = datagram.chunks(datagram.len().div_ceil(count));
+        let count = payloads.len() as u8;
+        for (payload, index) in payloads.zip(0..) {
+            let fragment = self.allocate_datagram(context, path, HEADER_SIZE + payload.len());
+            fragment[..4].copy_from_slice(&[FRAGMENT_TYPE, index, count, 0]);
+            fragment[4..HEADER_SIZE].copy_from_slice(&datagram[4..HEADER_SIZE]);
+            fragment[HEADER_SIZE..].copy_from_slice(payload);
+        }
     }
 }
 

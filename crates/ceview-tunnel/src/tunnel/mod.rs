@@ -26,7 +26,6 @@ use path_mtu::{PathMtu, SAFE_DATAGRAM_SIZE};
 use reachability::Reachability;
 pub(crate) use receive::{Plaintext, TransportPayload};
 pub(crate) use refresh::{ChangeCounts, LocalChange};
-pub(crate) use retries::RetryBudget;
 use schedule::Schedule;
 use session::Session;
 

@@ -14,33 +14,6 @@ pub(super) const PERSISTENT_FAILURE_ROUND: u32 = 3;
 /// A straggler refuses the new key for hours, and asks for the upgrade when it has caught up.
 pub(super) const MAX_IDLE_RETRY_INTERVAL: Duration = Duration::from_secs(120);
 
-/// The budget has one round for each interval, and saves unused ones for `BUDGET_BURST_TIME`.
-const BUDGET_ROUND_INTERVAL: Duration = Duration::from_millis(25);
-const BUDGET_BURST_TIME: Duration = Duration::from_secs(2);
-
-/// A token bucket for the rounds from `PERSISTENT_FAILURE_ROUND` on, of all tunnels of a node.
-pub(crate) struct RetryBudget {
-    refilled_at: Instant,
-}
-
-impl RetryBudget {
-    pub fn new(now: Instant) -> Self {
-        Self { refilled_at: now }
-    }
-
-    fn has_token(&self, now: Instant) -> bool {
-        self.refilled_at < now + BUDGET_BURST_TIME
-    }
-
-    fn take_token(&mut self, now: Instant) -> bool {
-        let has_token = self.has_token(now);
-        if has_token {
-            self.refilled_at = self.refilled_at.max(now) + BUDGET_ROUND_INTERVAL;
-        }
-        has_token
-    }
-}
-
 impl Tunnel {
     /// Charges `round` to the budget, and returns the widest scope that it may use. The caller skips
     /// a round that gets `None`, as if its datagrams were lost.

@@ -1,0 +1,53 @@
+//! What the nodes of one process share.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ceview_model::InstanceId;
+use parking_lot::Mutex;
+use smol_str::SmolStr;
+
+use crate::control::Dialer;
+use crate::scheduler::Scheduler;
+use crate::store::Store;
+
+/// A host logs at most this many warnings in each interval, however many nodes share a problem.
+const MAX_WARNING_COUNT: usize = 8;
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) struct HostState {
+    pub store: Store,
+    pub scheduler: Scheduler,
+    /// Without one, jobs share the queues and the workers of the nodes.
+    pub job_scheduler: Option<Scheduler>,
+    /// Whether a job can run beside the node that started it.
+    pub is_parallel: bool,
+    pub dialer: Arc<Dialer>,
+    pub data_directory: PathBuf,
+    pub instance: InstanceId,
+    /// The names that may have state in `store`. Other nodes start without waiting for it.
+    pub stored_names: Mutex<HashSet<SmolStr>>,
+    pub running_names: Mutex<HashSet<SmolStr>>,
+    /// The start of the current interval, and the warnings in it.
+    pub warnings: Mutex<(Instant, usize)>,
+    pub _lock_file: File,
+}
+
+impl HostState {
+    pub fn get_job_scheduler(&self) -> &Scheduler {
+        self.job_scheduler.as_ref().unwrap_or(&self.scheduler)
+    }
+
+    /// Returns whether the next problem is logged as a warning, and counts it.
+    pub fn should_warn(&self) -> bool {
+        let mut warnings = self.warnings.lock();
+        if warnings.0.elapsed() > WARNING_INTERVAL {
+            *warnings = (Instant::now(), 0);
+        }
+        warnings.1 += 1;
+        warnings.1 <= MAX_WARNING_COUNT
+    }
+}
