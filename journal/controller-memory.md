@@ -34,3 +34,7 @@ took a thread, which keeps a heap of its own.
 
 The last row's changes were not measured one by one. Outside transitions a controller has 290-325 MB. By the heap profile, TLS takes about
 6 KB for each of its 8,000 connections. The target is missed.
+
+In `benches/scale.rs` the state alone is resident with 80 MB after 40,000 enrollments with a token each, 100 MB with 330,000 peerings, and
+up to 127 MB in a step of a transition. The log adds up to 40 MB by its limits, and a snapshot keeps a copy of whatever changes while it is
+written. So more than half of a controller's 400 MB is outside the state and the log: connections, requests and freed memory.

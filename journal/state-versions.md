@@ -89,3 +89,35 @@ drift that the invariants found was the known one: the reachable set kept a node
 
 One difference is known. Each enrollment in 0.1.0 removed the all-zero WireGuard key from the index of used keys, so several nodes
 could enroll with that key. The new code refuses the second. No agent generates it.
+
+## Version 4: pinning 0.2.0
+
+456 tests had passed with `Ping` and `Detached` swapped, with the fields of `Chunk` or of `EarlierInstance` swapped, and with
+another history hash. Each of the four now fails a test.
+
+**The replay.** A temporary hook around `Mesh::apply` in the code of 0.2.0 recorded 1,724 logs: the state machine's tests, the
+simulation's scenarios, 400 seeds and 1,000 runs of random reports. `replay-v3.zlib` has 279 of them, with 128,891 entries: the
+tests and scenarios except for seven long ones, and the seeds that added most pairs of an event and a set of open changes. Each entry
+has its reply. One that made a generation or an event, and every 16th, also has the head and a digest of the state.
+
+Comparing bytes fails as soon as the state gains a field. The encoder therefore has a mode that omits every added field which
+0.2.0 lacks, from a table of those that it has. The same mode keeps new requests and reports out of the log at version 3. A check
+at each new field was the alternative, and one forgotten check would stop the old controllers in the middle of an upgrade.
+
+**The messages.** Samples written by hand had missed every variant that 0.2.0 added. A deserializer without input now builds
+values of any type from a seed, and reports the fields and variants that it visited. The code of 0.2.0 wrote 179 samples that way,
+with the value as text, because a round trip alone cannot see two fields of one type being swapped.
+
+## Version 2 without its behavior
+
+A directory of 0.1.0 has a snapshot and up to 20,000 later entries, whose exact result needs the 14 predicates that were to go.
+
+| option | of the 88 logs in `replay-v2.bin` |
+|---|---|
+| Apply them with the new behavior, rewrite the generations in reports, and start a recovery epoch | 83 kept everything. Five silently lost a policy, an abort or a key |
+| The same without rewriting, and fail at a conflict or an unknown key | 52 keep everything, and 36 fail with a message that names 0.2.0. Chosen |
+
+We had guessed that rewriting would hide the drift. In one log the new history refused an abort, and then every policy that was
+compiled for the old addresses. The log has no results, so a refusal that 0.1.0 shared cannot be told from a new one. Those logs
+have many on purpose; the API refuses most conflicts before they reach a log. Three checks are skipped while migrating, since they
+would change an address or keep a revoked token.

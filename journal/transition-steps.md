@@ -52,3 +52,20 @@ bisected.
   separate machines most of that contention does not exist.
 - A renumber's accept step is one generation, because rules and addresses change together (R10). It takes 130-260 ms under load.
   `enforced` then needs two rounds of delivery, group commit and acknowledgement, and a rule change's single round takes 270 ms.
+
+## The longest entries
+
+The target is 20 ms at 40,000 nodes and 100 ms at 400,000. The figures are from `benches/scale.rs`, on a busy machine.
+
+| entry, ms | 40,000 | 400,000 |
+|---|---|---|
+| a rule change for every node | 2-3 | 22-24 |
+| the sweep of each second | 8-12 | 96-99 |
+| a pass over the peerings that also makes 50,000 edits | 63, 65, 70 | 869 |
+| a pass that only plans, and then 12,000 edits an entry | 24, 25, 31 | 424 |
+| the start of a renumber | 41-54 | 470-573 |
+| a retag of every node | 109-157 | 1,390-1,430 |
+
+Keeping the plan in the state also ended the planning for every 50,000 edits: all passes at 400,000 nodes took 5.8 s and not 33 s. The plan
+itself still reads every node and peering, and no function in its profile has half of the time. A retag and the start of a renumber are one
+generation each, which P6 and R10 need. Splitting them needs entries that prepare a generation without publishing it, and is not built.
