@@ -20,7 +20,9 @@ const MAX_DELAY: Duration = Duration::from_secs(10);
 const MAX_EDITS_PER_PASS: usize = 1_000_000;
 /// Bounds the size of one generation, and the time for which it delays other entries (R23).
 const MAX_EDITS_PER_ENTRY: usize = 12_000;
-/// Both of those limits at version 3.
+/// The entry that plans a pass also makes its edits if they are this few.
+const MAX_IMMEDIATE_EDITS: usize = 3000;
+/// Replaces each of these limits at version 3.
 const VERSION_3_MAX_EDITS: usize = 50_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
@@ -98,8 +100,7 @@ impl Prepeering {
     pub fn take_edits(&mut self, common: &Common, rules: &RuleSet) -> Option<PeeringPlan> {
         let Some((plan, start)) = self.plan.take() else {
             let plan = self.plan_pass(common, rules)?;
-            if common.version.edits_peerings_at_once()
-                || plan.count_edits() <= MAX_EDITS_PER_ENTRY / 4
+            if common.version.edits_peerings_at_once() || plan.count_edits() <= MAX_IMMEDIATE_EDITS
             {
                 return Some(plan);
             }
