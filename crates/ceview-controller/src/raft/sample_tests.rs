@@ -139,8 +139,9 @@ fn only_what_release_0_2_0_decodes_enters_the_log_at_version_3() {
         let mut generator = Generator::new(seed);
         let command = Command::deserialize(&mut generator).unwrap();
         assert_eq!(command.clone().restrict_to(FormatVersion::V4).as_ref(), Ok(&command));
-        let mut labels = generator.visited.iter().filter(|it| !known.contains(it.as_str()));
-        let later = labels.find(|label| *label != "Action::UpgradeToVersion4");
+        // The upgrade is proposed only once every controller can read it.
+        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion4");
+        let later = generator.visited.iter().find(|it| !is_upgrade && !known.contains(it.as_str()));
         match (later, command.clone().restrict_to(FormatVersion::V3)) {
             (None, restricted) => assert_eq!(restricted, Ok(command)),
             (Some(_), Err(refusal)) => assert!(refusal.message.contains("every controller")),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::{Action, Command, FormatVersion, Mesh, Request, Stamp};
+use ceview_rollout::{Action, Command, FormatVersion, Request, Stamp};
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
 use super::log_store::LogStore;
-use super::snapshot::{ClusterState, SnapshotFile, encode_snapshot, split_snapshot};
+use super::snapshot::{ClusterState, SnapshotFile, split_snapshot};
 use super::state_machine::StateMachine;
 use super::types::*;
 use crate::config::{ControllerConfig, Listener};
@@ -111,15 +111,8 @@ async fn write_log(path: &Path) -> LogContents {
     LogContents { vote: Some(vote), committed, last_purged: Some(purged), entries: kept.into() }
 }
 
-/// Returns the path of a committed sample. `CEVIEW_WRITE_SAMPLES=1` first replaces one of the
-/// newest version by `current`.
-fn locate_sample(name: &str, current: &Path) -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name);
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() && name.starts_with("v2/") {
-        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        std::fs::copy(current, &path).unwrap();
-    }
-    path
+fn locate_sample(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
 }
 
 #[tokio::test]
@@ -127,10 +120,9 @@ async fn a_new_log_and_each_sample_reopen_with_every_write() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("log");
     let expected = write_log(&path).await;
-    redb::Database::open(&path).unwrap().compact(Default::default()).unwrap();
     let copies = ["v1", "v2"].map(|version| {
         let copy = directory.path().join(version);
-        std::fs::copy(locate_sample(&format!("{version}/log.redb"), &path), &copy).unwrap();
+        std::fs::copy(locate_sample(&format!("{version}/log.redb")), &copy).unwrap();
         copy
     });
     for path in copies.into_iter().chain([path]) {
@@ -185,9 +177,7 @@ fn check_snapshot_sample(name: &str) {
     let last_applied = Some(build_log_id(2, 4));
     let membership = StoredMembership::new(last_applied, build_membership());
     let expected = ClusterState { last_applied, membership, ..build_empty_cluster() };
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, encode_snapshot(&expected, &Mesh::default())).unwrap();
-    let sample = std::fs::read(locate_sample(name, file.path())).unwrap();
+    let sample = std::fs::read(locate_sample(name)).unwrap();
 
     // The mesh has its own version and sample.
     let (cluster, _) = split_snapshot(&sample).unwrap();
@@ -205,9 +195,7 @@ fn check_snapshot_sample(name: &str) {
 
 #[test]
 fn the_version_1_configuration_opens() {
-    let directory = TempDir::new().unwrap();
-    build_config().save(directory.path()).unwrap();
-    let sample = locate_sample("v1/controller.toml", &directory.path().join("controller.toml"));
+    let sample = locate_sample("v1/controller.toml");
     assert_eq!(ControllerConfig::load(sample.parent().unwrap()).unwrap(), build_config());
 }
 

@@ -132,15 +132,11 @@ fn the_upgrade_action_keeps_its_encoding() {
     assert_eq!(Encoding::V1.decode::<Action>(&[19]).unwrap(), Action::UpgradeToVersion2);
 }
 
-/// `CEVIEW_WRITE_SAMPLES=1` writes the newest sample. A released sample never changes.
 #[test]
 fn the_entries_of_each_version_decode_to_the_same_commands() {
     let expected = list_entries();
     let get_path =
         |version| format!("{}/tests/samples/entries-v{version}.bin", env!("CARGO_MANIFEST_DIR"));
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        std::fs::write(get_path(2), Encoding::V2.encode(&expected)).unwrap();
-    }
     for (version, encoding) in [(1, Encoding::V1), (2, Encoding::V2)] {
         let sample = std::fs::read(get_path(version)).unwrap();
         assert_eq!(encoding.decode::<Vec<Entry>>(&sample).unwrap(), expected);

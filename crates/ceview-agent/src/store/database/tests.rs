@@ -148,18 +148,12 @@ fn sample_of_the_previous_release_opens_before_and_after_its_upgrade() {
     }
 }
 
-/// `CEVIEW_WRITE_SAMPLES=1` writes the sample. A released sample never changes.
 #[test]
 fn sample_of_the_current_format_opens() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/nodes-v2.redb");
     let mut write = build_sample();
     let pair = &mut write.header.as_mut().unwrap().keys[0];
     (pair.epoch, pair.chain) = (Some(7), pair.chain.sign_successor(&[8; 32], pair.identity_key));
-    if std::env::var_os("CEVIEW_WRITE_SAMPLES").is_some() {
-        let _ = std::fs::remove_file(path);
-        commit_write(&mut Database::open(path.as_ref()).unwrap(), "gateway", write.clone());
-        redb::Database::open(path).unwrap().compact(Default::default()).unwrap();
-    }
     let copy = tempfile::NamedTempFile::new().unwrap();
     std::fs::copy(path, &copy).unwrap();
     let mut expected = StoredNode::default();
