@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import resource
 import select
 import shutil
 import signal
@@ -15,6 +16,7 @@ from typing import Any
 from .clients import DNS_PORT, SOCKS5_PORT
 from .fleet import METERED_NODES, NODES, PORTS, PREVIOUS_RELEASE_NODE, TUN_NODES, get_fixed_tags
 from .history import Call, History, Observation, get_time
+from .middlebox import Middlebox
 from .network import CONTROLLER_HOSTS, Machine
 
 FINAL_STATES = ("complete", "aborted")
@@ -46,7 +48,10 @@ class Process:
             log.flush()
             command = [*self.command, "--data-dir", str(self.data_directory), *arguments]
             with self._machine.enter() if self._machine else nullcontext():
-                self._child = subprocess.Popen(command, stdout=log, stderr=log)
+                # The child keeps ignoring SIGXFSZ, which set_disk_full needs.
+                self._child = subprocess.Popen(
+                    command, stdout=log, stderr=log, restore_signals=False
+                )
         self._pidfd = os.pidfd_open(self._child.pid)
 
     def is_running(self) -> bool:
@@ -63,6 +68,14 @@ class Process:
         if self._pidfd is not None:
             with suppress(ProcessLookupError):
                 signal.pidfd_send_signal(self._pidfd, number)
+
+    def set_disk_full(self, is_full: bool) -> None:
+        """Makes every write to a file fail, also to the log, until the process is restarted."""
+        if self._child is not None and self.is_running():
+            limit = 0 if is_full else resource.RLIM_INFINITY
+            resource.prlimit(
+                self._child.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY)
+            )
 
     async def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
         self.is_expected_to_run = False
@@ -112,6 +125,7 @@ class Cluster:
         ]
         self.agents: dict[str, Process] = {}
         self.machines = {name: Machine(index) for index, name in enumerate([*NODES, "clone"])}
+        self.middlebox = Middlebox(self.machines)
         # Clients close the sockets that are older, and look their destinations up again.
         self.applications_restarted_at = 0.0
         # The newest value of each subject of an Observation.
@@ -172,6 +186,7 @@ class Cluster:
         start = get_time()
         process = await asyncio.create_subprocess_exec(
             *(self.binary, *arguments, "--json", f"--timeout={timeout}s"),
+            stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             env=self._environment,

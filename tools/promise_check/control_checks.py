@@ -150,7 +150,7 @@ def check_cut_offs(timeline: Timeline) -> Iterator[Violation]:
 def check_recovery(timeline: Timeline) -> Iterator[Violation]:
     """R18 and R19: a node that returns becomes live and current by itself."""
     for node in NODES:
-        faults = [fault for fault in timeline.history.faults if fault.target == node]
+        faults = [f for f in timeline.history.faults if f.target == node or f[:2] == ("disk", node)]
         for impairment in timeline.impairments[node]:
             end = min(impairment.end, timeline.history.end)
             for start in range(int(impairment.start), int(end) - RECOVERY_TIMEOUT_SECONDS):

@@ -3,11 +3,14 @@
 import asyncio
 import shutil
 import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
 from random import Random
 
 from .cluster import Cluster, Process, RunError
-from .fleet import FAULT_TARGETS, PREVIOUS_RELEASE_NODE
+from .fleet import FAULT_TARGETS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES
 from .history import Fault, get_time
+from .middlebox import BEHAVIORS
 from .workload import submit_change
 
 # The longer ones outlast the short lease, a deadline with its grace, and the heartbeat timeout.
@@ -20,6 +23,7 @@ AGENT_FAULTS = (
     *("pause", "kill", "old_disk", "control_partition") * 2,
     *("terminate", "empty_disk", "confirm_down", "revoke", "partition"),
 )
+PROXY_FAULTS = ("pause", "kill", "revoke", "control_partition", *["middlebox"] * 3)
 # The kind, and how many of the three controllers it affects. At most one disk is old or empty.
 CONTROLLER_FAULTS = (
     *((kind, count) for kind in ("pause", "kill", "old_disk") for count in (1, 1, 2, 3)),
@@ -39,6 +43,25 @@ async def interrupt_process(process: Process, kind: str) -> None:
         process.send_signal(signal.SIGSTOP)
     else:
         await process.stop(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
+
+
+@contextmanager
+def make_proxies_hostile(cluster: Cluster, behaviors: dict[str, str]) -> Iterator[None]:
+    """`behaviors` has what every proxy does to each node during the block."""
+    start, cluster.middlebox.behaviors = get_time(), behaviors
+    yield
+    cluster.middlebox.behaviors = {}
+    for node, behavior in behaviors.items():
+        cluster.history.faults.append(Fault("middlebox", f"{behavior} {node}", start, get_time()))
+
+
+@contextmanager
+def fill_disk(cluster: Cluster, node: str) -> Iterator[None]:
+    start = get_time()
+    cluster.agents[node].set_disk_full(True)
+    yield
+    cluster.agents[node].set_disk_full(False)
+    cluster.history.faults.append(Fault("disk", node, start, get_time()))
 
 
 class Faults:
@@ -103,6 +126,36 @@ class Faults:
     async def inject_agent_fault(self, random: Random) -> None:
         await asyncio.sleep(random.uniform(1, 6))
         node, kind = random.choice(FAULT_TARGETS), random.choice(AGENT_FAULTS)
+        await self._interrupt_agent(node, kind, random)
+
+    async def inject_proxy_fault(self, random: Random) -> None:
+        await asyncio.sleep(random.uniform(4, 12))
+        node, kind = random.choice(PROXY_NODES), random.choice(PROXY_FAULTS)
+        if kind != "middlebox":
+            return await self._interrupt_agent(node, kind, random)
+        behaviors = {node: random.choice(BEHAVIORS) for node in random.sample(NODES, 5)}
+        with make_proxies_hostile(self._cluster, behaviors):
+            await asyncio.sleep(random.choice(DURATIONS_SECONDS[2:]))
+
+    async def inject_disk_fault(self, random: Random) -> None:
+        """Half end with a crash, so that the disk lacks what the node has acknowledged."""
+        await asyncio.sleep(random.uniform(2, 12))
+        node = random.choice([node for node in FAULT_TARGETS if node != PREVIOUS_RELEASE_NODE])
+        duration, is_killed = random.choice(DURATIONS_SECONDS[1:]), random.random() < 0.5
+        if node in self._faulty_nodes:
+            return
+        self._faulty_nodes.add(node)
+        with fill_disk(self._cluster, node):
+            await asyncio.sleep(duration)
+            start = get_time()
+            if is_killed:
+                await self._cluster.agents[node].stop()
+        if is_killed:
+            self._cluster.history.faults.append(Fault(node, "kill", start, get_time()))
+            await self._resume_agent(node, "kill")
+        self._faulty_nodes.remove(node)
+
+    async def _interrupt_agent(self, node: str, kind: str, random: Random) -> None:
         duration, saves_copy = random.choice(AGENT_DURATIONS_SECONDS), random.random() < 0.5
         if node in self._faulty_nodes:
             return

@@ -13,6 +13,7 @@ SHORT_LEASE_NODE = NODES[-1]
 TUN_NODES = ("n0", "n1", "n3", "n5", "n7")
 METERED_NODES = ("n3", "n4")
 PREVIOUS_RELEASE_NODE = "n6"
+PROXY_NODES = ("n2", "n5")
 SHORT_LEASE_SECONDS = 6
 GRACE_SECONDS = 5
 VARIABLE_TAGS = ("tag:red", "tag:green", "tag:blue")
@@ -60,7 +61,9 @@ def get_fixed_tags(node: str) -> list[str]:
     """Returns the tags that `node` enrolls with and keeps."""
     if node == SHORT_LEASE_NODE:
         return ["tag:edge", "tag:short-lease"]
-    return ["tag:core" if node in CORE_NODES else "tag:edge"]
+    return ["tag:core" if node in CORE_NODES else "tag:edge"] + ["tag:proxy"] * (
+        node in PROXY_NODES
+    )
 
 
 def is_allowed(flow: Flow, rules: Sequence[Rule], tags: Mapping[str, Sequence[str]]) -> bool:

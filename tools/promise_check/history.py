@@ -100,7 +100,8 @@ class Dial(NamedTuple):
 
 class Fault(NamedTuple):
     """`target` is a node's name, `controller` for some controllers, `controllers` for all, or
-    `clone` for a second copy of the node `kind`, which excuses nothing."""
+    one that excuses nothing: `clone` for a second copy of the node `kind`, `disk` for its full
+    disk, and `middlebox` for hostile proxies, whose `kind` is a behavior and a node."""
 
     target: str
     kind: str

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from .fleet import NODES, PROXY_NODES
+
 CLONE_NEWNET, CLONE_NEWUSER = 0x40000000, 0x10000000
 CONTROLLER_HOSTS = ("192.0.2.1", "192.0.2.2", "192.0.2.3")
 _LIBC = ctypes.CDLL(None, use_errno=True)
@@ -43,11 +45,15 @@ def enter_private_network() -> None:
     )
 
 
+def get_machine_host(index: int) -> str:
+    return f"192.0.2.{100 + index}"
+
+
 class Machine:
     """A namespace without a name, which ends with the last process that uses it."""
 
     def __init__(self, index: int) -> None:
-        self.host = f"192.0.2.{100 + index}"
+        self.host = get_machine_host(index)
         self._port = f"port{index}"
         self._router = _open_namespace()
         _check_status(_LIBC.unshare(CLONE_NEWNET))
@@ -75,6 +81,20 @@ class Machine:
         _run_ip(f"link set {self._port} {'nomaster' if is_partitioned else 'master bridge0'}")
 
     def set_controllers_blocked(self, is_blocked: bool) -> None:
+        """Also blocks TCP to the proxies, whose tunnels keep working."""
         verb = "add" if is_blocked else "delete"
+        proxy_hosts = [get_machine_host(NODES.index(node)) for node in PROXY_NODES]
         with self.enter():
             _run_ip(*(f"route {verb} blackhole {host}" for host in CONTROLLER_HOSTS))
+            _run_ip(*(f"rule {verb} pref 1 to {it} ipproto tcp blackhole" for it in proxy_hosts))
+
+    def redirect_inbound_tcp(self, port: int) -> None:
+        """Sends every connection from another machine to `port`."""
+        ruleset = f"""table ip middlebox {{
+            chain prerouting {{
+                type nat hook prerouting priority dstnat
+                iifname eth0 ip protocol tcp redirect to :{port}
+            }}
+        }}"""
+        with self.enter():
+            subprocess.run(["nft", "--file", "-"], input=ruleset, text=True, check=True)

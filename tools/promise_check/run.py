@@ -31,7 +31,7 @@ async def record_run(
         await script.read_keys()
         async with asyncio.TaskGroup() as tasks:
             background = tasks.create_task(_run_background_jobs(cluster, seed))
-            await script.play()
+            await script.play(Random(f"{seed} script"))
             await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
             await _wait_until_converged(cluster)
             await asyncio.sleep(COOLDOWN_SECONDS)
@@ -83,6 +83,7 @@ async def _repeat_action(
 async def _run_background_jobs(cluster: Cluster, seed: int) -> None:
     """Sends traffic and reads the cluster's state until it is cancelled."""
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(cluster.middlebox.run())
         tasks.create_task(Traffic(cluster, Random(f"{seed} traffic")).run())
         for action, interval in [
             (partial(cluster.observe, "changes", "change", "list", "--limit=10000"), 0.1),
@@ -117,6 +118,8 @@ async def _apply_changes_and_faults(
             workload.renumber_nodes,
             partial(faults.inject_agent_fault, Random(f"{seed} agents 1")),
             partial(faults.inject_agent_fault, Random(f"{seed} agents 2")),
+            partial(faults.inject_proxy_fault, Random(f"{seed} proxies")),
+            partial(faults.inject_disk_fault, Random(f"{seed} disks")),
         ):
             tasks.create_task(_repeat_action(action, end=end))
         await faults.run_clone(Random(f"{seed} clone"))

@@ -1,13 +1,17 @@
-"""A fixed sequence for R12 and R19, whose preconditions random faults rarely produce together."""
+"""A fixed sequence for R12, R19 and R30, whose preconditions random faults rarely produce."""
 
 import asyncio
 import shutil
 import signal
 from concurrent.futures import ProcessPoolExecutor
+from random import Random
 
 from .cluster import Cluster, RunError
-from .fleet import FLOWS, VARIABLE_PORTS, Flow, Rule
+from .faults import fill_disk, make_proxies_hostile
+from .fleet import FLOWS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES, VARIABLE_PORTS, Flow, Rule
 from .history import Fault, Observation, get_time
+from .middlebox import BEHAVIORS
+from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
 from .wireguard import find_private_keys, is_handshake_answered
 from .workload import Workload, submit_change
 
@@ -56,7 +60,8 @@ class Script:
                 raise RunError(f"the disk of {node} holds {len(keys)} listed keys, expected 1")
             self._public_keys[node], self._private_keys[node] = keys.popitem()
 
-    async def play(self) -> None:
+    async def play(self, random: Random) -> None:
+        await self._remove_rule_behind_hostile_proxies(random)
         killed_at = await self._remove_rule_after_copying_disks()
         await self._probe_old_key(PEER, OWNER)
         await self._probe_old_key(OWNER, PEER)
@@ -92,6 +97,22 @@ class Script:
         return await submit_change(
             self._cluster, "key_rotation", ["key", "rotate", f"--node={node}"]
         )
+
+    async def _remove_rule_behind_hostile_proxies(self, random: Random) -> None:
+        """Each behavior is applied to one node, and one of those also has a full disk."""
+        cluster, latest = self._cluster, self._cluster.latest
+        nodes = [node for node in NODES if node not in (*PROXY_NODES, PREVIOUS_RELEASE_NODE)]
+        await cluster.require_call("settings", "set", "proxy_tags=tag:proxy")
+        change_id = await self._workload.submit_policy([("*", "*", VARIABLE_PORTS[1])], {}, [])
+        await cluster.wait_until_applied(change_id)
+        await cluster.wait_until(
+            f"{nodes} to use proxies", lambda: all(latest.get(it, {}).get("proxy") for it in nodes)
+        )
+        random.shuffle(nodes)
+        behaviors = dict(zip(nodes, BEHAVIORS, strict=True))
+        with make_proxies_hostile(cluster, behaviors), fill_disk(cluster, random.choice(nodes)):
+            await self._workload.submit_policy([], {}, [])
+            await asyncio.sleep(PROPAGATION_TIMEOUT_SECONDS + 1.5)
 
     async def _remove_rule_after_copying_disks(self) -> float:
         """Returns when ABSENT_NODE was killed."""

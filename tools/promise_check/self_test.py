@@ -10,12 +10,24 @@ from . import (
     address_checks,
     control_checks,
     key_checks,
+    propagation_checks,
     restart_checks,
     restore_checks,
     traffic_checks,
 )
-from .fleet import FLOWS, FORBIDDEN_PORT, STABLE_PORT, VARIABLE_PORTS, Flow
-from .history import Delivery, Dial, Fault, History, Misdelivery, Observation, Reset, Violation
+from .fleet import FLOWS, FORBIDDEN_PORT, NODES, PROXY_NODES, STABLE_PORT, VARIABLE_PORTS, Flow
+from .history import (
+    Delivery,
+    Dial,
+    Fault,
+    History,
+    Misdelivery,
+    Observation,
+    Reset,
+    Submission,
+    Violation,
+)
+from .network import get_machine_host
 from .script import ROLLED_BACK_NODES
 from .timeline import Timeline
 
@@ -73,8 +85,8 @@ def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
     yield checks.check_resets, "P3", replace(history, resets=[Reset(STABLE_FLOW, end - 1, end)])
     faults = [Fault("controllers", "kill 3", 0, end)]
     yield checks.check_stopped_nodes, "R17", replace(history, faults=faults)
-    # The script's second policy removes this flow. The read lists no pair, and predates its end.
-    removal = Timeline(history).versions[2]
+    # The script's fourth policy removes this flow. The read lists no pair, and predates its end.
+    removal = Timeline(history).versions[4]
     start = removal.earliest_start
     read = Observation("open_flows", start, start, {"id": removal.change_id, "open_flows": []})
     flow_index = FLOWS.index(Flow(*ROLLED_BACK_NODES, VARIABLE_PORTS[0], "udp"))
@@ -145,11 +157,41 @@ def _falsify_restarts(history: History) -> Iterator[tuple[Check, str, History]]:
         yield checks.check_restart_traffic, "R19", replace(history, deliveries=leak)
 
 
+def _edit_statuses(history: History, **values: object) -> History:
+    reads = [
+        read._replace(value=read.value | values) if read.subject in NODES else read
+        for read in history.observations
+    ]
+    return replace(history, observations=reads)
+
+
+def _falsify_propagation(history: History) -> Iterator[tuple[Check, str, History]]:
+    checks, timeline = propagation_checks, Timeline(history)
+    # The script's first removal meets each behavior of the middlebox, and a full disk.
+    generation, start = timeline.versions[2].generation, timeline.started[timeline.versions[2][0]]
+    for fault in [fault for fault in history.faults if fault.target == "middlebox"][:1]:
+        statuses = timeline.observations[fault.kind.split()[-1]]
+        read = next(it for it in statuses if it.start > start + checks.PROPAGATION_TIMEOUT_SECONDS)
+        yield checks.check_removals, "R30", _edit_read(history, read, generation=generation - 1)
+    yield checks.check_fault_coverage, "run", _edit_statuses(history, proxy=None)
+    yield checks.check_fault_coverage, "run", _edit_statuses(history, error=None)
+    proxy, change_id = PROXY_NODES[0], timeline.versions[1].change_id
+    revocation = Submission("revocation", 0, 0, change_id, [proxy], [], {}, "")
+    behind = _edit_statuses(history, proxy=f"{get_machine_host(NODES.index(proxy))}:1")
+    yield checks.check_revoked_proxies, "R30", replace(behind, submissions=[*history.submissions, revocation])
+
+
 def find_undetected_falsifications(history: History) -> Iterator[Violation]:
     cases = chain(
         *(
             falsify(history.truncate_before_restore())
-            for falsify in (_falsify_reads, _falsify_traffic, _falsify_addresses, _falsify_restarts)
+            for falsify in (
+                _falsify_reads,
+                _falsify_traffic,
+                _falsify_addresses,
+                _falsify_restarts,
+                _falsify_propagation,
+            )
         ),
         _falsify_keys(history),
         _falsify_restores(history),

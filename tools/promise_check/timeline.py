@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from math import inf
 from typing import Any, NamedTuple
 
@@ -12,6 +13,8 @@ from .history import Fault, History, Observation
 
 # Until this long after a controller fault, first contact and lease renewals may still fail.
 FAILOVER_SECONDS = 6
+# A node has repeated a failed write this long after its disk has space again.
+WRITE_RETRY_SECONDS = 2
 
 
 class Version(NamedTuple):
@@ -131,9 +134,40 @@ class Timeline:
     def _list_impairments(self, node: str) -> list[Fault]:
         """Extends each fault of `node` until it has recovered, which check_recovery bounds."""
         faults = [fault for fault in self.history.faults if fault.target == node]
+        faults += self._iterate_full_disk_cut_offs(node)
         if node == SHORT_LEASE_NODE:
             faults += self.outages
         return [fault._replace(end=self.find_recovery(node, fault.end)) for fault in faults]
+
+    def _iterate_full_disk_cut_offs(self, node: str) -> Iterator[Fault]:
+        """R4: only keys need the disk, so it impairs a node only once a rotation has cut it off."""
+        disks = [fault for fault in self.history.faults if fault[:2] == ("disk", node)]
+        rotations = [it for it in self.history.submissions if it.kind == "key_rotation"]
+        for (before, old), (after, new) in pairwise(self.iterate_rows(node)):
+            if (
+                old["state"] != "cut_off"
+                and new["state"] == "cut_off"
+                and any(
+                    it.start < after.end and before.start < self.ended.get(it.change_id or 0, 0)
+                    for it in rotations
+                )
+            ):
+                for disk in disks:
+                    if disk.start < after.end and before.start < disk.end + WRITE_RETRY_SECONDS:
+                        yield Fault(node, "full_disk", before.start, max(disk.end, after.end))
+
+    def list_revocations(self) -> list[tuple[str, float, float]]:
+        """Returns each revoked node, from the end of its revocation until its replacement."""
+        faults, revocations = self.history.faults, []
+        for request in self.history.submissions:
+            if request.kind == "revocation" and request.change_id is not None:
+                node = request.arguments[-1]
+                ends = [
+                    f.end for f in faults if f[:2] == (node, "replace") and f.end > request.start
+                ]
+                start = self.ended.get(request.change_id, inf)
+                revocations.append((node, start, min(ends, default=inf)))
+        return revocations
 
     def find_recovery(self, node: str, time: float) -> float:
         """Returns when, after `time`, the API and then the agent first called `node` current."""

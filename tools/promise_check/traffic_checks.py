@@ -52,13 +52,7 @@ def check_open_flows(timeline: Timeline) -> Iterator[Violation]:
 
 def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:
     """R8 and R17: nothing passes a node that is revoked or whose lease has ended."""
-    faults, windows = timeline.history.faults, []
-    for request in timeline.history.submissions:
-        if request.kind == "revocation" and request.change_id is not None:
-            node = request.arguments[-1]
-            ends = [f.end for f in faults if f[:2] == (node, "replace") and f.end > request.start]
-            start = timeline.ended.get(request.change_id, inf)
-            windows.append(("R8", node, start, min(ends, default=inf)))
+    windows = [("R8", *revocation) for revocation in timeline.list_revocations()]
     for start, end in timeline.list_majority_losses():
         windows.append(("R17", SHORT_LEASE_NODE, start + SHORT_LEASE_SECONDS, end))
     windows = [window for window in windows if window[2] < window[3]]

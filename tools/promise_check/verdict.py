@@ -7,6 +7,7 @@ from . import (
     address_checks,
     control_checks,
     key_checks,
+    propagation_checks,
     restart_checks,
     restore_checks,
     traffic_checks,
@@ -30,6 +31,9 @@ CHECKS = (
     traffic_checks.check_continuity,
     traffic_checks.check_resets,
     traffic_checks.check_open_flows,
+    propagation_checks.check_removals,
+    propagation_checks.check_revoked_proxies,
+    propagation_checks.check_fault_coverage,
     address_checks.check_dials,
     address_checks.check_misdeliveries,
     key_checks.check_handshakes,
@@ -75,6 +79,7 @@ def summarize_run(history: History) -> str:
             if call.arguments[0] == "events"
             for event in call.output or []
         ),
+        "proxy_fault_removals": propagation_checks.count_proxy_fault_removals(timeline),
         "restarts": len(restart_checks.list_restarts(timeline)),
         "handshakes": len(timeline.observations["handshake"]),
         "deliveries": len(history.deliveries),

@@ -1,0 +1,101 @@
+"""Judges how soon a change reaches the nodes, whatever their proxies and disks do."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+from math import inf
+from typing import NamedTuple
+
+from .fleet import FLOWS, NODES, PROXY_NODES
+from .history import Observation, Violation
+from .network import get_machine_host
+from .timeline import Timeline
+
+PROPAGATION_TIMEOUT_SECONDS = 5
+
+
+class Removal(NamedTuple):
+    """A rule change that had started by `start`, and denies a flow of `node`."""
+
+    node: str
+    start: float
+    generation: float
+
+
+def list_removals(timeline: Timeline) -> list[Removal]:
+    """Omits those for which the node or the controllers had a fault. No other fault counts."""
+    removals = []
+    for before, after in pairwise(timeline.versions):
+        start = timeline.started.get(after.change_id, inf)
+        verdicts = zip(FLOWS, before.verdicts, after.verdicts, strict=True)
+        flows = [flow for flow, was_allowed, is_allowed in verdicts if was_allowed > is_allowed]
+        for node in NODES:
+            if any(node in flow[:2] for flow in flows) and _is_reachable(timeline, node, start):
+                removals.append(Removal(node, start, after.generation))
+    return removals
+
+
+def _is_reachable(timeline: Timeline, node: str, start: float) -> bool:
+    window = start, start + PROPAGATION_TIMEOUT_SECONDS
+    return not timeline.is_impaired((node,), *window) and not timeline.has_outage(*window)
+
+
+def _list_statuses(timeline: Timeline, node: str, start: float, end: float) -> list[Observation]:
+    return [read for read in timeline.observations[node] if start < read.start and read.end < end]
+
+
+def _get_proxy_host(status: Observation) -> str:
+    """The previous release reports no proxy."""
+    return str(status.value.get("proxy") or "").partition(":")[0]
+
+
+def check_removals(timeline: Timeline) -> Iterator[Violation]:
+    """R3, R4 and R30: neither a proxy nor a full disk keeps a removal from a node."""
+    for node, start, generation in list_removals(timeline):
+        statuses = _list_statuses(timeline, node, start + PROPAGATION_TIMEOUT_SECONDS, inf)
+        stale = [
+            read
+            for read in statuses
+            if read.value["generation"] < generation and read.value["stop_reason"] is None
+        ]
+        if stale:
+            message = f"lacks generation {generation} of {start:.2f} s at {stale[-1].start:.2f} s"
+            yield Violation("R30", f"{node}: {message}, proxy={_get_proxy_host(stale[0]) or None}")
+
+
+def check_revoked_proxies(timeline: Timeline) -> Iterator[Violation]:
+    """R30: a node does not stay behind a revoked proxy."""
+    for proxy, start, end in timeline.list_revocations():
+        for node in NODES:
+            for read in _list_statuses(timeline, node, start + PROPAGATION_TIMEOUT_SECONDS, end):
+                is_behind = _get_proxy_host(read) == get_machine_host(NODES.index(proxy))
+                if is_behind and _is_reachable(timeline, node, start):
+                    yield Violation("R30", f"{node}: uses revoked {proxy} at {read.start:.2f} s")
+
+
+def count_proxy_fault_removals(timeline: Timeline) -> int:
+    """Counts the judged removals for a node that was behind a proxy when that became faulty."""
+    removals, count = list_removals(timeline), 0
+    for fault in timeline.history.faults:
+        hosts = [get_machine_host(NODES.index(it)) for it in PROXY_NODES if it == fault.target]
+        for node, start, _ in removals:
+            if fault.start < start < min(fault.end, fault.start + PROPAGATION_TIMEOUT_SECONDS):
+                statuses = _list_statuses(timeline, node, 0, fault.start)[-1:]
+                is_hostile = fault.target == "middlebox" and fault.kind.endswith(node)
+                count += any(
+                    host in hosts or (is_hostile and host != "")
+                    for host in map(_get_proxy_host, statuses)
+                )
+    return count
+
+
+def check_fault_coverage(timeline: Timeline) -> Iterator[Violation]:
+    """A run in which no node used a proxy, or no write failed, does not pass."""
+    if count_proxy_fault_removals(timeline) == 0:
+        yield Violation("run", "the history lacks a removal for a node behind a faulty proxy")
+    if not any(
+        read.value["error"] and read.value["generation"] > read.value["persisted_generation"]
+        for target, node, start, end in timeline.history.faults
+        if target == "disk"
+        for read in _list_statuses(timeline, node, start, end)
+    ):
+        yield Violation("run", "the history lacks a node that enforces what it failed to store")
