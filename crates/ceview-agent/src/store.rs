@@ -180,9 +180,12 @@ impl Writer {
         }
         let mutations = batch.iter().map(|(mutation, _)| mutation);
         let result = self.use_database(|database| database.commit_mutations(mutations));
-        // A commit that reports an error may still have taken effect.
-        if result != Ok(false) {
-            self.schedule_erasure();
+        match result {
+            // This also ends the wait after a failed erasure, because the disk takes writes again.
+            Ok(true) => self.schedule_erasure(),
+            // A commit that reports an error may still have taken effect.
+            Err(_) if self.erasure_at.is_none() => self.schedule_erasure(),
+            Ok(false) | Err(_) => {}
         }
         if result.is_ok() && self.erasure_at.is_some_and(|time| time <= Instant::now()) {
             self.erase_dropped_keys();
@@ -196,7 +199,8 @@ impl Writer {
 
     fn schedule_erasure(&mut self) {
         let size_mib = self.path.metadata().map_or(0, |metadata| metadata.len() >> 20);
-        self.erasure_at.get_or_insert(Instant::now() + ERASURE_DELAY_PER_MIB * size_mib as u32);
+        let time = Instant::now() + ERASURE_DELAY_PER_MIB * size_mib as u32;
+        self.erasure_at = Some(self.erasure_at.map_or(time, |scheduled| scheduled.min(time)));
     }
 
     /// Replaces the file with a copy of its rows (R12). After a crash, either file is complete.

@@ -263,3 +263,17 @@ async fn failed_erasure_stops_no_write() {
     let stored = store.load_node("gateway".into()).await.unwrap();
     assert_eq!(stored.header.keys[0].secrets.wireguard, [102; 32]);
 }
+
+#[tokio::test]
+async fn failed_erasure_does_not_delay_that_of_a_later_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let copy_path = directory.path().join("nodes.redb.new");
+    std::fs::create_dir(&copy_path).unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    for byte in 100..102 {
+        store_write(&store, "gateway", build_rotated_sample(byte)).await;
+    }
+    std::fs::remove_dir(&copy_path).unwrap();
+    store_write(&store, "gateway", build_rotated_sample(102)).await;
+    assert!(!has_secret(directory.path(), 100) && !has_secret(directory.path(), 101));
+}
