@@ -59,7 +59,7 @@ class Middlebox:
         """`receiver` is the node that `writer` leads to, or None for the proxy."""
         with suppress(OSError):
             while data := await reader.read(1 << 16):
-                while data:
+                while data and not writer.is_closing():
                     count = len(data)
                     match self.behaviors.get(receiver or ""):
                         case "close":

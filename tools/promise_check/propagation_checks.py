@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from .fleet import FLOWS, NODES, PROXY_NODES
+from .fleet import FLOWS, NODES, PROXY_NODES, get_fixed_tags
 from .history import Observation, Violation
 from .network import get_machine_host
 from .timeline import Timeline
@@ -70,6 +70,36 @@ def check_revoked_proxies(timeline: Timeline) -> Iterator[Violation]:
                 is_behind = _get_proxy_host(read) == get_machine_host(NODES.index(proxy))
                 if is_behind and _is_reachable(timeline, node, start):
                     yield Violation("R30", f"{node}: uses revoked {proxy} at {read.start:.2f} s")
+
+
+def check_stages(timeline: Timeline) -> Iterator[Violation]:
+    """R26: a node uses its new address only after an advance, and not for long after a revert."""
+    for node, change_id, start, end in list_staged_intervals(timeline):
+        plans = (read.value for read in timeline.observations["address_map"])
+        address = next(plan["addresses"].get(node) for plan in plans if plan["id"] == change_id)
+        for _, time, _, status in _list_statuses(timeline, node, start, end):
+            is_started = status["generation"] >= (timeline.changes[change_id]["generation"] or inf)
+            if is_started and status["stop_reason"] is None and status["addresses"][0] == address:
+                yield Violation("R26", f"{node}: uses {address} at {time:.2f} s, but is staged")
+
+
+def list_staged_intervals(timeline: Timeline) -> Iterator[tuple[str, int, float, float]]:
+    """Yields when each node had to be on its old address, with the ID of the staged renumber."""
+    for request in timeline.history.submissions:
+        if "--staged" not in request.arguments or request.change_id is None:
+            continue
+        calls = [
+            it for it in timeline.history.calls if it.arguments[2:3] == [str(request.change_id)]
+        ]
+        for node in NODES:
+            selections = {"--all", f"--node={node}", f"--tag={get_fixed_tags(node)[0][4:]}"}
+            start = request.start
+            for call in (call for call in calls if selections & set(call.arguments)):
+                if call.arguments[1] == "advance":
+                    yield node, request.change_id, start, call.start
+                    start = inf
+                elif call.exit_status == 0 and _is_reachable(timeline, node, call.end):
+                    start = min(start, call.end + PROPAGATION_TIMEOUT_SECONDS)
 
 
 def count_proxy_fault_removals(timeline: Timeline) -> int:

@@ -17,6 +17,7 @@ from . import (
 )
 from .fleet import FLOWS, FORBIDDEN_PORT, NODES, PROXY_NODES, STABLE_PORT, VARIABLE_PORTS, Flow
 from .history import (
+    Call,
     Delivery,
     Dial,
     Fault,
@@ -175,10 +176,23 @@ def _falsify_propagation(history: History) -> Iterator[tuple[Check, str, History
         yield checks.check_removals, "R30", _edit_read(history, read, generation=generation - 1)
     yield checks.check_fault_coverage, "run", _edit_statuses(history, proxy=None)
     yield checks.check_fault_coverage, "run", _edit_statuses(history, error=None)
+    # Every node takes its new address at once, and then only after a revert that nothing undoes.
+    plan = timeline.observations["address_map"][0].value
+    switched = _edit_statuses(history, addresses=[plan["addresses"]["n0"]])
+    for verbs in [], ["advance", "revert"]:
+        steps = [*((verb, 0.0) for verb in verbs), ("advance", history.end)]
+        calls = [
+            Call(["change", verb, str(plan["id"]), "--all"], t, t, 0, None, "") for verb, t in steps
+        ]
+        yield checks.check_stages, "R26", replace(switched, calls=calls)
     proxy, change_id = PROXY_NODES[0], timeline.versions[1].change_id
     revocation = Submission("revocation", 0, 0, change_id, [proxy], [], {}, "")
     behind = _edit_statuses(history, proxy=f"{get_machine_host(NODES.index(proxy))}:1")
-    yield checks.check_revoked_proxies, "R30", replace(behind, submissions=[*history.submissions, revocation])
+    yield (
+        checks.check_revoked_proxies,
+        "R30",
+        replace(behind, submissions=[*history.submissions, revocation]),
+    )
 
 
 def find_undetected_falsifications(history: History) -> Iterator[Violation]:

@@ -33,6 +33,7 @@ CHECKS = (
     traffic_checks.check_open_flows,
     propagation_checks.check_removals,
     propagation_checks.check_revoked_proxies,
+    propagation_checks.check_stages,
     propagation_checks.check_fault_coverage,
     address_checks.check_dials,
     address_checks.check_misdeliveries,
@@ -80,6 +81,7 @@ def summarize_run(history: History) -> str:
             for event in call.output or []
         ),
         "proxy_fault_removals": propagation_checks.count_proxy_fault_removals(timeline),
+        "reverts": sum(it.arguments[1] == "revert" and it.exit_status == 0 for it in history.calls),
         "restarts": len(restart_checks.list_restarts(timeline)),
         "handshakes": len(timeline.observations["handshake"]),
         "deliveries": len(history.deliveries),

@@ -47,6 +47,7 @@ class Workload:
         self._rule_random = Random(f"{seed} rules")
         self._rotation_random = Random(f"{seed} rotations")
         self._renumber_random = Random(f"{seed} renumbers")
+        self._stage_random = Random(f"{seed} stages")
         self._rules: list[Rule] = []
         self._policy_count = 0
         # The ranges that saved renumbers have named, the newest last.
@@ -130,7 +131,9 @@ class Workload:
             network = random.choice(self._ranges[-3:-1])
         is_manual = random.random() < 0.25
         arguments = ["renumber", network, *draw_deadline(random, 0.5)]
-        arguments += ["--manual-retire"] * is_manual
+        # The first renumber is always staged, so that every run has a revert.
+        is_staged = self._stage_random.random() < 0.3 or len(self._ranges) == 1
+        arguments += ["--staged"] if is_staged else ["--manual-retire"] * is_manual
         if random.random() < 0.5:
             hosts = islice(ip_network(network).hosts(), len(NODES))
             rows = zip(random.sample(NODES, len(NODES)), hosts, strict=True)
@@ -149,14 +152,28 @@ class Workload:
             cluster.history.observations.append(
                 Observation("address_map", start, get_time(), value)
             )
+            if is_staged:
+                await self._move_stages(change_id)
         await asyncio.sleep(random.choice([0, 0.5, 2]))
         if change_id is not None and random.random() < 0.3:
             await self._abort_change(change_id)
-        elif change_id is not None and is_manual:
+        elif change_id is not None and (is_manual or is_staged):
             await self._cluster.require_call(
                 "change", "approve-retire", str(change_id), "--wait=saved"
             )
         await asyncio.sleep(random.choice([1, 3, 5]))
+
+    async def _move_stages(self, change_id: int) -> None:
+        """Advances some nodes, reverts some, and then advances all."""
+        random = self._stage_random
+        selections = ["--all", "--tag=core", "--tag=edge"]
+        first = random.choice(selections)
+        reverted = random.choice([first, first, "--all", f"--node={random.choice(NODES)}"])
+        for verb, selection in ("advance", first), ("revert", reverted), ("advance", "--all"):
+            await self._cluster.record_call(
+                "change", verb, str(change_id), selection, "--wait=saved"
+            )
+            await asyncio.sleep(random.choice([0, 1, 7] if verb == "revert" else [0, 0.5, 2]))
 
     async def _abort_change(self, change_id: int) -> None:
         await self._cluster.record_call("change", "abort", str(change_id), "--wait=saved")
