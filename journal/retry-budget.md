@@ -36,6 +36,10 @@ Two designs were not built. A queue for the rounds over budget would be fair, bu
 a loss, which every caller handles. Putting waiting traffic under the budget too would break P3 from 80 absent peers on,
 because a peer that only answers cannot know who wants it.
 
+The background probe had a side effect: it marks no session suspect, so nothing replaced the session of a peer that returned
+within 20 s until the upgrade's backoff ended. Three seconds after an outage of 7 to 19 s, up to 101 of 200 leaves still used the
+old key. The busier end now restarts the upgrade when a probe of three or more rounds gets an answer, which leaves none.
+
 ## Relays while a direct path works
 
 Packets that the relays send for each leaf of a star. A site is one LAN behind one NAT, and a gateway has its own NAT and a public hub.

@@ -8,7 +8,7 @@ use ceview_model::Peer;
 use smallvec::SmallVec;
 
 use super::message::TunnelMessage;
-use super::retries::MAX_IDLE_RETRY_INTERVAL;
+use super::retries::{MAX_IDLE_RETRY_INTERVAL, PERSISTENT_FAILURE_ROUND};
 use super::session::{PathScope, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::packet_queue::QUEUE_TIMEOUT;
@@ -113,6 +113,11 @@ impl Reachability {
 
     pub fn is_traffic_waiting(&self, now: Instant) -> bool {
         self.last_request_at.is_some_and(|at| now < at + QUEUE_TIMEOUT)
+    }
+
+    /// Returns whether several rounds of a probe are unanswered.
+    pub fn is_peer_absent(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| probe.pings.round >= PERSISTENT_FAILURE_ROUND)
     }
 
     /// Returns whether the tunnel needs a poll.

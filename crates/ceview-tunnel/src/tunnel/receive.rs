@@ -81,6 +81,11 @@ impl Tunnel {
         let message = TunnelMessage::decode(plaintext);
 
         self.needs_poll |= std::mem::take(&mut session.is_suspect);
+        // The less busy end keeps its backoff, because its peer may only be overloaded (R31).
+        if self.reachability.is_peer_absent() && self.is_busier_end(context) {
+            self.schedule.restart_failed_upgrade();
+            self.needs_poll = true;
+        }
         let is_ping = matches!(message, Some(TunnelMessage::Ping(_)));
         let arrival = Arrival { path, is_newest, is_ping, is_traffic: packet_length.is_some() };
         let has_switched_path = self.reachability.record_receive(arrival, now);
@@ -202,7 +207,7 @@ impl Tunnel {
                 self.send_message(context, TunnelMessage::DeferUpgrade);
             }
             TunnelMessage::DeferUpgrade => self.schedule.defer_upgrade(context.node.now),
-            TunnelMessage::RequestUpgrade => self.schedule.handle_upgrade_request(),
+            TunnelMessage::RequestUpgrade => self.schedule.restart_failed_upgrade(),
             TunnelMessage::CutOff { epoch, generation } => {
                 let now = context.node.now;
                 self.refused_until = Some((now + CUT_OFF_NOTICE_LIFETIME, (epoch, generation)));

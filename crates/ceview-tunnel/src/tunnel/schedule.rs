@@ -118,7 +118,8 @@ impl Schedule {
         }
     }
 
-    pub fn handle_upgrade_request(&mut self) {
+    /// Ends the backoff of an upgrade, because the peer has asked for it or has returned.
+    pub fn restart_failed_upgrade(&mut self) {
         let has_failed = |upgrade: &&mut Upgrade| upgrade.retries.round >= PERSISTENT_FAILURE_ROUND;
         if let Some(upgrade) = self.upgrade.as_mut().filter(has_failed) {
             upgrade.retries = Backoff::default();
@@ -300,7 +301,7 @@ impl Tunnel {
     }
 
     /// Returns true also if the peer has announced nothing, as plain WireGuard does.
-    fn is_busier_end(&self, context: &TunnelContext<'_, '_>) -> bool {
+    pub(super) fn is_busier_end(&self, context: &TunnelContext<'_, '_>) -> bool {
         let local = (self.local_peer_count, Reverse(context.node.view.local.id));
         self.remote_peer_count.is_none_or(|count| local > (count, Reverse(context.peer.record.id)))
     }

@@ -91,3 +91,22 @@ fn returning_peers_are_reached_within_two_seconds_whichever_end_sends() {
         }
     }
 }
+
+#[test]
+fn returning_peers_leave_the_old_key_without_waiting_for_the_backoff() {
+    for outage_s in [7, 10, 19] {
+        for is_hub_client in [false, true] {
+            let mut network = create_network();
+            let to_pair = |leaf| if is_hub_client { (0, leaf) } else { (leaf, 0) };
+            let pairs: Vec<_> = ABSENT_LEAVES.map(to_pair).collect();
+            network.switch_all_keys();
+            network.run_echoes(&pairs, seconds(1), seconds(outage_s), |_, _| {});
+            set_reachable(&mut network, true);
+            ABSENT_LEAVES.for_each(|leaf| network.connect_controller(leaf, RELAY, &RELAYS, true));
+            network.run_echoes(&pairs, seconds(1), seconds(3), |_, _| {});
+            let unconfirmed_count =
+                ABSENT_LEAVES.filter(|&leaf| !network[leaf].has_confirmed(0)).count();
+            assert_eq!(unconfirmed_count, 0, "outage_s={outage_s} is_hub_client={is_hub_client}");
+        }
+    }
+}
