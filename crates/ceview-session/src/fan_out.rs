@@ -12,8 +12,9 @@ use crate::mailbox::Priority;
 use crate::pacer::Pacer;
 use crate::{Mailbox, Receipt};
 
-/// The most packets that may be in the interface's queue, which commonly holds 1,000.
-const WINDOW: f64 = 900.0;
+/// The most packets that may be in the interface's queue, which commonly holds 1,000. The
+/// remainder is for Raft, and for the TCP ACKs that the previous burst still causes.
+const WINDOW: f64 = 600.0;
 /// The part of the window that a transition may fill, which is what a rule change waits behind.
 const TRANSITION_WINDOW: f64 = 450.0;
 /// Bounds the time for which the first waves of a step wait for its last one.

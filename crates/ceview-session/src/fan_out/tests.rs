@@ -54,11 +54,11 @@ fn run_fan_out(packets_per_ms: usize, round_trip_ms: Option<u64>) -> (u64, usize
 #[test]
 fn a_fan_out_follows_the_interface_without_overflowing_it() {
     let test_cases = [
-        (50, Some(3), 359),
-        (250, Some(1), 74),
-        (250, Some(30), 103),
+        (50, Some(3), 374),
+        (250, Some(1), 77),
+        (250, Some(30), 106),
         (10, Some(3), 800),
-        (50, None, 395),
+        (50, None, 410),
     ];
     for (packets_per_ms, round_trip_ms, max_duration_ms) in test_cases {
         let (duration_ms, max_length) = run_fan_out(packets_per_ms, round_trip_ms);
@@ -109,6 +109,6 @@ fn the_sessions_of_one_proxy_leave_together() {
     let count_released =
         |id| mailboxes.iter().skip(id).step_by(400).filter(|it| it.is_ready()).count();
     let counts = Vec::from_iter((0..400).map(count_released));
-    assert!(counts.iter().filter(|&&count| count == 100).count() > 100, "counts={counts:?}");
+    assert!(counts.iter().filter(|&&count| count == 100).count() > 80, "counts={counts:?}");
     assert!(counts.iter().filter(|&&count| count % 100 != 0).count() <= 1, "counts={counts:?}");
 }
