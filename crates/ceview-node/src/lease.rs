@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Millis, StopReason, to_millis};
 
+/// The least time for which a request may be unanswered before the node checks its connection.
+const MIN_ANSWER_TIMEOUT_MS: u64 = 1000;
+/// Covers the time for which a proxy can delay a node, and a renewal on a direct connection.
+const MIN_SAFE_REMAINDER_MS: u64 = 8000;
+
 /// Both clocks of a machine at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClockReading {
@@ -53,7 +58,7 @@ pub(crate) struct Lease {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Renewal {
     Idle,
-    Requested { request_id: u64, asked_at: Millis },
+    Requested { request_id: u64, asked_at: Millis, overdue_at: Option<Millis> },
     Granted { lease: Lease, generation: Generation },
 }
 
@@ -124,13 +129,29 @@ impl LeaseState {
         }
         let request_id = self.next_request_id;
         self.next_request_id = request_id.wrapping_add(1);
-        self.renewal = Renewal::Requested { request_id, asked_at: now };
+        let overdue_at = self.current.ok().map(|lease| {
+            lease.expires_at.saturating_sub(lease.duration_ms / 2).max(now + MIN_ANSWER_TIMEOUT_MS)
+        });
+        self.renewal = Renewal::Requested { request_id, asked_at: now, overdue_at };
         Some(request_id)
+    }
+
+    /// Returns whether the lease could expire if a proxy delayed its renewal.
+    pub fn is_at_risk(&self, now: Millis) -> bool {
+        self.current.is_ok_and(|lease| {
+            lease.expires_at.saturating_sub(now) < MIN_SAFE_REMAINDER_MS.max(lease.duration_ms / 2)
+        })
+    }
+
+    /// Returns true once for a request that is still unanswered when half of the lease has passed.
+    pub fn take_overdue_request(&mut self, now: Millis) -> bool {
+        let Renewal::Requested { overdue_at, .. } = &mut self.renewal else { return false };
+        overdue_at.take_if(|time| *time <= now).is_some()
     }
 
     /// Returns whether `grant` answers the open request.
     pub fn handle_grant(&mut self, grant: LeaseGrant) -> bool {
-        let Renewal::Requested { request_id, asked_at } = self.renewal else { return false };
+        let Renewal::Requested { request_id, asked_at, .. } = self.renewal else { return false };
         if grant.request_id != request_id {
             return false;
         }
@@ -188,7 +209,12 @@ impl LeaseState {
     /// Returns the next renewal or expiry after `now`.
     pub fn poll_timeout(&self, now: Millis) -> Option<Millis> {
         let lease = self.current.ok()?;
-        [lease.renews_at, lease.expires_at].into_iter().find(|&deadline| deadline > now)
+        let overdue_at = match self.renewal {
+            Renewal::Requested { overdue_at, .. } => overdue_at.map(|time| time.max(now)),
+            Renewal::Idle | Renewal::Granted { .. } => None,
+        };
+        let deadlines = [lease.renews_at, lease.expires_at].into_iter();
+        deadlines.filter(|&deadline| deadline > now).chain(overdue_at).min()
     }
 }
 

@@ -33,6 +33,9 @@ const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(2);
 /// The nodes that learn of a proxy together spread their handshakes over this time.
 const PROXY_MOVE_JITTER: Duration = Duration::from_secs(2);
+/// A node that has left a proxy moves to none for this long. It exceeds the default `grace`, so that
+/// the delays of several proxies do not add up to a cut-off (R18).
+const PROXY_RETURN_DELAY: Duration = Duration::from_secs(11);
 const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
 
 struct OpenConnection {
@@ -78,6 +81,8 @@ pub(crate) struct ControlLink {
     /// Until when a node that has lost its connection tries proxies. The controllers themselves
     /// come next, and after each failure of those a proxy again.
     proxy_deadline: Option<Instant>,
+    /// The last connection went through a proxy, and no dial has followed it.
+    has_left_proxy: bool,
     handshake_timeout: Duration,
     is_proxy: bool,
     /// The `time` of the newest [`Prompt`].
@@ -101,6 +106,7 @@ impl ControlLink {
             dials_at: Some(now),
             move_target: None,
             proxy_deadline: None,
+            has_left_proxy: false,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
             is_proxy: false,
             prompt_time: (0, 0),
@@ -240,7 +246,8 @@ impl ControlLink {
         let Some(open) = self.take_connection(now) else { return };
         self.actions.push_back(LinkAction::Close);
         // A proxy closes its sessions when it changes controllers, which is no fault.
-        if open.proxy.is_none() || !open.is_stable(now) || kind == FailureKind::Unreachable {
+        let is_excused = open.proxy.is_some_and(|proxy| !self.proxies.record_close(proxy));
+        if !is_excused || !open.is_stable(now) || kind == FailureKind::Unreachable {
             self.blame_connection(&open, false, now);
         }
         let path = match (open.proxy, open.controller) {
@@ -250,7 +257,8 @@ impl ControlLink {
         self.record_failure(kind, format!("{path}: {cause}"), now, now);
         let unanswered_since = open.liveness.get_probe_time().unwrap_or(now);
         let deadline = *self.proxy_deadline.get_or_insert(unanswered_since + PROXY_TIMEOUT);
-        if open.proxy.is_some() {
+        self.has_left_proxy = open.proxy.is_some();
+        if self.has_left_proxy {
             // A proxy must not be able to cause a long backoff.
             self.dials_at = self.dials_at.map(|time| time.min(now + MAX_PROXIED_BACKOFF));
         }
@@ -309,6 +317,19 @@ impl ControlLink {
         }
     }
 
+    /// As [`Self::request_heartbeat`], with the short timeout that follows a prompt.
+    pub fn check_connection(&mut self, now: Instant) {
+        self.open.iter_mut().for_each(|it| it.liveness.record_prompt(PromptCause::Lateness, now));
+        self.request_heartbeat(now);
+    }
+
+    /// Makes the next dial a direct one, unless a direct one has just failed.
+    pub fn avoid_proxies(&mut self, now: Instant) {
+        self.proxies.postpone_move(now + PROXY_MOVE_JITTER);
+        self.proxy_deadline =
+            self.proxy_deadline.map(|time| if self.has_left_proxy { now } else { time });
+    }
+
     pub fn take_heartbeat(&mut self) -> bool {
         self.open.as_mut().is_some_and(|open| std::mem::take(&mut open.is_heartbeat_due))
     }
@@ -363,8 +384,8 @@ impl ControlLink {
         }
     }
 
-    fn postpone_proxy_move(&mut self, now: Instant) {
-        self.proxies.postpone_move(now + PROXY_MOVE_JITTER.mul_f64(self.random.random()));
+    fn postpone_proxy_move(&mut self, earliest: Instant) {
+        self.proxies.postpone_move(earliest + PROXY_MOVE_JITTER.mul_f64(self.random.random()));
     }
 
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
@@ -380,6 +401,7 @@ impl ControlLink {
 
     fn start_dial(&mut self, client: &ControlClient, now: Instant) {
         let Some(keys) = client.get_tls_keys().cloned() else { return };
+        self.has_left_proxy = false;
         let cluster = client.cluster().clone();
         let is_working =
             self.open.as_ref().is_some_and(|it| it.liveness.get_failover_time().is_none());
@@ -428,7 +450,10 @@ impl ControlLink {
             self.backoff.reset_delay();
             self.controllers.clear_failures();
         }
-        open.proxy.inspect(|&proxy| self.proxies.record_service(proxy, now - open.opened_at));
+        if let Some(proxy) = open.proxy {
+            self.proxies.record_service(proxy, now - open.opened_at);
+            self.postpone_proxy_move(now + PROXY_RETURN_DELAY);
+        }
         Some(open)
     }
 

@@ -240,6 +240,12 @@ impl Node {
 
     /// Runs the timers that are due. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
+        if self.client.take_overdue_lease_request(now.boot_ms) {
+            self.link.check_connection(now.instant);
+        }
+        if self.client.is_lease_at_risk(now.boot_ms) {
+            self.link.avoid_proxies(now.instant);
+        }
         self.link.handle_timeout(&mut self.client, now.instant);
         self.run_data_plane(now, output, DataPlane::handle_timeout);
         self.update_address_report(now.instant);

@@ -17,8 +17,14 @@ const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::fr
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 /// The rounds before this one spare the nodes of proxies, which change controllers by themselves.
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
-/// When a metered node that has not acknowledged a rule change or a revocation is prompted.
-const LATE_ACK_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(2500)];
+/// When a metered node that has not acknowledged a generation is prompted. The last is before the
+/// default `grace`, after which a deadline can cut the node off.
+const LATE_ACK_DELAYS_MS: [u64; 4] = [1000, 2500, 4000, 6000];
+/// The earlier ones are only for rule changes and revocations, because a transition can wait that
+/// long in the fan-out.
+const FIRST_GENERAL_CHECK_INDEX: usize = 2;
+/// A replica that has just started looks no further back.
+const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
 /// Changes that start within this time share one series of prompts.
 const MIN_LATE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RECENT_CHANGE_COUNT: usize = 64;
@@ -41,8 +47,8 @@ pub struct Prompter {
     rounds: BTreeMap<Option<ReplicaId>, (usize, Option<Instant>)>,
     /// The generation up to which changes have their checks, and when the last ones were scheduled.
     checked: (Generation, Option<Instant>),
-    /// For each of `LATE_ACK_DELAYS`: when to look for the nodes that owe these generations.
-    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; 2],
+    /// For each of `LATE_ACK_DELAYS_MS`: when to look for the nodes that owe these generations.
+    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; LATE_ACK_DELAYS_MS.len()],
     /// The proxies that this replica has stopped hearing since the last poll.
     silent_proxies: Vec<NodeId>,
 }
@@ -143,11 +149,19 @@ impl Prompter {
         let newest = mesh.iter_changes().rev().take(MAX_RECENT_CHANGE_COUNT);
         let generations = (newest.chain(mesh.iter_open_changes()))
             .filter_map(|change| change.generation.filter(|_| is_urgent(change.kind)));
-        let generations = Vec::from_iter(generations.filter(|&it| it > self.checked.0));
-        self.checked = (mesh.head().generation, (!generations.is_empty()).then_some(now));
-        if !generations.is_empty() {
-            for (checks, delay) in self.ack_checks.iter_mut().zip(LATE_ACK_DELAYS) {
-                checks.push_back((now + delay, generations.clone()));
+        let urgent = Vec::from_iter(generations.filter(|&it| it > self.checked.0));
+        let head = mesh.head().generation;
+        let last_checked =
+            self.checked.0.0.max(head.0.saturating_sub(MAX_CHECKED_GENERATION_COUNT));
+        let all = Vec::from_iter((last_checked + 1..=head.0).map(Generation));
+        self.checked = (head, (!all.is_empty()).then_some(now));
+        for (index, checks) in self.ack_checks.iter_mut().enumerate() {
+            let generations = if index < FIRST_GENERAL_CHECK_INDEX { &urgent } else { &all };
+            if !generations.is_empty() {
+                checks.push_back((
+                    now + Duration::from_millis(LATE_ACK_DELAYS_MS[index]),
+                    generations.clone(),
+                ));
             }
         }
     }
@@ -173,15 +187,18 @@ impl Prompter {
         }
     }
 
-    /// The reporting replicas share the nodes, differently in each round. All of them prompt a node
+    /// The reporting replicas share the nodes, differently in each round. A node's own replica may be
+    /// the one that it cannot reach, so that one sends only if it is alone. All of them prompt a node
     /// behind a NAT, which passes only some relays' datagrams.
     fn is_sender(&self, node: &Node, round_index: usize) -> bool {
         let is_reporting = |&&replica: &&ReplicaId| {
             replica == self.replica || !self.rounds.contains_key(&Some(replica))
         };
-        let mut senders = self.last_batches.keys().filter(is_reporting);
-        let index = (node.id().0 as usize + round_index) % senders.clone().count();
-        node.endpoints.relay.is_some() || senders.nth(index) == Some(&self.replica)
+        let reporting = self.last_batches.keys().filter(is_reporting);
+        let mut senders = reporting.filter(|&&replica| Some(replica) != node.replica);
+        let index = (node.id().0 as usize + round_index).checked_rem(senders.clone().count());
+        node.endpoints.relay.is_some()
+            || index.is_none_or(|it| senders.nth(it) == Some(&self.replica))
     }
 
     fn build_prompts<'a>(

@@ -87,6 +87,15 @@ impl ControlClient {
         }
     }
 
+    pub(crate) fn is_lease_at_risk(&self, now: Millis) -> bool {
+        self.lease.is_at_risk(now)
+    }
+
+    /// See [`crate::lease::LeaseState::take_overdue_request`].
+    pub(crate) fn take_overdue_lease_request(&mut self, now: Millis) -> bool {
+        self.lease.take_overdue_request(now)
+    }
+
     fn poll_report(
         &mut self,
         sent: &mut Sent,

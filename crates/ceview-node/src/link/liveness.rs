@@ -62,6 +62,8 @@ pub(super) struct Liveness {
     probe_sent_at: Option<Instant>,
     /// When a prompt takes effect, unless the controller refutes it by answering.
     prompt_deadline: Option<Instant>,
+    /// The proxied heartbeat in flight is older than a prompt, so its answer does not refute it.
+    is_probe_stale: bool,
     /// Set on a connection through a proxy: when the next heartbeat is due.
     proxied_heartbeat_at: Option<Instant>,
     round_trip_time: Duration,
@@ -89,6 +91,7 @@ impl Liveness {
             last_sent: now,
             probe_sent_at: Some(now),
             prompt_deadline: None,
+            is_probe_stale: false,
             proxied_heartbeat_at: None,
             round_trip_time,
             is_welcomed: false,
@@ -149,8 +152,13 @@ impl Liveness {
             self.last_head_received = now;
         }
         self.probe_sent_at = (!self.is_welcomed).then_some(now);
+        let is_stale = std::mem::take(&mut self.is_probe_stale);
+        if is_stale {
+            self.proxied_heartbeat_at = Some(now);
+        }
         self.prompt_deadline = match kind {
             MessageKind::Detached => self.prompt_deadline.map(|_| now),
+            _ if is_stale => self.prompt_deadline,
             MessageKind::Other => self.prompt_deadline,
             MessageKind::Welcome | MessageKind::Head | MessageKind::Current { .. } => None,
         };
@@ -179,6 +187,7 @@ impl Liveness {
             PromptCause::Lateness => LATE_REPLY_TIMEOUT,
             PromptCause::Recovery | PromptCause::Silence(_) => PROMPTED_REPLY_TIMEOUT,
         };
+        self.is_probe_stale = self.is_proxied() && self.is_awaiting_reply();
         let deadline = now + timeout + 2 * self.get_bounded_round_trip();
         self.prompt_deadline = Some(self.prompt_deadline.map_or(deadline, |it| it.min(deadline)));
     }
@@ -298,6 +307,22 @@ mod tests {
             assert_eq!(liveness.get_heartbeat_time(), None);
             assert_eq!(liveness.get_failover_time(), Some(at(probe_ms) + PROXY_TIMEOUT));
         }
+    }
+
+    #[test]
+    fn a_proxy_cannot_refute_a_prompt_with_the_answer_to_an_earlier_heartbeat() {
+        let now = Instant::now();
+        let mut liveness = Liveness::new(HeartbeatSettings::new(true), Duration::ZERO, 0.0, now);
+        let answer = MessageKind::Current { heartbeat_delay: Duration::ZERO };
+        liveness.set_proxy_deadline(now + PROXY_TIMEOUT);
+        liveness.record_received(MessageKind::Welcome, now);
+        liveness.record_prompt(PromptCause::Lateness, now);
+        liveness.record_received(answer, now);
+        assert_eq!(liveness.get_failover_time(), Some(now + LATE_REPLY_TIMEOUT));
+        assert_eq!(liveness.get_heartbeat_time(), Some(now));
+        liveness.record_probe(now);
+        liveness.record_received(answer, now);
+        assert_eq!(liveness.get_failover_time(), None);
     }
 
     #[test]

@@ -9,28 +9,39 @@ const MIN_AVOIDANCE: Duration = Duration::from_secs(5);
 /// Each attempt on a metered link costs a dial.
 const MAX_AVOIDANCE: Duration = Duration::from_secs(600);
 const MAX_METERED_AVOIDANCE: Duration = Duration::from_secs(6 * 3600);
+/// A proxy closes its sessions when it changes controllers, which an upgrade of five can cause this
+/// often.
+const MAX_EXCUSED_CLOSE_COUNT: u32 = 5;
+/// A proxy that leaves the offer and returns keeps its failures, for this many proxies.
+const MAX_WITHDRAWN_COUNT: usize = 8;
 
 struct Entry {
     candidate: ProxyCandidate,
     failure_count: u32,
+    close_count: u32,
     avoided_until: Option<Instant>,
 }
 
 #[derive(Default)]
 pub(super) struct ProxySelector {
     entries: Vec<Entry>,
+    /// The proxies of earlier offers, the latest first.
+    withdrawn: Vec<Entry>,
     /// The earliest time at which the node leaves a working connection for a proxy.
     moves_at: Option<Instant>,
 }
 
 impl ProxySelector {
     pub fn set_candidates(&mut self, candidates: &[ProxyCandidate]) {
-        let mut previous = std::mem::take(&mut self.entries);
+        let previous = &mut self.withdrawn;
+        previous.splice(..0, self.entries.drain(..));
         self.entries.extend(candidates.iter().map(|&candidate| {
             let index = previous.iter().position(|entry| entry.candidate == candidate);
-            let new_entry = Entry { candidate, failure_count: 0, avoided_until: None };
-            index.map_or(new_entry, |index| previous.swap_remove(index))
+            let new_entry =
+                Entry { candidate, failure_count: 0, close_count: 0, avoided_until: None };
+            index.map_or(new_entry, |index| previous.remove(index))
         }));
+        previous.truncate(MAX_WITHDRAWN_COUNT);
     }
 
     pub fn postpone_move(&mut self, time: Instant) {
@@ -61,16 +72,27 @@ impl ProxySelector {
         now: Instant,
     ) {
         let Some(entry) = self.entries.iter_mut().find(|it| it.candidate == proxy) else { return };
-        entry.failure_count += u32::from(is_at_fault);
+        entry.failure_count +=
+            u32::from(is_at_fault || entry.close_count > MAX_EXCUSED_CLOSE_COUNT);
         let limit = if is_metered { MAX_METERED_AVOIDANCE } else { MAX_AVOIDANCE };
         let duration = (MIN_AVOIDANCE * (1 << entry.failure_count.min(13))).min(limit);
         entry.avoided_until = Some(now + duration);
     }
 
+    /// Counts a session that has ended, and returns whether `proxy` has ended too many.
+    pub fn record_close(&mut self, proxy: ProxyCandidate) -> bool {
+        self.entries.iter_mut().find(|it| it.candidate == proxy).is_some_and(|entry| {
+            entry.close_count += 1;
+            entry.close_count > MAX_EXCUSED_CLOSE_COUNT
+        })
+    }
+
     /// Forgets the failures of a proxy that has served the node for longer than it was avoided.
     pub fn record_service(&mut self, proxy: ProxyCandidate, duration: Duration) {
         let entry = self.entries.iter_mut().find(|it| it.candidate == proxy);
-        entry.filter(|_| duration >= MAX_AVOIDANCE).into_iter().for_each(|it| it.failure_count = 0);
+        if let Some(entry) = entry.filter(|_| duration >= MAX_AVOIDANCE) {
+            (entry.failure_count, entry.close_count) = (0, 0);
+        }
     }
 
     fn iter_better(&self, current: Option<ProxyCandidate>) -> impl Iterator<Item = &Entry> {
