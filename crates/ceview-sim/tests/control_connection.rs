@@ -1,11 +1,11 @@
-//! Scripted faults of the control connection (R29), in virtual time.
+//! Scripted faults of the control connection (R29, R30), in virtual time.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ceview_model::encoding::Encoding;
-use ceview_rollout::{NodeState, Settings};
-use ceview_sim::simulation::{Machine, Simulation};
+use ceview_rollout::{Action, EventKind, NodeState, Settings};
+use ceview_sim::simulation::{HeldMessages, Machine, ProxyFault, Simulation};
 use ceview_sim::{Grant, Operation, RuleChange};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -148,5 +148,134 @@ fn no_node_dials_the_farthest_controller_while_the_others_work() -> Result<()> {
             .iter()
             .all(|machine| matches!(machine.get_replica_index(), Some(1 | 2)))
     );
+    Ok(())
+}
+
+/// Makes the nodes with `tag:t0` proxies, and waits until every node uses one.
+fn enable_proxies(simulation: &mut Simulation) -> Result<()> {
+    let settings =
+        Settings { proxy_tags: ["tag:t0".into()].into(), ..simulation.mesh().settings().clone() };
+    simulation.operate(Operation::Other(Action::SetSettings(settings)), None)?;
+    simulation
+        .run_until(2 * MINUTE, |it| it.machines.iter().all(|it| it.get_proxy_slot().is_some()))?;
+    simulation.run_for(3 * SECOND)
+}
+
+/// Slots 0 and 3 are proxies with `fault`. Slots 2 and 5 are metered, and 4 and 5 are behind a NAT.
+fn start_hostile_proxies(settings: Settings, fault: ProxyFault) -> Result<Simulation> {
+    let mut simulation = Simulation::new(1, 6, &settings)?;
+    [2, 5].into_iter().for_each(|slot| simulation.machines[slot].is_metered = true);
+    [4, 5].into_iter().for_each(|slot| simulation.machines[slot].attachment.is_behind_nat = true);
+    simulation.run_for(12 * SECOND)?;
+    enable_proxies(&mut simulation)?;
+    for slot in [0, 3] {
+        simulation.set_proxy_fault(slot, ProxyFault { until_ms: u64::MAX, ..fault });
+    }
+    Ok(simulation)
+}
+
+fn hold_messages(held_messages: HeldMessages) -> ProxyFault {
+    ProxyFault { held_messages: Some(held_messages), ..ProxyFault::default() }
+}
+
+#[test]
+fn hostile_proxies_delay_a_rule_change_for_less_than_five_seconds() -> Result<()> {
+    let mut faults = vec![
+        ProxyFault { is_stalled: true, ..ProxyFault::default() },
+        ProxyFault { bytes_per_step: Some(1), ..ProxyFault::default() },
+        ProxyFault { delay_ms: 950, ..ProxyFault::default() },
+        hold_messages(HeldMessages::ToController),
+    ];
+    for (closes_after_ms, handshake_delay_ms) in
+        [(None, 0), (Some(900), 0), (Some(1900), 1900), (Some(3500), 0)]
+    {
+        faults.push(ProxyFault {
+            closes_after_ms,
+            handshake_delay_ms,
+            ..hold_messages(HeldMessages::Updates)
+        });
+    }
+    for (fault, phase) in faults.into_iter().flat_map(|fault| (0..8).map(move |it| (fault, it))) {
+        let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+        simulation.run_for(phase * SECOND / 4)?;
+        enforce_rule_change(&mut simulation, 5 * SECOND)
+            .with_context(|| format!("{fault:?} phase={phase}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_leave_a_proxy_that_crashes_or_is_revoked_or_untagged() -> Result<()> {
+    let retag = RuleChange { retags: vec![(0, 1)], ..RuleChange::default() };
+    for operation in [None, Some(Operation::Revoke(0)), Some(Operation::ChangeRules(retag))] {
+        let mut simulation = start_mesh(3, |_| {})?;
+        enable_proxies(&mut simulation)?;
+        // It forwards correctly, but does not stop by itself.
+        simulation.set_proxy_fault(0, ProxyFault { until_ms: u64::MAX, ..ProxyFault::default() });
+        match operation {
+            Some(operation) => drop(simulation.operate(operation, None)?),
+            None => simulation.crash_machine(0, 60_000),
+        }
+        let is_direct =
+            |it: &Machine| it.get_replica_index().is_some() && it.get_proxy_slot().is_none();
+        simulation.run_until(5 * SECOND, |it| it.machines[1..].iter().all(is_direct))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_proxy_cannot_make_a_node_lose_its_lease() -> Result<()> {
+    let holds_requests = hold_messages(HeldMessages::ToController);
+    let closes_before_grant =
+        ProxyFault { delay_ms: 900, closes_after_ms: Some(3000), ..ProxyFault::default() };
+    for fault in [holds_requests, closes_before_grant] {
+        let settings = Settings { offline_deadline: 12 * SECOND, ..Settings::default() };
+        let mut simulation = start_hostile_proxies(settings, fault)?;
+        simulation.run_for(MINUTE)?;
+        let mut events = simulation.mesh().iter_events_after(0);
+        assert!(events.all(|event| event.kind != EventKind::NodeCutOff), "{fault:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_left_a_proxy_stays_direct_for_the_grace_period() -> Result<()> {
+    let fault = hold_messages(HeldMessages::ToNode);
+    let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+    simulation.run_until(5 * SECOND, |it| it.machines[1].get_proxy_slot().is_none())?;
+    let dial_count = simulation.machines[1].dial_count;
+    simulation.run_for(Settings::default().grace)?;
+    assert_eq!(simulation.machines[1].dial_count, dial_count);
+    Ok(())
+}
+
+#[test]
+fn a_proxy_that_keeps_closing_sessions_causes_few_dials() -> Result<()> {
+    for closes_after_ms in [Some(1000), Some(3000)] {
+        let fault = ProxyFault { closes_after_ms, ..ProxyFault::default() };
+        let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+        simulation.run_for(20 * MINUTE)?;
+        simulation.machines[2].dial_count = 0;
+        simulation.run_for(10 * MINUTE)?;
+        let dial_count = simulation.machines[2].dial_count;
+        assert!(dial_count <= 6, "closes_after_ms={closes_after_ms:?} dial_count={dial_count}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_metered_node_leaves_a_controller_that_only_it_cannot_reach() -> Result<()> {
+    let rule_change = Operation::ChangeRules(RuleChange::from_grants([Grant::allow_all(1)]));
+    for (operation, timeout) in [(rule_change, 2500), (Operation::Rotate(None), 6000)] {
+        let mut simulation = start_mesh(6, |machine| machine.is_metered = true)?;
+        for machine in &mut simulation.machines {
+            let index = machine.get_replica_index().unwrap();
+            machine.replica_blocked_until_ms[index] = u64::MAX;
+        }
+        simulation.operate(operation, None)?;
+        simulation.run_until(Duration::from_millis(timeout), |it| {
+            it.mesh().iter_open_changes().next().is_none()
+        })?;
+    }
     Ok(())
 }

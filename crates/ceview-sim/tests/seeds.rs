@@ -32,6 +32,7 @@ fn quick_seeds_keep_the_promises() {
         coverage.resync_count,
         coverage.restore_count,
         coverage.duplicate_count,
+        coverage.hostile_path_count,
     ];
     assert!(counts.iter().all(|&count| count >= 20), "{coverage:?}");
 }

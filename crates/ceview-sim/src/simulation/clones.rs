@@ -41,7 +41,7 @@ impl Simulation {
             machine.advance_control(
                 &mut self.environment,
                 &self.cluster,
-                &mut self.replicas,
+                &mut self.servers,
                 self.step_ms,
             )?;
             machine.advance_data_plane(now_ms);

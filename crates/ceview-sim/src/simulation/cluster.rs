@@ -40,6 +40,8 @@ pub(super) struct Cluster {
     pub has_quorum_from_ms: u64,
     /// The chance that a proposal commits a second time, later.
     pub duplicate_rate: f64,
+    /// For a [`Fleet`](super::Fleet).
+    pub skips_oracle: bool,
     proposals: Vec<Proposal>,
     clock_id: u64,
     clock_offset_ms: u64,
@@ -107,6 +109,11 @@ impl Cluster {
         let stamp =
             Stamp { clock_id: self.clock_id, monotonic_ms, unix_ms: INITIAL_UNIX_MS + now_ms };
         let entry = Entry { stamp, command: proposal.command };
+        if self.skips_oracle {
+            let (reply, head) = (self.mesh.apply(&entry, &mut ()), self.mesh.head());
+            self.log.push(Commit { time_ms: now_ms, entry, head, proposer: proposal.proposer });
+            return Ok(reply);
+        }
         let (previous_head, last_event) = (self.mesh.head(), self.mesh.last_event_sequence());
         let reply = self.oracle.apply_entry(
             &mut self.mesh,

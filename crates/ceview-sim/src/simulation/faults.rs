@@ -23,14 +23,14 @@ impl Simulation {
     /// Kills a replica, whose uncommitted reports are lost or not, and restarts it from a snapshot.
     pub fn crash_replica(&mut self, index: usize, duration_ms: u64) -> Result<()> {
         if self.environment.sample_bool(0.5) {
-            self.cluster.discard_proposals(self.replicas[index].id);
+            self.cluster.discard_proposals(self.servers.replicas[index].id);
         }
         let until_ms = self.record_controller_fault(duration_ms);
-        self.replicas[index].crash(&mut self.environment, until_ms)
+        self.servers.replicas[index].crash(&mut self.environment, until_ms)
     }
 
     pub fn pause_replica(&mut self, index: usize, duration_ms: u64) {
-        self.replicas[index].paused_until_ms = self.record_controller_fault(duration_ms);
+        self.servers.replicas[index].paused_until_ms = self.record_controller_fault(duration_ms);
     }
 
     /// Ends the control connection of `slot` with a TCP reset in both directions.
@@ -42,7 +42,7 @@ impl Simulation {
     }
 
     pub fn isolate_replica(&mut self, index: usize, duration_ms: u64) {
-        self.replicas[index].isolated_until_ms = self.record_controller_fault(duration_ms);
+        self.servers.replicas[index].isolated_until_ms = self.record_controller_fault(duration_ms);
     }
 
     /// Replaces every controller by one that starts from `backup`, in a new recovery epoch.
@@ -57,7 +57,7 @@ impl Simulation {
         self.cluster.oracle.record_restore(&self.cluster.mesh);
         self.restored_at_ms = Some(self.now_ms());
         self.operate(Operation::Other(Action::StartRecoveryEpoch), None)?;
-        for replica in &mut self.replicas {
+        for replica in &mut self.servers.replicas {
             replica.crash(&mut self.environment, 0)?;
             (replica.mesh, replica.applied_count) = Default::default();
         }

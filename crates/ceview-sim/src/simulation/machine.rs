@@ -17,8 +17,8 @@ use super::INITIAL_UNIX_MS;
 use super::cluster::Cluster;
 use super::control_sockets::ControlSockets;
 use super::network::{Datagram, Environment};
-use super::replica::Replica;
-use super::underlay::{Attachment, describe_cluster};
+use super::proxy::Servers;
+use super::underlay::{Attachment, REPLICA_COUNT, describe_cluster, get_address_slot};
 use crate::Slot;
 use crate::operation::{create_proof, get_token_secret};
 use crate::oracle::{RunningNode, check_projection};
@@ -42,6 +42,8 @@ pub struct Machine {
     pub tunnel_egress_blocked_until_ms: u64,
     pub tunnel_ingress_blocked_until_ms: u64,
     pub disk_full_until_ms: u64,
+    /// For each replica: control connections and prompts do not pass. This exempts nothing.
+    pub replica_blocked_until_ms: [u64; REPLICA_COUNT],
     /// The machine skips its egress check.
     pub is_hostile: bool,
     /// Takes effect when the process starts.
@@ -75,6 +77,10 @@ pub struct Machine {
     write_blocked_until_ms: u64,
     pub(super) slot: Slot,
     epoch: Instant,
+    /// Until this time, only input makes the process do anything.
+    wakeup_ms: u64,
+    /// The last step had a datagram or a timer.
+    has_data_plane_run: bool,
     process: Option<Process>,
 }
 
@@ -88,6 +94,7 @@ impl Machine {
             tunnel_egress_blocked_until_ms: 0,
             tunnel_ingress_blocked_until_ms: 0,
             disk_full_until_ms: 0,
+            replica_blocked_until_ms: Default::default(),
             is_hostile: false,
             is_metered: false,
             attachment: Attachment::default(),
@@ -111,6 +118,8 @@ impl Machine {
             slot,
             // Only differences between instants matter, so this reading cannot affect a run.
             epoch: Instant::now(),
+            wakeup_ms: 0,
+            has_data_plane_run: false,
             process: None,
         }
     }
@@ -197,6 +206,24 @@ impl Machine {
         Now { instant: self.epoch + Duration::from_millis(boot_ms), boot_ms }
     }
 
+    /// Returns whether a step would do nothing, as of the last [`Self::schedule_wakeup`].
+    pub(super) fn is_idle(&self, now_ms: u64) -> bool {
+        let stream = self.process.as_ref().and_then(|process| process.sockets.stream.as_ref());
+        now_ms < self.wakeup_ms
+            && self.inbox.is_empty()
+            && stream.is_some_and(|stream| stream.borrow().to_node.is_idle(now_ms))
+    }
+
+    pub(super) fn schedule_wakeup(&mut self, now_ms: u64) {
+        let Some(Process { node, sockets, write, .. }) = &self.process else { return };
+        // What a timer or a datagram causes is sent in the next step.
+        let is_busy = self.has_data_plane_run || write.is_some() || sockets.is_dialing();
+        let now = self.get_now();
+        let delay = node.poll_timeout(now).map(|time| time.saturating_duration_since(now.instant));
+        let delay_ms = delay.filter(|_| !is_busy).map_or(0, |delay| delay.as_millis() as u64);
+        self.wakeup_ms = now_ms + delay_ms;
+    }
+
     /// Hands the node a packet from an application.
     pub(super) fn send_packet(&mut self, packet: &[u8]) {
         let now = self.get_now();
@@ -225,13 +252,35 @@ impl Machine {
 
     /// Returns the index of the replica to which the node is connected.
     pub fn get_replica_index(&self) -> Option<usize> {
-        let remote = self.process.as_ref()?.node.get_connection()?.remote;
+        let remote = self.process.as_ref()?.node.get_controller_address()?;
         (0..).find(|&index| self.attachment.family.get_controller_address(index) == remote)
+    }
+
+    /// Returns the slot of the proxy that carries the node's connection.
+    pub fn get_proxy_slot(&self) -> Option<Slot> {
+        Some(get_address_slot(self.process.as_ref()?.node.get_proxy()?.address))
+    }
+
+    /// Returns whether the machine's own link is what delays a message from its controller.
+    pub(super) fn is_downlink_saturated(&self) -> bool {
+        let sockets = self.process.as_ref().map(|process| &process.sockets);
+        let direct =
+            sockets.and_then(|it| it.stream.as_ref().filter(|_| it.replica_index.is_some()));
+        direct.is_some_and(|stream| stream.borrow().to_node.has_partial_frame())
+    }
+
+    pub(super) fn is_proxy_enabled(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.sockets.is_proxy_enabled)
+    }
+
+    pub(super) fn can_reach_replica(&self, index: usize, now_ms: u64) -> bool {
+        now_ms >= self.replica_blocked_until_ms[index]
     }
 
     /// Runs the data plane, and leaves its datagrams and packets in `output`.
     pub(super) fn advance_data_plane(&mut self, now_ms: u64) {
         let now = self.get_now();
+        self.has_data_plane_run = !self.inbox.is_empty();
         let datagrams = self.inbox.extract_if(.., |datagram| datagram.due_ms <= now_ms);
         let Some(Process { node, .. }) = &mut self.process else { return datagrams.for_each(drop) };
         for datagram in datagrams {
@@ -242,6 +291,7 @@ impl Machine {
             }
         }
         if node.poll_timeout(now).is_some_and(|deadline| deadline <= now.instant) {
+            self.has_data_plane_run = true;
             node.handle_timeout(now, &mut self.output);
         }
         while node.has_handshake_work() {
@@ -255,7 +305,7 @@ impl Machine {
         &mut self,
         environment: &mut Environment,
         cluster: &Cluster,
-        replicas: &mut [Replica],
+        servers: &mut Servers,
         step_ms: u64,
     ) -> Result<()> {
         let mut process = match self.process.take() {
@@ -270,6 +320,10 @@ impl Machine {
         process.sockets.run_actions(environment, self, &mut process.node);
         if let Some(stream) = &process.sockets.stream
             && environment.now_ms >= self.downlink_blocked_until_ms
+            && process
+                .sockets
+                .replica_index
+                .is_none_or(|it| self.can_reach_replica(it, environment.now_ms))
         {
             let rate = self.attachment.downlink_bytes_per_second;
             let max_byte_count = rate.map_or(usize::MAX, |rate| (rate * step_ms / 1000) as usize);
@@ -279,7 +333,7 @@ impl Machine {
         process.sockets.run_actions(environment, self, &mut process.node);
         self.advance_disk(environment, &mut process);
         process.node.reconcile(self.get_now(), &mut self.output);
-        process.sockets.advance_dial(environment, self, &mut process.node, replicas);
+        process.sockets.advance_dial(environment, self, &mut process.node, servers);
         self.write_messages(environment, &mut process)?;
         let client = process.node.client();
         let is_stopping =

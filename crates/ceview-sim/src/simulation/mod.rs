@@ -8,8 +8,11 @@ mod clones;
 mod cluster;
 mod control_sockets;
 mod faults;
+mod fleet;
 mod machine;
 mod network;
+mod proxy;
+mod removals;
 mod replica;
 mod routing;
 mod schedule;
@@ -27,9 +30,14 @@ use rand::SeedableRng;
 
 use self::clones::ClonedMachine;
 use self::cluster::{Cluster, Proposal};
+pub use self::fleet::Fleet;
 pub use self::machine::Machine;
 use self::network::Environment;
+pub use self::proxy::{HeldMessages, ProxyFault};
+use self::proxy::{Proxy, Servers};
+use self::removals::Removals;
 use self::replica::Replica;
+pub use self::replica::{PacketCounts, PacketKind};
 pub use self::schedule::{Coverage, run_seed};
 pub use self::traffic::Flow;
 pub use self::underlay::{AddressFamily, Attachment};
@@ -52,7 +60,8 @@ pub struct Simulation {
     pub probe_interval_ms: u64,
     environment: Environment,
     cluster: Cluster,
-    replicas: Vec<Replica>,
+    servers: Servers,
+    removals: Removals,
     /// When the last fault of a controller ends.
     controller_fault_end_ms: u64,
     /// The version of the rules that each node enforces.
@@ -86,7 +95,11 @@ impl Simulation {
             probe_interval_ms: 200,
             environment,
             cluster: Cluster::default(),
-            replicas,
+            servers: Servers {
+                replicas,
+                proxies: (0..node_count).map(|_| Proxy::default()).collect(),
+            },
+            removals: Removals::default(),
             controller_fault_end_ms: 0,
             versions_by_slot: vec![0; node_count],
             checked_state: Vec::new(),
@@ -174,7 +187,7 @@ impl Simulation {
         })?;
         self.checked_state.clear();
         self.check_invariants()?;
-        for replica in self.replicas.iter().filter(|replica| replica.applied_count > 0) {
+        for replica in self.servers.replicas.iter().filter(|replica| replica.applied_count > 0) {
             let mut mesh = replica.mesh.clone();
             self.cluster.log[replica.applied_count..]
                 .iter()
@@ -273,6 +286,7 @@ impl Simulation {
             }
         }
         self.advance_replicas()?;
+        self.advance_proxies();
         for slot in 0..self.machines.len() {
             if now_ms >= self.machines[slot].paused_until_ms {
                 self.advance_machine(slot)?;
@@ -281,6 +295,7 @@ impl Simulation {
         self.advance_clones()?;
         self.check_invariants()?;
         self.check_availability()?;
+        self.check_removals()?;
         self.check_gaps()
     }
 
@@ -288,7 +303,7 @@ impl Simulation {
         self.machines[slot].advance_control(
             &mut self.environment,
             &self.cluster,
-            &mut self.replicas,
+            &mut self.servers,
             self.step_ms,
         )?;
         let generation = self.machines[slot].get_view().map(|view| view.head.generation);
@@ -302,6 +317,10 @@ impl Simulation {
 
     fn commit(&mut self, proposal: Proposal) -> Result<Reply> {
         let reply = self.cluster.commit(&self.environment, proposal)?;
+        if self.cluster.skips_oracle {
+            return Ok(reply);
+        }
+        self.record_removals();
         if self.cluster.oracle.has_newly_enforced_change() {
             // The `enforced` time of a complete change comes without an event.
             self.checked_state.clear();

@@ -1,24 +1,37 @@
 //! One controller: a lagging copy of the mesh, and the production state machines that serve nodes.
 
+mod interface;
 mod relay;
 mod socket;
+mod tcp;
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use ceview_model::NodeId;
+use ceview_model::encoding::Encoding;
 use ceview_node::DialFailure;
-use ceview_rollout::{Mesh, Notice, ReplicaId};
-use ceview_session::{Batcher, ChunkStore, Health, Prompter, Redirects};
+use ceview_rollout::{Entry, Mesh, Notice, ReplicaId};
+use ceview_session::{
+    Batcher, ChunkStore, FanOut, Health, Mailbox, Prompter, ProxyDirectory, Redirects,
+};
 use ceview_tunnel::PrivateKey;
 use ceview_tunnel::relay::RelayServer;
 use rand::RngExt;
 
+use self::interface::Interface;
+pub use self::interface::{PacketCounts, PacketKind};
+pub(super) use self::socket::Origin;
 use self::socket::{Socket, SocketId};
 use super::cluster::{Cluster, Commit, Proposal};
 use super::machine::Machine;
 use super::network::{Datagram, Environment};
-use super::underlay::format_controller_name;
+use super::underlay::{REPLICA_COUNT, format_controller_name};
+
+/// The replica whose interface replicates the log.
+const LEADER_INDEX: usize = 0;
 
 pub(super) struct Replica {
     pub id: ReplicaId,
@@ -31,18 +44,28 @@ pub(super) struct Replica {
     /// The replica serves its nodes, but applies and proposes nothing until this time.
     pub isolated_until_ms: u64,
     pub inbox: Vec<Datagram>,
-    index: usize,
-    lag_ms: u64,
+    pub interface: Interface,
+    /// The time from a commit until this replica applies it.
+    pub lag_ms: u64,
+    /// The shortest time from a proposal's departure until its commit.
+    pub commit_delay_ms: u64,
+    pub index: usize,
     batcher: Batcher<SocketId>,
     /// The batcher's command, until the leader has it.
     proposal: Option<Proposal>,
     redirects: Redirects,
     plans_redirects_at: Instant,
+    pub proxies: ProxyDirectory,
+    fan_out: FanOut,
+    /// That of each node's newest connection.
+    mailboxes: BTreeMap<NodeId, Arc<Mailbox>>,
     chunks: ChunkStore,
     is_detached: bool,
-    prompter: Prompter,
+    pub prompter: Prompter,
     relay: RelayServer,
+    /// In the order of their IDs.
     sockets: Vec<Socket>,
+    woken_sockets: (mpsc::Sender<SocketId>, mpsc::Receiver<SocketId>),
     next_socket_id: SocketId,
     notices: Vec<(NodeId, Notice)>,
 }
@@ -60,6 +83,11 @@ impl Replica {
             inbox: Vec::new(),
             index,
             lag_ms,
+            interface: Interface::default(),
+            commit_delay_ms: 0,
+            proxies: ProxyDirectory::default(),
+            fan_out: FanOut::new(environment.get_instant()),
+            mailboxes: BTreeMap::new(),
             batcher: Batcher::new(id, environment.get_instant()),
             proposal: None,
             prompter: Prompter::new(id),
@@ -69,6 +97,7 @@ impl Replica {
             chunks: ChunkStore::default(),
             is_detached: false,
             sockets: Vec::new(),
+            woken_sockets: mpsc::channel(),
             next_socket_id: 0,
             notices: Vec::new(),
         }
@@ -91,6 +120,11 @@ impl Replica {
 
     pub fn is_running(&self, now_ms: u64) -> bool {
         now_ms >= self.down_until_ms.max(self.paused_until_ms)
+    }
+
+    /// What the replica tells proxies.
+    pub fn is_serving(&self) -> bool {
+        self.batcher.health() != Health::Stalled && !self.is_detached
     }
 
     pub fn check_dial(&self, now_ms: u64) -> Result<(), DialFailure> {
@@ -118,13 +152,18 @@ impl Replica {
         }
         if now >= self.plans_redirects_at {
             self.redirects = Redirects::new(self.id, &self.mesh);
+            self.proxies.build_successor(&self.mesh).into_iter().for_each(|it| self.proxies = it);
             self.plans_redirects_at = now + Redirects::INTERVAL;
         }
         let read_index = (has_leader && cluster.has_quorum(now_ms)).then_some(cluster.log.len());
         self.is_detached = read_index.is_none();
+        self.deliver_notices();
+        self.fan_out.release_mailboxes(now);
         self.advance_sockets(environment, machines, read_index)?;
         if let Some(command) = self.batcher.poll_command(now) {
-            let due_ms = environment.draw_due_time();
+            let byte_count = Encoding::V2.encode(&command).len();
+            let delay_ms = self.interface.send_raft_message(byte_count, now_ms);
+            let due_ms = environment.draw_due_time() + delay_ms + self.commit_delay_ms;
             self.proposal =
                 Some(Proposal { due_ms, command, operation: None, proposer: Some(self.id) });
         }
@@ -132,6 +171,23 @@ impl Replica {
             cluster.propose(environment, proposal);
         }
         Ok(())
+    }
+
+    fn deliver_notices(&mut self) {
+        for (node_id, notice) in self.notices.drain(..) {
+            if let Some(mailbox) = self.mailboxes.get(&node_id) {
+                self.fan_out.deliver_notice(mailbox, notice);
+            }
+        }
+    }
+
+    /// The leader sends `entry` to each follower, and a follower acknowledges it.
+    fn send_raft_packets(&mut self, entry: &Entry, now_ms: u64) {
+        let byte_count = match self.index {
+            LEADER_INDEX => (REPLICA_COUNT - 1) * Encoding::V2.encode(&entry.command).len(),
+            _ => 0,
+        };
+        self.interface.send_raft_message(byte_count, now_ms);
     }
 
     fn apply_entries(&mut self, cluster: &Cluster, now_ms: u64, now: Instant) -> Result<()> {
@@ -146,6 +202,13 @@ impl Replica {
                 self.applied_count
             );
             self.applied_count += 1;
+            self.deliver_notices();
+            let has_unfinished_step = self.mesh.has_unfinished_step();
+            self.fan_out.finish_entry(has_unfinished_step);
+            if has_unfinished_step {
+                self.batcher.request_batch();
+            }
+            self.send_raft_packets(entry, now_ms);
             if *proposer == Some(self.id) {
                 for (socket_id, outcome) in self.batcher.handle_commit(reply, now) {
                     if let Some(socket) = self.sockets.iter_mut().find(|it| it.id == socket_id) {

@@ -3,18 +3,19 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, bail};
+use ceview_model::Prompt;
 use ceview_tunnel::relay::Hop;
 use ceview_tunnel::{Output, StreamCommand, Transmit};
 
-use super::Simulation;
 use super::network::Datagram;
-use super::underlay::list_controller_addresses;
+use super::underlay::{get_address_slot, list_controller_addresses};
+use super::{PacketKind, Simulation};
 use crate::Slot;
 
 impl Simulation {
     pub(super) fn advance_replicas(&mut self) -> Result<()> {
-        for index in 0..self.replicas.len() {
-            let replica = &mut self.replicas[index];
+        for index in 0..self.servers.replicas.len() {
+            let replica = &mut self.servers.replicas[index];
             if !replica.is_running(self.environment.now_ms) {
                 replica.inbox.clear();
                 continue;
@@ -23,8 +24,21 @@ impl Simulation {
             let output = replica.advance_relay(&self.environment);
             self.route_frames_to_machines(index, &output);
             for transmit in output.iter_transmits() {
-                let source = self.replicas[index].get_source_address(transmit.destination);
-                self.route_transmit(source, transmit)?;
+                let replica = &mut self.servers.replicas[index];
+                let source = replica.get_source_address(transmit.destination);
+                let departures = transmit.iter_datagrams().map(|datagram| {
+                    let is_prompt = Prompt::has_type(datagram);
+                    let kind = if is_prompt { PacketKind::Prompt } else { PacketKind::Relay };
+                    replica.interface.send_packet(kind, self.environment.now_ms)
+                });
+                let has_departed = departures.flatten().count() > 0;
+                let is_prompt = transmit.iter_datagrams().any(Prompt::has_type);
+                let machine = self.machines.get(get_address_slot(transmit.destination));
+                let is_blocked =
+                    machine.is_some_and(|it| !it.can_reach_replica(index, self.now_ms()));
+                if has_departed && !(is_prompt && is_blocked) {
+                    self.route_transmit(source, transmit)?;
+                }
             }
         }
         Ok(())
@@ -37,7 +51,7 @@ impl Simulation {
         for (relay, frame) in
             iter_frames(output).filter(|_| due_ms > machine.tunnel_egress_blocked_until_ms)
         {
-            let mut replicas = self.replicas.iter_mut().enumerate();
+            let mut replicas = self.servers.replicas.iter_mut().enumerate();
             if let Some((_, replica)) =
                 replicas.find(|it| list_controller_addresses(it.0).contains(&relay))
             {
@@ -49,10 +63,10 @@ impl Simulation {
     fn route_frames_to_machines(&mut self, replica_index: usize, output: &Output) {
         let due_ms = self.environment.now_ms + 1;
         for (address, frame) in iter_frames(output) {
-            let source = Hop::Tls(self.replicas[replica_index].get_source_address(address));
-            let mut machines = self.machines.iter_mut();
+            let source = Hop::Tls(self.servers.replicas[replica_index].get_source_address(address));
+            let machine = self.machines.get_mut(get_address_slot(address));
             if let Some(machine) =
-                machines.find(|it| it.attachment.get_public_address(it.slot) == address)
+                machine.filter(|it| it.attachment.get_public_address(it.slot) == address)
                 && due_ms > machine.tunnel_ingress_blocked_until_ms.max(machine.paused_until_ms)
             {
                 machine.inbox.push(Datagram { source, due_ms, bytes: frame.into() });
@@ -70,23 +84,23 @@ impl Simulation {
         if source.is_ipv4() != destination.is_ipv4() {
             return Ok(());
         }
-        let mut relays = self.replicas.iter_mut().enumerate();
+        let mut relays = self.servers.replicas.iter_mut().enumerate();
         let inbox = if let Some((_, replica)) =
             relays.find(|it| list_controller_addresses(it.0).contains(&destination))
         {
             Some(&mut replica.inbox)
         } else if let Some(machine) = self
             .machines
-            .iter_mut()
-            .find(|it| it.attachment.get_public_address(it.slot) == destination)
+            .get_mut(get_address_slot(destination))
+            .filter(|it| it.attachment.get_public_address(it.slot) == destination)
         {
             let is_reachable = machine.attachment.is_reachable_from(source, now_ms)
                 && now_ms >= machine.tunnel_ingress_blocked_until_ms.max(machine.paused_until_ms);
             is_reachable.then_some(&mut machine.inbox)
         } else if self
             .machines
-            .iter()
-            .any(|it| it.attachment.get_local_address(it.slot) == destination)
+            .get(get_address_slot(destination))
+            .is_some_and(|it| it.attachment.get_local_address(it.slot) == destination)
         {
             None
         } else {

@@ -13,21 +13,34 @@ use serde::de::DeserializeOwned;
 
 use super::network::Environment;
 
+/// An encoded message, or `None` for the end of the stream.
+pub(super) type Frame = Option<Vec<u8>>;
+
+pub(super) fn encode_frame(message: &impl Serialize) -> Frame {
+    Some(Encoding::V2.encode(message))
+}
+
 /// One direction of a connection: ordered and lossless, but it can be slow or stall.
 pub(super) struct Pipe<Message> {
-    /// The frames in transit, each with its earliest arrival. `None` closes the connection.
-    in_transit: VecDeque<(u64, Option<Vec<u8>>)>,
+    /// The shortest time that a frame takes.
+    pub latency_ms: u64,
+    /// A limit that the sender imposes.
+    pub max_bytes_per_step: Option<usize>,
+    /// The frames in transit, each with its earliest arrival.
+    in_transit: VecDeque<(u64, Frame)>,
     /// The bytes of the first frame in transit that have arrived.
     partial_byte_count: usize,
-    arrived: VecDeque<Option<Vec<u8>>>,
+    arrived: VecDeque<Frame>,
     pub arrived_byte_count: u64,
     pub last_arrival_ms: u64,
     message_type: PhantomData<Message>,
 }
 
 impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
-    fn new() -> Self {
+    fn new(latency_ms: u64) -> Self {
         Self {
+            latency_ms,
+            max_bytes_per_step: None,
             in_transit: VecDeque::new(),
             partial_byte_count: 0,
             arrived: VecDeque::new(),
@@ -38,16 +51,27 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
     }
 
     pub fn send_message(&mut self, environment: &mut Environment, message: &Message) {
-        self.in_transit
-            .push_back((environment.draw_due_time(), Some(Encoding::V2.encode(message))));
+        self.send_frame(environment, encode_frame(message), environment.now_ms);
     }
 
     pub fn close(&mut self, environment: &mut Environment) {
-        self.in_transit.push_back((environment.draw_due_time(), None));
+        self.send_frame(environment, None, environment.now_ms);
+    }
+
+    /// `departure_ms` is when the frame leaves the sender.
+    pub fn send_frame(&mut self, environment: &mut Environment, frame: Frame, departure_ms: u64) {
+        let due_ms = environment.draw_due_time().max(departure_ms + self.latency_ms);
+        self.in_transit.push_back((due_ms, frame));
+    }
+
+    /// Returns whether the receiver has nothing to read at `now_ms`.
+    pub fn is_idle(&self, now_ms: u64) -> bool {
+        self.arrived.is_empty() && self.in_transit.front().is_none_or(|it| now_ms < it.0)
     }
 
     /// Moves at most `max_byte_count` bytes to the receiver's kernel.
-    pub fn transmit_bytes(&mut self, mut max_byte_count: usize, now_ms: u64) {
+    pub fn transmit_bytes(&mut self, max_byte_count: usize, now_ms: u64) {
+        let mut max_byte_count = max_byte_count.min(self.max_bytes_per_step.unwrap_or(usize::MAX));
         while let Some((_, frame)) = self.in_transit.front().filter(|it| it.0 <= now_ms) {
             let missing_count = frame.as_ref().map_or(0, Vec::len) - self.partial_byte_count;
             let byte_count = missing_count.min(max_byte_count);
@@ -69,6 +93,29 @@ impl<Message: Serialize + DeserializeOwned> Pipe<Message> {
         Ok(Some(frame.map(|frame| Encoding::V2.decode(&frame)).transpose()?))
     }
 
+    /// Moves the arrived frames to `next`, up to the first that `is_held`. Returns false at the end
+    /// of the stream.
+    pub fn forward_frames(
+        &mut self,
+        environment: &mut Environment,
+        next: &mut Self,
+        departure_ms: u64,
+        is_held: impl Fn(&Message) -> bool,
+    ) -> bool {
+        let is_held = |bytes: &Vec<u8>| Encoding::V2.decode(bytes).is_ok_and(|it| is_held(&it));
+        while let Some(frame) = self.arrived.pop_front_if(|it| !it.as_ref().is_some_and(is_held)) {
+            if frame.is_none() {
+                return false;
+            }
+            next.send_frame(environment, frame, departure_ms);
+        }
+        true
+    }
+
+    pub fn has_arrived_frames(&self) -> bool {
+        !self.arrived.is_empty()
+    }
+
     pub fn has_frames_in_transit(&self) -> bool {
         !self.in_transit.is_empty()
     }
@@ -88,8 +135,11 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn open() -> SharedStream {
-        Rc::new(Self { to_controller: Pipe::new(), to_node: Pipe::new() }.into())
+    pub fn open(round_trip_ms: u64) -> SharedStream {
+        let latency_ms = round_trip_ms / 2;
+        Rc::new(
+            Self { to_controller: Pipe::new(latency_ms), to_node: Pipe::new(latency_ms) }.into(),
+        )
     }
 
     /// Loses everything in transit, and tells both ends.

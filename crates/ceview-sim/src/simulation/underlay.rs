@@ -10,6 +10,9 @@ use crate::Slot;
 pub(super) const REPLICA_COUNT: usize = 3;
 const TUNNEL_PORT: u16 = 51_820;
 const CONTROLLER_PORT: u16 = 7400;
+const CONTROLLER_NETWORK: [u8; 2] = [198, 19];
+const PUBLIC_NETWORK: [u8; 2] = [198, 18];
+const PRIVATE_NETWORK: [u8; 2] = [192, 168];
 /// The shortest lifetime of a UDP mapping among common NATs.
 const MAPPING_LIFETIME_MS: u64 = 30_000;
 
@@ -21,28 +24,37 @@ pub enum AddressFamily {
 }
 
 impl AddressFamily {
-    fn build_ip(self, network: [u8; 3], index: usize) -> IpAddr {
-        let ([first, second, third], host) = (network, index as u8 + 1);
+    /// The last 16 bits are `index + 1`.
+    fn build_ip(self, [first, second]: [u8; 2], index: usize) -> IpAddr {
+        let host = u16::try_from(index + 1).expect("the index fits 16 bits");
+        let [third, fourth] = host.to_be_bytes();
         match self {
-            Self::Ipv4 => Ipv4Addr::new(first, second, third, host).into(),
-            Self::Ipv6 => {
-                Ipv6Addr::new(0x2001, 0xdb8, third.into(), 0, 0, 0, 0, host.into()).into()
-            }
+            Self::Ipv4 => Ipv4Addr::new(first, second, third, fourth).into(),
+            Self::Ipv6 => Ipv6Addr::new(0x2001, 0xdb8, second.into(), 0, 0, 0, 0, host).into(),
         }
     }
 
     /// Returns the address at which replica `index` serves nodes and relays.
     pub(super) fn get_controller_address(self, index: usize) -> SocketAddr {
-        (self.build_ip([203, 0, 113], index), CONTROLLER_PORT).into()
+        (self.build_ip(CONTROLLER_NETWORK, index), CONTROLLER_PORT).into()
     }
+}
+
+/// Returns the only slot that can have `address`.
+pub(super) fn get_address_slot(address: SocketAddr) -> Slot {
+    let host = match address.ip() {
+        IpAddr::V4(address) => address.to_bits() as u16,
+        IpAddr::V6(address) => address.to_bits() as u16,
+    };
+    host.wrapping_sub(1).into()
 }
 
 pub(super) fn format_controller_name(index: usize) -> String {
     format!("controller-{index}.example:{CONTROLLER_PORT}")
 }
 
-pub(super) fn find_replica_index(name: &str) -> usize {
-    (0..REPLICA_COUNT).find(|&index| format_controller_name(index) == name).expect("a known name")
+pub(super) fn find_replica_index(name: &str) -> Option<usize> {
+    (0..REPLICA_COUNT).find(|&index| format_controller_name(index) == name)
 }
 
 /// Every controller has both families.
@@ -78,13 +90,19 @@ impl Attachment {
         }
     }
 
+    /// The machines behind a NAT share one LAN for TCP.
+    pub(super) fn can_connect_to(&self, address: SocketAddr) -> bool {
+        let slot = get_address_slot(address);
+        address == self.get_public_address(slot) || address == self.get_local_address(slot)
+    }
+
     pub(super) fn get_local_address(&self, slot: Slot) -> SocketAddr {
-        let network = if self.is_behind_nat { [198, 51, 100] } else { [192, 0, 2] };
+        let network = if self.is_behind_nat { PRIVATE_NETWORK } else { PUBLIC_NETWORK };
         (self.family.build_ip(network, slot), TUNNEL_PORT).into()
     }
 
     pub(super) fn get_public_address(&self, slot: Slot) -> SocketAddr {
-        (self.family.build_ip([192, 0, 2], slot), TUNNEL_PORT).into()
+        (self.family.build_ip(PUBLIC_NETWORK, slot), TUNNEL_PORT).into()
     }
 
     pub(super) fn record_sent(&mut self, destination: SocketAddr, now_ms: u64) {

@@ -1,21 +1,37 @@
 //! The controller's end of each simulated stream.
 
+use std::pin::pin;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Wake, Waker};
+use std::time::Instant;
+
 use anyhow::{Result, bail};
 use ceview_model::control::{ControllerMessage, NodeMessage};
 use ceview_model::{IdentityKey, InstanceId, NodeId};
 use ceview_rollout::{Refusal, Report, SessionEnd};
 use ceview_session::{
-    BatchItem, CloseReason, Connection, Negotiation, NegotiationStep, OfflineTimer, ProxyDirectory,
-    ReplicaStatus, Route, SendProgress,
+    BatchItem, CloseReason, Connection, Mailbox, MailboxClosed, Negotiation, NegotiationStep,
+    OfflineTimer, ReplicaStatus, Route, SendProgress,
 };
 
 use super::Replica;
+use super::tcp::TcpSender;
 use crate::Slot;
 use crate::simulation::machine::Machine;
 use crate::simulation::network::Environment;
 use crate::simulation::stream::SharedStream;
 
 pub(super) type SocketId = u64;
+
+/// Schedules a socket when its mailbox is released, so that sockets send in the fan-out's order.
+struct SocketWaker(SocketId, mpsc::Sender<SocketId>);
+
+impl Wake for SocketWaker {
+    fn wake(self: Arc<Self>) {
+        // A crash drops the receiver.
+        let _ = self.1.send(self.0);
+    }
+}
 
 /// What the task of a negotiation waits for.
 enum Wait {
@@ -35,6 +51,25 @@ enum Phase {
     Ended,
 }
 
+/// The machine at the other end of a TCP connection: a node, or its proxy.
+#[derive(Clone, Copy)]
+pub(in crate::simulation) struct Origin {
+    slot: Slot,
+    instance: InstanceId,
+    pub route: Route,
+}
+
+impl From<&Machine> for Origin {
+    fn from(machine: &Machine) -> Self {
+        let remote_address = machine.attachment.get_public_address(machine.slot).ip();
+        Self {
+            slot: machine.slot,
+            instance: machine.instance,
+            route: Route { remote_address, proxy: None },
+        }
+    }
+}
+
 pub(super) struct Socket {
     pub id: SocketId,
     pub commit_outcome: Option<Result<(), Refusal>>,
@@ -42,6 +77,9 @@ pub(super) struct Socket {
     instance: InstanceId,
     route: Route,
     stream: SharedStream,
+    sender: TcpSender,
+    mailbox: Arc<Mailbox>,
+    waker: Waker,
     phase: Phase,
     /// When a node that is not admitted yet is disconnected.
     deadline_ms: u64,
@@ -49,34 +87,40 @@ pub(super) struct Socket {
 
 impl Socket {
     pub fn discard_state(&mut self) {
-        self.phase = Phase::Unknown;
+        (self.phase, self.sender) = (Phase::Unknown, TcpSender::default());
         self.stream.borrow_mut().to_node.discard_frames_in_transit();
     }
 
-    fn get_node_id(&self) -> Option<NodeId> {
-        match &self.phase {
-            Phase::Established(connection) => Some(connection.node_id()),
-            Phase::Closed(node_id, _) => Some(*node_id),
-            _ => None,
-        }
+    /// Returns whether a step would do nothing.
+    fn is_idle(&self, environment: &Environment) -> bool {
+        matches!(&self.phase, Phase::Established(it) if environment.get_instant() < it.poll_timeout())
+            && self.sender.is_idle()
+            && self.stream.borrow().to_controller.is_idle(environment.now_ms)
+    }
+
+    fn pass_notices(&self, connection: &mut Connection, now: Instant) -> Result<()> {
+        let mut notices = Vec::new();
+        let receipt_id = self.mailbox.take_notices(&mut notices)?;
+        Ok(connection.handle_notices(notices.into_iter(), receipt_id, now)?)
     }
 
     fn receive_message(&self) -> Result<Option<Option<NodeMessage>>> {
         self.stream.borrow_mut().to_controller.receive_message()
     }
 
-    fn send_message(&self, environment: &mut Environment, message: &ControllerMessage) {
-        self.stream.borrow_mut().to_node.send_message(environment, message);
+    fn send_message(&mut self, message: &ControllerMessage) {
+        self.sender.write_message(Some(message));
     }
 
-    fn close(&self, environment: &mut Environment) -> Phase {
-        self.stream.borrow_mut().to_node.close(environment);
+    fn close(&mut self) -> Phase {
+        self.sender.write_message(None);
         Phase::Ended
     }
 
     fn read_send_progress(&self, environment: &Environment) -> Option<SendProgress> {
         let pipe = &self.stream.borrow().to_node;
-        pipe.has_frames_in_transit().then(|| SendProgress {
+        let is_sending = pipe.has_frames_in_transit() || self.sender.has_unsent_frames();
+        (is_sending && self.route.proxy.is_none()).then(|| SendProgress {
             acknowledged_byte_count: pipe.arrived_byte_count,
             acknowledged_at: environment.to_instant(pipe.last_arrival_ms),
         })
@@ -86,7 +130,7 @@ impl Socket {
 impl Replica {
     pub fn accept_stream(
         &mut self,
-        machine: &Machine,
+        Origin { slot, instance, route }: Origin,
         tls_key: IdentityKey,
         stream: SharedStream,
         now_ms: u64,
@@ -95,12 +139,12 @@ impl Replica {
         self.sockets.push(Socket {
             id: self.next_socket_id,
             commit_outcome: None,
-            slot: machine.slot,
-            instance: machine.instance,
-            route: Route {
-                remote_address: machine.attachment.get_local_address(machine.slot).ip(),
-                proxy: None,
-            },
+            slot,
+            instance,
+            route,
+            waker: Arc::new(SocketWaker(self.next_socket_id, self.woken_sockets.0.clone())).into(),
+            sender: TcpSender::default(),
+            mailbox: Mailbox::new(route).into(),
             stream,
             phase: Phase::AwaitingHello(tls_key),
             deadline_ms: now_ms + Negotiation::HELLO_TIMEOUT.as_millis() as u64,
@@ -115,31 +159,34 @@ impl Replica {
         read_index: Option<usize>,
     ) -> Result<()> {
         let mut sockets = std::mem::take(&mut self.sockets);
-        for index in 0..sockets.len() {
+        let now_ms = environment.now_ms;
+        let find_index = |id| sockets.binary_search_by_key(&id, |socket| socket.id).ok();
+        let mut indexes = Vec::from_iter(self.woken_sockets.1.try_iter().filter_map(find_index));
+        indexes.extend((0..sockets.len()).filter(|&index| !sockets[index].is_idle(environment)));
+        for index in indexes {
             let socket = &mut sockets[index];
             let machine = &machines[socket.slot];
             let is_from_clone = machine.instance != socket.instance;
-            if is_from_clone || environment.now_ms >= machine.uplink_blocked_until_ms {
-                socket
-                    .stream
-                    .borrow_mut()
-                    .to_controller
-                    .transmit_bytes(usize::MAX, environment.now_ms);
+            let is_blocked = now_ms < machine.uplink_blocked_until_ms
+                || !machine.can_reach_replica(self.index, now_ms);
+            if is_from_clone || !is_blocked {
+                let pipe = &mut socket.stream.borrow_mut().to_controller;
+                let previous_byte_count = pipe.arrived_byte_count;
+                pipe.transmit_bytes(usize::MAX, now_ms);
+                if pipe.arrived_byte_count > previous_byte_count {
+                    socket.sender.record_arrival(&mut self.interface, now_ms);
+                }
             }
-            let (socket_id, previous_node_id) = (socket.id, socket.get_node_id());
             socket.phase = self.advance_socket(environment, socket, read_index)?;
-            if let Some(node_id) = socket.get_node_id().filter(|_| previous_node_id.is_none()) {
-                let is_superseded =
-                    |it: &&mut Socket| it.id != socket_id && it.get_node_id() == Some(node_id);
-                sockets
-                    .iter_mut()
-                    .filter(is_superseded)
-                    .for_each(|it| it.phase = it.close(environment));
+            if matches!(socket.phase, Phase::Established(_)) {
+                let _ = pin!(socket.mailbox.wait_until_ready())
+                    .poll(&mut Context::from_waker(&socket.waker));
             }
+            let pipe = &mut socket.stream.borrow_mut().to_node;
+            socket.sender.flush(environment, &mut self.interface, pipe);
         }
-        sockets.retain(|socket| !matches!(socket.phase, Phase::Ended));
+        sockets.retain(|it| !matches!(it.phase, Phase::Ended) || it.sender.has_unsent_frames());
         self.sockets = sockets;
-        self.notices.clear();
         Ok(())
     }
 
@@ -152,7 +199,7 @@ impl Replica {
         let now_ms = environment.now_ms;
         Ok(match std::mem::replace(&mut socket.phase, Phase::Ended) {
             Phase::AwaitingHello(_) | Phase::Negotiating(..) if now_ms >= socket.deadline_ms => {
-                socket.close(environment)
+                socket.close()
             }
             Phase::AwaitingHello(tls_key) => match socket.receive_message()?.flatten() {
                 Some(hello) => {
@@ -183,22 +230,34 @@ impl Replica {
             }
             Phase::Established(mut connection) => {
                 let result = self.exchange_messages(environment, socket, &mut connection);
-                match result.map_err(anyhow::Error::downcast) {
+                let is_expected = |error: &anyhow::Error| {
+                    use CloseReason::{Session, Silence, Stalled};
+                    error.is::<MailboxClosed>()
+                        || matches!(
+                            error.downcast_ref(),
+                            Some(Silence | Stalled | Session(SessionEnd::Readmit))
+                        )
+                };
+                match result {
                     Ok(true) => Phase::Established(connection),
-                    Ok(false)
-                    | Err(Ok(
-                        CloseReason::Silence
-                        | CloseReason::Stalled
-                        | CloseReason::Session(SessionEnd::Readmit),
-                    )) => {
-                        socket.close(environment);
+                    Err(error) if !is_expected(&error) => {
+                        bail!("slot={} broke the protocol: {error:?}", socket.slot)
+                    }
+                    Ok(false) | Err(_) => {
+                        socket.close();
+                        socket.mailbox.close(MailboxClosed::Disconnected);
                         Phase::Closed(
                             connection.node_id(),
                             connection.close(environment.get_instant()),
                         )
                     }
-                    Err(error) => bail!("slot={} broke the protocol: {error:?}", socket.slot),
                 }
+            }
+            Phase::Closed(..)
+                if socket.mailbox.take_notices(&mut Vec::new())
+                    == Err(MailboxClosed::Superseded) =>
+            {
+                Phase::Ended
             }
             Phase::Closed(node_id, timer) => match timer.get_deadline(self.batcher.health()) {
                 Some(deadline) if deadline <= environment.get_instant() => {
@@ -207,7 +266,7 @@ impl Replica {
                 }
                 _ => Phase::Closed(node_id, timer),
             },
-            Phase::Unknown if socket.receive_message()?.is_some() => socket.close(environment),
+            Phase::Unknown if socket.receive_message()?.is_some() => socket.close(),
             phase @ (Phase::Unknown | Phase::Ended) => phase,
         })
     }
@@ -216,7 +275,7 @@ impl Replica {
     fn run_steps(
         &mut self,
         environment: &mut Environment,
-        socket: &Socket,
+        socket: &mut Socket,
         mut negotiation: Box<Negotiation>,
         mut step: NegotiationStep,
     ) -> Phase {
@@ -232,14 +291,17 @@ impl Replica {
                     break Wait::Commit;
                 }
                 NegotiationStep::Request(message) => {
-                    socket.send_message(environment, &message);
+                    socket.send_message(&message);
                     break Wait::Message;
                 }
                 NegotiationStep::Reject(rejection) => {
-                    socket.send_message(environment, &ControllerMessage::Reject(rejection));
-                    return socket.close(environment);
+                    socket.send_message(&ControllerMessage::Reject(rejection));
+                    return socket.close();
                 }
                 NegotiationStep::Accept(mut connection) => {
+                    let previous =
+                        self.mailboxes.insert(connection.node_id(), socket.mailbox.clone());
+                    previous.inspect(|mailbox| mailbox.close(MailboxClosed::Superseded));
                     self.dispatch_output(environment, socket, &mut connection);
                     return Phase::Established(connection);
                 }
@@ -252,29 +314,28 @@ impl Replica {
     fn exchange_messages(
         &mut self,
         environment: &mut Environment,
-        socket: &Socket,
+        socket: &mut Socket,
         connection: &mut Connection,
     ) -> Result<bool> {
-        let (node_id, now) = (connection.node_id(), environment.get_instant());
-        let notices = self.notices.iter().filter(|notice| notice.0 == node_id);
-        connection.handle_notices(notices.map(|notice| notice.1.clone()), None, now)?;
-        let status = ReplicaStatus {
-            head: self.mesh.head(),
-            health: self.batcher.health(),
-            is_detached: self.is_detached,
-            proxies: &ProxyDirectory::default(),
-        };
+        let now = environment.get_instant();
+        if socket.mailbox.is_ready() {
+            socket.pass_notices(connection, now)?;
+        }
         loop {
             self.dispatch_output(environment, socket, connection);
             let Some(message) = socket.receive_message()? else { break };
             let Some(message) = message else { return Ok(false) };
-            connection.handle_message(
-                message,
-                status,
-                |_| true,
-                || self.redirects.take_message(),
-                now,
-            )?;
+            if message == NodeMessage::Heartbeat {
+                socket.pass_notices(connection, now)?;
+            }
+            let status = ReplicaStatus {
+                head: self.mesh.head(),
+                health: self.batcher.health(),
+                is_detached: self.is_detached,
+                proxies: &self.proxies,
+            };
+            let take_redirect = || self.redirects.take_message();
+            connection.handle_message(message, status, |_| true, take_redirect, now)?;
         }
         if connection.poll_timeout() <= now {
             connection.handle_timeout(|| socket.read_send_progress(environment), now)?;
@@ -285,11 +346,12 @@ impl Replica {
     fn dispatch_output(
         &mut self,
         environment: &mut Environment,
-        socket: &Socket,
+        socket: &mut Socket,
         connection: &mut Connection,
     ) {
+        connection.take_receipt().into_iter().for_each(|it| self.fan_out.handle_receipt(it));
         while let Some(message) = connection.poll_message(&self.chunks) {
-            socket.send_message(environment, &message);
+            socket.send_message(&message);
         }
         while let Some(report) = connection.poll_report(environment.get_instant()) {
             self.batcher.push_item(BatchItem::Report(connection.node_id(), report), None);

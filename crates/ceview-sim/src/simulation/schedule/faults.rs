@@ -4,6 +4,7 @@ use anyhow::Result;
 
 use super::{MAX_FAULT_MS, Schedule};
 use crate::Slot;
+use crate::simulation::{HeldMessages, ProxyFault};
 
 /// In either direction.
 const MAX_CLOCK_STEP_MS: u64 = 3_600_000;
@@ -33,10 +34,12 @@ enum Kind {
     Replace,
     Clone,
     CloneUnreachable,
+    BlockOwnReplica,
+    ProxyFault,
 }
 
 /// Each entry has a bit in `Schedule::fault_mask`.
-const KINDS: [Kind; 23] = [
+const KINDS: [Kind; 26] = [
     Kind::BlockControl,
     Kind::BlockControlOfTwo,
     Kind::BlockUplink,
@@ -60,13 +63,16 @@ const KINDS: [Kind; 23] = [
     Kind::Replace,
     Kind::Clone,
     Kind::CloneUnreachable,
+    Kind::BlockOwnReplica,
+    Kind::ProxyFault,
+    Kind::ProxyFault,
 ];
 
 impl Schedule {
     pub(super) fn inject_fault(&mut self) -> Result<()> {
         let index = self.draw_index(KINDS.len());
         let (kind, slot, other) = (KINDS[index], self.draw_slot(), self.draw_slot());
-        let replica_index = self.draw_index(self.simulation.replicas.len());
+        let replica_index = self.draw_index(self.simulation.servers.replicas.len());
         let max_ms = self.choose(&[500, 4000, MAX_FAULT_MS * self.time_scale]);
         let (duration_ms, step_ms) = (self.draw(max_ms), self.draw(2 * MAX_CLOCK_STEP_MS));
         if self.fault_mask >> index & 1 == 0 {
@@ -128,11 +134,48 @@ impl Schedule {
                 let pause_ms = duration_ms.is_multiple_of(2).then_some(duration_ms);
                 simulation.idle_peering(slot, other, pause_ms)
             }
+            // One replica at a time, and not the next one as soon as the node has moved there.
+            Kind::BlockOwnReplica
+                if self.has_path_faults
+                    && machine.replica_blocked_until_ms.iter().all(|&it| it == 0) =>
+            {
+                let index = machine.get_replica_index().unwrap_or(replica_index);
+                machine.replica_blocked_until_ms[index] = until_ms + MAX_FAULT_MS;
+            }
+            Kind::ProxyFault if self.has_path_faults => {
+                let slot = machine.get_proxy_slot().unwrap_or(slot);
+                self.inject_proxy_fault(slot, until_ms)
+            }
             Kind::Replace if self.is_replaceable(slot) => self.replace_machine(slot)?,
             _ => return Ok(()),
         }
         self.fault_count += 1;
         Ok(())
+    }
+
+    pub(super) fn inject_proxy_fault(&mut self, slot: Slot, until_ms: u64) {
+        use HeldMessages::{ToController, ToNode, Updates};
+        let mut draw_delay = |max_ms| {
+            let delay_ms = self.draw(max_ms);
+            self.choose(&[None, Some(delay_ms)])
+        };
+        let (handshake_delay_ms, delay_ms) = (draw_delay(2500), draw_delay(1200));
+        let fault = ProxyFault {
+            until_ms,
+            closes_after_ms: draw_delay(4000),
+            handshake_delay_ms: handshake_delay_ms.unwrap_or(0),
+            delay_ms: delay_ms.unwrap_or(0),
+            is_stalled: self.draw(7) == 0,
+            bytes_per_step: self.choose(&[None, None, None, Some(1), Some(5)]),
+            held_messages: self.choose(&[
+                None,
+                Some(Updates),
+                Some(Updates),
+                Some(ToNode),
+                Some(ToController),
+            ]),
+        };
+        self.simulation.set_proxy_fault(slot, fault);
     }
 
     fn is_replaceable(&self, slot: Slot) -> bool {

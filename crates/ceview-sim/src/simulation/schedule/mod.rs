@@ -15,7 +15,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::cluster::Cluster;
-use super::{AddressFamily, Flow, Machine, Simulation};
+use super::{AddressFamily, Flow, Machine, RECOVERY_TIMEOUT_MS, Simulation};
 use crate::oracle::is_member;
 use crate::policy::{TAG_COUNT, format_tag};
 use crate::{Grant, Operation, PORTS, RuleChange, Slot};
@@ -43,6 +43,8 @@ pub struct Coverage {
     pub restore_count: u64,
     /// Refused clones, and clones that replaced a leased instance.
     pub duplicate_count: u64,
+    /// Rule changes and revocations for a node that had no fault, behind a proxy that had one.
+    pub hostile_path_count: u64,
 }
 
 struct Schedule {
@@ -52,6 +54,8 @@ struct Schedule {
     /// The last slot can be removed. It then enrolls with a new address and its first tag, so the
     /// run's policies have no literals and never retag it.
     has_removals: bool,
+    /// Proxies can have faults, and a node can lose the route to one replica.
+    has_path_faults: bool,
     /// The kinds of operation and of fault that this run uses. Runs that lack some kinds reach
     /// deeper into the others.
     operation_mask: u64,
@@ -71,6 +75,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Coverage> {
     schedule.simulation.environment.is_tracing = is_tracing;
     let allow_all = RuleChange::from_grants([Grant::allow_all(PORTS.start)]);
     schedule.simulation.operate(Operation::ChangeRules(allow_all), None)?;
+    schedule.prepare_proxies()?;
     schedule.run_fault_phase(FAULT_PHASE_MS)?;
     if let Some(backup) = schedule.controller_backup.take() {
         schedule.restore_backup(backup)?;
@@ -89,15 +94,23 @@ fn find_operator_step(simulation: &Simulation) -> Option<Operation> {
     }
 }
 
-fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
+fn draw_settings(random: &mut Xoshiro256PlusPlus, has_path_faults: bool) -> Settings {
+    let has_proxies = has_path_faults && random.random_bool(0.8);
+    // A node whose lease has less than 8 s left avoids proxies.
+    let leases_ms: &[u64] = if has_proxies {
+        &[6000, 10_000, 16_000, 16_000, 86_400_000, 86_400_000]
+    } else {
+        &[6000, 10_000, 86_400_000]
+    };
     let mut choose_ms = |values: &[u64]| {
         Duration::from_millis(values[random.random_range(0..values.len() as u32) as usize])
     };
     Settings {
-        offline_deadline: choose_ms(&[6000, 10_000, 86_400_000]),
+        offline_deadline: choose_ms(leases_ms),
         step_timeout: choose_ms(&[0, 500, 2000]),
         drain: choose_ms(&[0, 500, 2000]),
-        grace: choose_ms(&[3000, 5000]),
+        // An operator who sets less than the time to leave a broken path accepts the cut-off.
+        grace: if has_path_faults { Settings::default().grace } else { choose_ms(&[3000, 5000]) },
         replica_timeout: choose_ms(&[3000, 10_000]),
         peering_idle_timeout: choose_ms(&[5000, 3_600_000]),
         key_lifetime: random.random_bool(0.05).then_some(Duration::from_secs(15)),
@@ -107,6 +120,10 @@ fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
             .map(format_tag)
             .collect(),
         prepeer_small_group_size: if random.random_bool(0.3) { 1 } else { 0 },
+        proxy_tags: (0..TAG_COUNT)
+            .filter(|_| has_proxies && random.random_bool(0.6))
+            .map(format_tag)
+            .collect(),
         ..Settings::default()
     }
 }
@@ -114,8 +131,9 @@ fn draw_settings(random: &mut Xoshiro256PlusPlus) -> Settings {
 impl Schedule {
     fn new(seed: u64) -> Result<Self> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
+        let has_path_faults = random.random_bool(0.5);
         let (settings, node_count) =
-            (draw_settings(&mut random), random.random_range(2..=5u32) as usize);
+            (draw_settings(&mut random, has_path_faults), random.random_range(2..=5u32) as usize);
         let mut simulation = Simulation::new(seed, node_count, &settings)?;
         let time_scale = if random.random_bool(0.01) { 20 } else { 1 };
         let environment = &mut simulation.environment;
@@ -155,6 +173,7 @@ impl Schedule {
             simulation,
             has_offline_start: !settings.offline_start_tags.is_empty(),
             has_removals,
+            has_path_faults,
             operation_mask: draw_mask(),
             fault_mask: draw_mask(),
             backups: vec![StoredNode::default(); node_count],
@@ -163,6 +182,20 @@ impl Schedule {
             time_scale,
             fault_count: 0,
         })
+    }
+
+    /// Lets the nodes move to their proxies, some of which are hostile for the whole run.
+    fn prepare_proxies(&mut self) -> Result<()> {
+        if self.simulation.mesh().settings().proxy_tags.is_empty() {
+            return Ok(());
+        }
+        for slot in 0..self.simulation.machines.len() {
+            if self.draw(2) == 0 {
+                self.inject_proxy_fault(slot, u64::MAX);
+            }
+        }
+        let duration_ms = self.choose(&[0, RECOVERY_TIMEOUT_MS]);
+        self.simulation.run_for(Duration::from_millis(duration_ms))
     }
 
     fn draw(&mut self, max: u64) -> u64 {
@@ -323,6 +356,7 @@ impl Schedule {
             cut_off_count: count_events(NodeCutOff),
             resync_count: count_events(NodeResynced),
             restore_count: self.simulation.restored_at_ms.is_some().into(),
+            hostile_path_count: self.simulation.removals.hostile_path_count,
             duplicate_count: count_events(NodeDuplicate),
         }
     }
