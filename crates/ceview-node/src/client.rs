@@ -65,7 +65,6 @@ struct Sent {
     key_offer: Option<KeyRequest>,
     released_epoch: Option<u64>,
     is_release_committed: bool,
-    is_heartbeat_due: bool,
 }
 
 /// The view, key ring and lease of one node, and the protocol that maintains them.
@@ -89,6 +88,7 @@ pub struct ControlClient {
     lease: LeaseState,
     persistence: Persistence,
     phase: Phase,
+    is_heartbeat_due: bool,
     /// That of the last controller that welcomed the node.
     controller_release: Release,
     confirmations: Confirmations,
@@ -132,6 +132,7 @@ impl ControlClient {
             lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,
             phase: Phase::Disconnected,
+            is_heartbeat_due: false,
             controller_release: Release::default(),
             confirmations: Confirmations::default(),
             peering_requests: PeeringRequests::default(),
@@ -374,15 +375,13 @@ impl ControlClient {
         self.old_address_reports.add_use(old_use, now);
     }
 
-    /// Makes a `Heartbeat` due, if a controller has welcomed the node.
+    /// Makes a `Heartbeat` due. A controller must have welcomed the node.
     pub fn request_heartbeat(&mut self) {
-        if let Phase::Established(sent) = &mut self.phase {
-            sent.is_heartbeat_due = true;
-        }
+        self.is_heartbeat_due = true;
     }
 
     pub fn handle_disconnect(&mut self) {
-        self.phase = Phase::Disconnected;
+        (self.phase, self.is_heartbeat_due) = (Phase::Disconnected, false);
         self.lease.handle_disconnect();
         self.unsent_idle_peers.clear();
     }

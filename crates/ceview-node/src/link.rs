@@ -45,7 +45,6 @@ struct OpenConnection {
     info: ConnectionInfo,
     liveness: Liveness,
     opened_at: Instant,
-    is_heartbeat_due: bool,
 }
 
 impl OpenConnection {
@@ -153,7 +152,7 @@ impl ControlLink {
             let cause = "it did not answer within the heartbeat timeout";
             self.close_connection(client, FailureKind::Unreachable, cause, now);
         } else if is_due(liveness.and_then(Liveness::get_heartbeat_time)) {
-            self.request_heartbeat(now);
+            self.request_heartbeat(client, now);
         }
         let is_failing = is_due(self.open.as_ref().and_then(|it| it.liveness.get_failover_time()));
         if let Some(Dial { proxy: Some(_), deadline, .. }) = self.dial
@@ -192,7 +191,6 @@ impl ControlLink {
             info,
             liveness,
             opened_at: now,
-            is_heartbeat_due: false,
         });
         self.postpone_proxy_move(now);
     }
@@ -310,17 +308,17 @@ impl ControlLink {
     }
 
     /// Makes a heartbeat due. The node dials another controller if it gets no answer.
-    pub fn request_heartbeat(&mut self, now: Instant) {
+    pub fn request_heartbeat(&mut self, client: &mut ControlClient, now: Instant) {
         if let Some(open) = self.open.as_mut().filter(|open| open.liveness.can_probe()) {
             open.liveness.record_probe(now);
-            open.is_heartbeat_due = true;
+            client.request_heartbeat();
         }
     }
 
     /// As [`Self::request_heartbeat`], with the short timeout that follows a prompt.
-    pub fn check_connection(&mut self, now: Instant) {
+    pub fn check_connection(&mut self, client: &mut ControlClient, now: Instant) {
         self.open.iter_mut().for_each(|it| it.liveness.record_prompt(PromptCause::Lateness, now));
-        self.request_heartbeat(now);
+        self.request_heartbeat(client, now);
     }
 
     /// Makes the next dial a direct one, unless a direct one has just failed.
@@ -330,17 +328,14 @@ impl ControlLink {
             self.proxy_deadline.map(|time| if self.has_left_proxy { now } else { time });
     }
 
-    pub fn take_heartbeat(&mut self) -> bool {
-        self.open.as_mut().is_some_and(|open| std::mem::take(&mut open.is_heartbeat_due))
-    }
-
     /// Handles a controller's statement that the node's path may have failed, or that it is back.
-    pub fn handle_prompt(&mut self, client: &ControlClient, datagram: &[u8], now: Instant) {
+    pub fn handle_prompt(&mut self, client: &mut ControlClient, datagram: &[u8], now: Instant) {
         let prompt =
             client.keys().iter().find_map(|pair| Prompt::decode(datagram, pair.identity_key));
         let Some(prompt) = prompt.filter(|prompt| prompt.time > self.prompt_time) else { return };
         self.prompt_time = prompt.time;
-        let controllers = &client.cluster().controllers;
+        let cluster = client.cluster().clone();
+        let controllers = &cluster.controllers;
         let sender = controllers.get(usize::from(prompt.sender_index));
         if let Some(open) = &mut self.open {
             // The node has moved, and the sender has not heard of that yet.
@@ -353,7 +348,7 @@ impl ControlLink {
                 return;
             }
             open.liveness.record_prompt(prompt.cause, now);
-            self.request_heartbeat(now);
+            self.request_heartbeat(client, now);
         } else {
             // A dial that is this old is probably waiting for the controller that failed.
             self.cancel_dial(|dial| {

@@ -147,7 +147,7 @@ impl Node {
         output: &mut Output,
     ) {
         if Prompt::has_type(bytes) {
-            return self.link.handle_prompt(&self.client, bytes, now.instant);
+            return self.link.handle_prompt(&mut self.client, bytes, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_datagram(context, source, bytes)
@@ -163,7 +163,7 @@ impl Node {
         output: &mut Output,
     ) {
         if Prompt::has_type(bytes) {
-            return self.link.handle_prompt(&self.client, bytes, now.instant);
+            return self.link.handle_prompt(&mut self.client, bytes, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| {
             plane.handle_stream_frame(context, relay, bytes)
@@ -178,7 +178,7 @@ impl Node {
     /// See [`DataPlane::handle_batch`].
     pub fn handle_batch(&mut self, batch: DecryptedBatch, now: Now, output: &mut Output) {
         for prompt in batch.iter_other_datagrams().filter(|it| Prompt::has_type(it)) {
-            self.link.handle_prompt(&self.client, prompt, now.instant);
+            self.link.handle_prompt(&mut self.client, prompt, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));
     }
@@ -241,7 +241,7 @@ impl Node {
     /// Runs the timers that are due. An early call is harmless.
     pub fn handle_timeout(&mut self, now: Now, output: &mut Output) {
         if self.client.take_overdue_lease_request(now.boot_ms) {
-            self.link.check_connection(now.instant);
+            self.link.check_connection(&mut self.client, now.instant);
         }
         if self.client.is_lease_at_risk(now.boot_ms) {
             self.link.avoid_proxies(now.instant);

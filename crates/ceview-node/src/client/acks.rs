@@ -49,7 +49,7 @@ impl ControlClient {
         let ack @ Ack { epoch, generation, stored } = self.get_ack()?;
         if let Some(previous) = sent.ack.filter(|previous| previous.epoch == epoch) {
             // No gate waits for the ack of an empty range, so the next heartbeat carries it.
-            let is_deferred = previous.generation >= self.last_edit && !sent.is_heartbeat_due;
+            let is_deferred = previous.generation >= self.last_edit && !self.is_heartbeat_due;
             let is_due = match self.lease.is_request_due(now) {
                 true => generation > previous.generation || stored > previous.stored,
                 false => generation > previous.generation && !is_deferred,

@@ -68,6 +68,18 @@ impl ControlClient {
             // An ack would claim that the node listens on a key that it does not have.
             return None;
         }
+        // The heartbeat follows the reports, so that it carries a deferred ack with it.
+        let message = self.poll_phase_message(now, prove);
+        message.or_else(|| {
+            std::mem::take(&mut self.is_heartbeat_due).then_some(NodeMessage::Heartbeat)
+        })
+    }
+
+    fn poll_phase_message(
+        &mut self,
+        now: Millis,
+        prove: impl FnMut(&KeyPair) -> IdentityProof,
+    ) -> Option<NodeMessage> {
         match &mut self.phase {
             &mut Phase::PreparingResync { key_request } => {
                 let offer = match key_request {
@@ -111,9 +123,6 @@ impl ControlClient {
             .or_else(|| self.peering_requests.take_target().map(NodeMessage::RequestPeering))
             .or_else(|| self.poll_idle_peers())
             .or_else(|| self.poll_old_address_uses())
-            .or_else(|| {
-                std::mem::take(&mut sent.is_heartbeat_due).then_some(NodeMessage::Heartbeat)
-            })
     }
 
     fn poll_endpoints(&self, sent: &mut Sent) -> Option<NodeMessage> {

@@ -203,13 +203,6 @@ impl Node {
         now: Now,
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
-        if self.link.take_heartbeat() {
-            // The client has no reports to add to it before the view has arrived.
-            if !self.client.is_established() {
-                return Some(NodeMessage::Heartbeat);
-            }
-            self.client.request_heartbeat();
-        }
         self.link.set_ack_pending(self.client.is_ack_pending(), now.instant);
         let message =
             self.poll_address_report(now).or_else(|| self.client.poll_message(now.boot_ms, prove));
@@ -222,7 +215,7 @@ impl Node {
 
     /// Sends a heartbeat now, and dials another controller if it gets no answer.
     pub fn request_heartbeat(&mut self, now: Now) {
-        self.link.request_heartbeat(now.instant);
+        self.link.request_heartbeat(&mut self.client, now.instant);
     }
 
     /// Reports that the route to the controller no longer has the connection's source address.

@@ -89,7 +89,10 @@ impl State {
                 (Step::Report(slot), has_reports),
                 (
                     Step::Heartbeat(slot),
-                    budget.heartbeats > 0 && is_connected && is_behind && agent.inbox.is_empty(),
+                    budget.heartbeats > 0
+                        && agent.client.is_established()
+                        && is_behind
+                        && agent.inbox.is_empty(),
                 ),
                 (Step::Connect(slot), !is_connected),
             ]);
