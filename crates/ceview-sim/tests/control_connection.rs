@@ -227,7 +227,7 @@ fn nodes_leave_a_proxy_that_crashes_or_is_revoked_or_untagged() -> Result<()> {
 fn a_proxy_cannot_make_a_node_lose_its_lease() -> Result<()> {
     let holds_requests = hold_messages(HeldMessages::ToController);
     let closes_before_grant =
-        ProxyFault { delay_ms: 900, closes_after_ms: Some(3000), ..ProxyFault::default() };
+        ProxyFault { delay_ms: 750, closes_after_ms: Some(2100), ..ProxyFault::default() };
     for fault in [holds_requests, closes_before_grant] {
         let settings = Settings { offline_deadline: 12 * SECOND, ..Settings::default() };
         let mut simulation = start_hostile_proxies(settings, fault)?;
