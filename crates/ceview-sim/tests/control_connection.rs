@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ceview_model::control::PeerTarget;
 use ceview_model::encoding::Encoding;
 use ceview_rollout::{Action, EventKind, NodeState, Settings};
 use ceview_sim::simulation::{HeldMessages, Machine, ProxyFault, Simulation};
@@ -246,6 +247,19 @@ fn a_node_that_has_left_a_proxy_stays_direct_for_the_grace_period() -> Result<()
     let dial_count = simulation.machines[1].dial_count;
     simulation.run_for(Settings::default().grace)?;
     assert_eq!(simulation.machines[1].dial_count, dial_count);
+    Ok(())
+}
+
+#[test]
+fn a_metered_node_leaves_a_proxy_that_holds_the_answer_to_a_peering_request() -> Result<()> {
+    let fault = hold_messages(HeldMessages::ToNode);
+    // Without a request it would leave after its heartbeat, which is every 25 s.
+    for phase in 0..3 {
+        let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+        simulation.run_for(phase * 5 * SECOND)?;
+        simulation.machines[2].request_peering(PeerTarget::Name("dock-server".into()));
+        simulation.run_until(6 * SECOND, |it| it.machines[2].get_proxy_slot().is_none())?;
+    }
     Ok(())
 }
 

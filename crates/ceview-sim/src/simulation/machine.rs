@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ceview_model::control::{NodeMessage, Rejection};
+use ceview_model::control::{NodeMessage, PeerTarget, Rejection};
 use ceview_model::{Generation, Head, InstanceId, NodeView};
 use ceview_node::{
     ClientConfig, ClientError, ClientEvent, ClockReading, ControlClient, Header, HeartbeatSettings,
@@ -126,6 +126,11 @@ impl Machine {
 
     pub fn get_client(&self) -> Option<&ControlClient> {
         self.process.as_ref().map(|process| process.node.client())
+    }
+
+    /// Makes the request that an application's first use of `target` causes.
+    pub fn request_peering(&mut self, target: PeerTarget) {
+        self.process.iter_mut().for_each(|process| process.node.request_peering(target.clone()));
     }
 
     pub fn get_view(&self) -> Option<&NodeView> {
