@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from .fleet import FLOWS, TUN_NODES
 from .history import Dial, Violation
+from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
 from .timeline import Timeline
 from .traffic_checks import MAX_GAP_SECONDS, is_required
 
@@ -60,20 +61,33 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
         elif (
             not owners
             and dial.end - dial.start > MAX_GAP_SECONDS
+            # A node asks a controller about an address that it does not remember.
             and not timeline.has_outage(dial.start, dial.end)
+            and not list_proxy_faults(timeline, dial.source, dial.start, dial.end)
         ):
             yield Violation("R16", f"{description}: slow refusal of a retired address")
 
 
 def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
     """Whether both ends knew the address before the dial, and the API still listed it after."""
+    known_keys = []
     for node in dial.source, dial.destination:
         earlier = [
             status.value for status in timeline.observations[node] if status.end < dial.start
         ]
         views = [earlier[-1], *earlier[-1]["peers"]] if earlier else []
-        if not any(v["name"] == dial.destination and dial.address in v["addresses"] for v in views):
+        views = [
+            v for v in views if v["name"] == dial.destination and dial.address in v["addresses"]
+        ]
+        if not views:
             return False
+        known_keys.append({key for view in views for key in view["public_keys"]})
+    # A replacement keeps the name and the address, but is another node, which the source must know.
+    replacements = (it for it in timeline.history.faults if it[:2] == (dial.destination, "replace"))
+    if known_keys[0].isdisjoint(known_keys[1]) and any(
+        it.end < dial.start < it.end + PROPAGATION_TIMEOUT_SECONDS for it in replacements
+    ):
+        return False
     later = (row for rows, row in timeline.iterate_rows(dial.destination) if rows.start > dial.end)
     return dial.address in next(later, {"addresses": []})["addresses"]
 
@@ -91,3 +105,16 @@ def check_misdeliveries(timeline: Timeline) -> Iterator[Violation]:
             versions = timeline.list_versions(sent, received)
             if not any(version.verdicts[FLOWS.index(actual)] for version in versions):
                 yield Violation("P2", f"{description}, which its rules deny")
+
+
+def check_leaks(timeline: Timeline) -> Iterator[Violation]:
+    """R27: before the release, no packet leaves for an address that its sender has ever known."""
+    known_since: dict[tuple[str, str], float] = {}
+    for node in TUN_NODES:
+        for _, _, end, status in timeline.observations[node]:
+            for view in (status, *status["peers"]):
+                for address in view["addresses"]:
+                    known_since.setdefault((node, address), end)
+    for node, address, time in timeline.history.leaks:
+        if known_since.get((node, address), inf) < time < timeline.history.end:
+            yield Violation("R27", f"{node}: sent to {address} in clear text at {time:.2f} s")

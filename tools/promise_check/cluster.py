@@ -17,7 +17,7 @@ from .clients import DNS_PORT, SOCKS5_PORT
 from .fleet import METERED_NODES, NODES, PORTS, PREVIOUS_RELEASE_NODE, TUN_NODES, get_fixed_tags
 from .history import Call, History, Observation, get_time
 from .middlebox import Middlebox
-from .network import CONTROLLER_HOSTS, Machine
+from .network import CONTROLLER_HOSTS, GATEWAY_INDEX, Machine
 
 FINAL_STATES = ("complete", "aborted")
 # Longer than any fault, so every operator command must get a definite answer.
@@ -125,6 +125,7 @@ class Cluster:
         ]
         self.agents: dict[str, Process] = {}
         self.machines = {name: Machine(index) for index, name in enumerate([*NODES, "clone"])}
+        self.gateway = Machine(GATEWAY_INDEX)
         self.middlebox = Middlebox(self.machines)
         # Clients close the sockets that are older, and look their destinations up again.
         self.applications_restarted_at = 0.0

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from random import Random
 
 from .cluster import Cluster, Process, RunError
-from .fleet import FAULT_TARGETS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES
+from .fleet import FAULT_TARGETS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES, SHORT_LEASE_NODE
 from .history import Fault, get_time
 from .middlebox import BEHAVIORS
 from .workload import submit_change
@@ -19,6 +19,7 @@ DURATIONS_SECONDS = (0.1, 1, 3, 8, 12)
 AGENT_DURATIONS_SECONDS = (*DURATIONS_SECONDS, 24)
 HEARTBEAT_TIMEOUT_SECONDS = 10
 CLONE_SECONDS = 6
+PAIR_ISOLATION_SECONDS = 16
 AGENT_FAULTS = (
     *("pause", "kill", "old_disk", "control_partition") * 2,
     *("terminate", "empty_disk", "confirm_down", "revoke", "partition"),
@@ -87,6 +88,19 @@ class Faults:
         cluster.history.faults.append(Fault("clone", node, start, get_time()))
         self._faulty_nodes.remove(node)
 
+    async def isolate_pair(self, random: Random) -> None:
+        """Two peers keep their old rules, for long enough that changes become `enforced` (R9)."""
+        candidates = set(FAULT_TARGETS) - self._faulty_nodes - {SHORT_LEASE_NODE}
+        nodes, start = random.sample(sorted(candidates), 2), get_time()
+        self._faulty_nodes.update(nodes)
+        for node in nodes:
+            self._set_partition(node, "control_partition", is_active=True)
+        await asyncio.sleep(PAIR_ISOLATION_SECONDS)
+        for node in nodes:
+            self._cluster.history.faults.append(Fault(node, "control_partition", start, get_time()))
+            self._set_partition(node, "control_partition", is_active=False)
+        self._faulty_nodes.difference_update(nodes)
+
     async def inject_controller_fault(self, random: Random) -> None:
         await asyncio.sleep(random.uniform(2, 12))
         kind, count = random.choice(CONTROLLER_FAULTS)
@@ -133,7 +147,7 @@ class Faults:
         node, kind = random.choice(PROXY_NODES), random.choice(PROXY_FAULTS)
         if kind != "middlebox":
             return await self._interrupt_agent(node, kind, random)
-        behaviors = {node: random.choice(BEHAVIORS) for node in random.sample(NODES, 5)}
+        behaviors = {node: random.choice(BEHAVIORS) for node in NODES}
         with make_proxies_hostile(self._cluster, behaviors):
             await asyncio.sleep(random.choice(DURATIONS_SECONDS[2:]))
 

@@ -14,6 +14,8 @@ TUN_NODES = ("n0", "n1", "n3", "n5", "n7")
 METERED_NODES = ("n3", "n4")
 PREVIOUS_RELEASE_NODE = "n6"
 PROXY_NODES = ("n2", "n5")
+# A proxy uses itself, the previous release uses none, and so does a node with a lease under 8 s.
+PROXIED_NODES = ("n0", "n1", "n3", "n4")
 SHORT_LEASE_SECONDS = 6
 GRACE_SECONDS = 5
 VARIABLE_TAGS = ("tag:red", "tag:green", "tag:blue")

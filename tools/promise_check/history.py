@@ -109,6 +109,14 @@ class Fault(NamedTuple):
     end: float
 
 
+class Leak(NamedTuple):
+    """A packet from `node` to `address` that reached the default gateway, outside any tunnel."""
+
+    node: str
+    address: str
+    time: float
+
+
 class Restore(NamedTuple):
     """`change_id` is the first rule change afterwards. The ends of the flow `flow_index`, which
     only the lost history allows, could not reach the new controllers until `returned`."""
@@ -138,6 +146,7 @@ class History:
     restores: list[Restore] = field(default_factory=list)
     resets: list[Reset] = field(default_factory=list)
     dials: list[Dial] = field(default_factory=list)
+    leaks: list[Leak] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     stalls: list[Stall] = field(default_factory=list)
     # Violations that need no analysis, such as a corrupt payload or a process that exits.

@@ -12,6 +12,7 @@ from .fleet import NODES, PROXY_NODES
 
 CLONE_NEWNET, CLONE_NEWUSER = 0x40000000, 0x10000000
 CONTROLLER_HOSTS = ("192.0.2.1", "192.0.2.2", "192.0.2.3")
+GATEWAY_INDEX = 99
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -49,11 +50,16 @@ def get_machine_host(index: int) -> str:
     return f"192.0.2.{100 + index}"
 
 
+def get_node_host(node: str) -> str:
+    return get_machine_host(NODES.index(node))
+
+
 class Machine:
     """A namespace without a name, which ends with the last process that uses it."""
 
     def __init__(self, index: int) -> None:
         self.host = get_machine_host(index)
+        self.mac_address = f"02:00:00:00:01:{index:02x}"
         self._port = f"port{index}"
         self._router = _open_namespace()
         _check_status(_LIBC.unshare(CLONE_NEWNET))
@@ -62,7 +68,13 @@ class Machine:
         path = f"/proc/{os.getpid()}/fd/{self._namespace}"
         _run_ip(f"link add {self._port} up master bridge0 type veth peer name eth0 netns {path}")
         with self.enter():
-            _run_ip("link set lo up", "link set eth0 up", f"address add {self.host}/24 dev eth0")
+            _run_ip(
+                "link set lo up",
+                f"link set eth0 address {self.mac_address} up",
+                f"address add {self.host}/24 dev eth0",
+            )
+            if index != GATEWAY_INDEX:
+                _run_ip(f"route add default via {get_machine_host(GATEWAY_INDEX)}")
 
     @contextmanager
     def enter(self) -> Iterator[None]:
@@ -83,7 +95,7 @@ class Machine:
     def set_controllers_blocked(self, is_blocked: bool) -> None:
         """Also blocks TCP to the proxies, whose tunnels keep working."""
         verb = "add" if is_blocked else "delete"
-        proxy_hosts = [get_machine_host(NODES.index(node)) for node in PROXY_NODES]
+        proxy_hosts = map(get_node_host, PROXY_NODES)
         with self.enter():
             _run_ip(*(f"route {verb} blackhole {host}" for host in CONTROLLER_HOSTS))
             _run_ip(*(f"rule {verb} pref 1 to {it} ipproto tcp blackhole" for it in proxy_hosts))

@@ -5,10 +5,10 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from .fleet import FLOWS, NODES, PROXY_NODES, get_fixed_tags
-from .history import Observation, Violation
-from .network import get_machine_host
-from .timeline import Timeline
+from .fleet import FLOWS, NODES, get_fixed_tags
+from .history import Fault, Observation, Violation
+from .network import get_node_host
+from .timeline import Timeline, has_overlap
 
 PROPAGATION_TIMEOUT_SECONDS = 5
 
@@ -67,7 +67,7 @@ def check_revoked_proxies(timeline: Timeline) -> Iterator[Violation]:
     for proxy, start, end in timeline.list_revocations():
         for node in NODES:
             for read in _list_statuses(timeline, node, start + PROPAGATION_TIMEOUT_SECONDS, end):
-                is_behind = _get_proxy_host(read) == get_machine_host(NODES.index(proxy))
+                is_behind = _get_proxy_host(read) == get_node_host(proxy)
                 if is_behind and _is_reachable(timeline, node, start):
                     yield Violation("R30", f"{node}: uses revoked {proxy} at {read.start:.2f} s")
 
@@ -102,20 +102,23 @@ def list_staged_intervals(timeline: Timeline) -> Iterator[tuple[str, int, float,
                     start = min(start, call.end + PROPAGATION_TIMEOUT_SECONDS)
 
 
-def count_proxy_fault_removals(timeline: Timeline) -> int:
-    """Counts the judged removals for a node that was behind a proxy when that became faulty."""
-    removals, count = list_removals(timeline), 0
+def list_proxy_faults(timeline: Timeline, node: str, start: float, end: float) -> list[Fault]:
+    """Returns the faults, from `start` to `end`, of the proxy that `node` used at the time."""
+    faults = []
     for fault in timeline.history.faults:
-        hosts = [get_machine_host(NODES.index(it)) for it in PROXY_NODES if it == fault.target]
-        for node, start, _ in removals:
-            if fault.start < start < min(fault.end, fault.start + PROPAGATION_TIMEOUT_SECONDS):
-                statuses = _list_statuses(timeline, node, 0, fault.start)[-1:]
+        if has_overlap([fault], start, end):
+            statuses = _list_statuses(timeline, node, 0, max(fault.start, start))[-1:]
+            for host in filter(None, map(_get_proxy_host, statuses)):
                 is_hostile = fault.target == "middlebox" and fault.kind.endswith(node)
-                count += any(
-                    host in hosts or (is_hostile and host != "")
-                    for host in map(_get_proxy_host, statuses)
-                )
-    return count
+                if is_hostile or (fault.target in NODES and host == get_node_host(fault.target)):
+                    faults.append(fault)
+    return faults
+
+
+def count_proxy_fault_removals(timeline: Timeline) -> int:
+    """Counts the judged removals that found their node behind a faulty proxy."""
+    removals = list_removals(timeline)
+    return sum(bool(list_proxy_faults(timeline, node, time, time)) for node, time, _ in removals)
 
 
 def check_fault_coverage(timeline: Timeline) -> Iterator[Violation]:

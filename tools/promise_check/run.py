@@ -8,7 +8,8 @@ from random import Random
 
 from .cluster import FINAL_STATES, Cluster, RunError
 from .faults import Faults, save_copies
-from .fleet import GRACE_SECONDS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
+from .fleet import GRACE_SECONDS, NODES, PROXY_NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
+from .gateway import record_leaks, release_range
 from .history import History, Stall, Violation, get_time
 from .restore import restore_backup
 from .script import Script, scan_disks
@@ -25,11 +26,12 @@ async def record_run(
     history = History()
     cluster = Cluster(binary, previous_binary, directory, history)
     try:
-        await _start_cluster(cluster)
-        workload = Workload(cluster, seed)
-        script = Script(cluster, workload)
-        await script.read_keys()
         async with asyncio.TaskGroup() as tasks:
+            middlebox = tasks.create_task(cluster.middlebox.run())
+            await _start_cluster(cluster)
+            workload = Workload(cluster, seed)
+            script = Script(cluster, workload)
+            await script.read_keys()
             background = tasks.create_task(_run_background_jobs(cluster, seed))
             await script.play(Random(f"{seed} script"))
             await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
@@ -37,12 +39,14 @@ async def record_run(
             await asyncio.sleep(COOLDOWN_SECONDS)
             await cluster.record_call("events", "--limit=10000")
             history.end = get_time()
+            await release_range(cluster)
             await restore_backup(cluster, workload)
             # Few writes follow this retirement, so none overwrites an old key by chance.
             rotation = ["key", "rotate", "--all"]
             await cluster.wait_until_applied(await submit_change(cluster, "key_rotation", rotation))
             await asyncio.sleep(1)
             background.cancel()
+            middlebox.cancel()
         await asyncio.gather(*(agent.stop() for agent in cluster.agents.values()))
         await scan_disks(cluster, NODES)
     except* RunError as errors:
@@ -55,10 +59,11 @@ async def record_run(
 async def _start_cluster(cluster: Cluster) -> None:
     await cluster.start_controllers("init", f"--range={FIRST_RANGE}")
     await cluster.require_call(
-        *("settings", "set", f"grace={GRACE_SECONDS}s"),
+        *("settings", "set", f"grace={GRACE_SECONDS}s", "proxy_tags=tag:proxy"),
         f"offline_deadline_by_tag.tag:short-lease={SHORT_LEASE_SECONDS}s",
     )
-    for node in NODES:
+    # A metered node would hear of a later proxy only with its next heartbeat.
+    for node in sorted(NODES, key=lambda node: node not in PROXY_NODES):
         await cluster.enroll_agent(node)
     await save_copies(cluster)
     for noun in "node", "change":
@@ -83,7 +88,7 @@ async def _repeat_action(
 async def _run_background_jobs(cluster: Cluster, seed: int) -> None:
     """Sends traffic and reads the cluster's state until it is cancelled."""
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(cluster.middlebox.run())
+        tasks.create_task(record_leaks(cluster))
         tasks.create_task(Traffic(cluster, Random(f"{seed} traffic")).run())
         for action, interval in [
             (partial(cluster.observe, "changes", "change", "list", "--limit=10000"), 0.1),
@@ -112,6 +117,7 @@ async def _apply_changes_and_faults(
     faults = Faults(cluster)
     await workload.change_rules()
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(faults.isolate_pair(Random(f"{seed} pair")))
         for action in (
             workload.change_rules,
             workload.rotate_keys,

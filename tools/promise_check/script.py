@@ -8,7 +8,7 @@ from random import Random
 
 from .cluster import Cluster, RunError
 from .faults import fill_disk, make_proxies_hostile
-from .fleet import FLOWS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES, VARIABLE_PORTS, Flow, Rule
+from .fleet import FLOWS, PROXIED_NODES, VARIABLE_PORTS, Flow, Rule
 from .history import Fault, Observation, get_time
 from .middlebox import BEHAVIORS
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
@@ -99,17 +99,14 @@ class Script:
         )
 
     async def _remove_rule_behind_hostile_proxies(self, random: Random) -> None:
-        """Each behavior is applied to one node, and one of those also has a full disk."""
-        cluster, latest = self._cluster, self._cluster.latest
-        nodes = [node for node in NODES if node not in (*PROXY_NODES, PREVIOUS_RELEASE_NODE)]
-        await cluster.require_call("settings", "set", "proxy_tags=tag:proxy")
+        """Each proxied node meets another behavior, and one of them also has a full disk."""
+        cluster, latest, nodes = self._cluster, self._cluster.latest, PROXIED_NODES
         change_id = await self._workload.submit_policy([("*", "*", VARIABLE_PORTS[1])], {}, [])
         await cluster.wait_until_applied(change_id)
         await cluster.wait_until(
             f"{nodes} to use proxies", lambda: all(latest.get(it, {}).get("proxy") for it in nodes)
         )
-        random.shuffle(nodes)
-        behaviors = dict(zip(nodes, BEHAVIORS, strict=True))
+        behaviors = dict(zip(nodes, random.sample(BEHAVIORS, len(nodes)), strict=True))
         with make_proxies_hostile(cluster, behaviors), fill_disk(cluster, random.choice(nodes)):
             await self._workload.submit_policy([], {}, [])
             await asyncio.sleep(PROPAGATION_TIMEOUT_SECONDS + 1.5)

@@ -22,13 +22,14 @@ from .history import (
     Dial,
     Fault,
     History,
+    Leak,
     Misdelivery,
     Observation,
     Reset,
     Submission,
     Violation,
 )
-from .network import get_machine_host
+from .network import get_node_host
 from .script import ROLLED_BACK_NODES
 from .timeline import Timeline
 
@@ -102,6 +103,7 @@ def _falsify_addresses(history: History) -> Iterator[tuple[Check, str, History]]
     dial = Dial("n0", "n1", current, end - 6, end - 5, None, "")
     yield checks.check_dials, "P4", replace(history, dials=[dial])
     yield checks.check_dials, "P2", replace(history, dials=[dial._replace(responder="clone")])
+    yield checks.check_leaks, "R27", replace(history, leaks=[Leak("n0", current, end - 0.001)])
     assignments = checks.list_assignments(timeline)
     owned = (address for address, rows in assignments.items() for it in rows if it.node == "n1")
     dial = dial._replace(address=next(it for it in owned if it != current), responder="n1")
@@ -187,7 +189,7 @@ def _falsify_propagation(history: History) -> Iterator[tuple[Check, str, History
         yield checks.check_stages, "R26", replace(switched, calls=calls)
     proxy, change_id = PROXY_NODES[0], timeline.versions[1].change_id
     revocation = Submission("revocation", 0, 0, change_id, [proxy], [], {}, "")
-    behind = _edit_statuses(history, proxy=f"{get_machine_host(NODES.index(proxy))}:1")
+    behind = _edit_statuses(history, proxy=f"{get_node_host(proxy)}:1")
     yield (
         checks.check_revoked_proxies,
         "R30",

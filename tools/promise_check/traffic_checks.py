@@ -30,7 +30,7 @@ def check_isolation(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_open_flows(timeline: Timeline) -> Iterator[Violation]:
-    """R9: an `enforced` change names each pair on which a flow that it removed still passes."""
+    """R9: an `enforced` change names each pair on which a flow that it denies still passes."""
     unlisted_since: dict[tuple[int, str, str], float] = {}
     for read in timeline.observations["open_flows"]:
         listed = {(row["source"], row["destination"]) for row in read.value["open_flows"]}
@@ -39,15 +39,12 @@ def check_open_flows(timeline: Timeline) -> Iterator[Violation]:
             unlisted_since.setdefault((read.value["id"], source, destination), read.end)
     for flow_index, sent, received, _ in timeline.history.deliveries:
         flow, versions = FLOWS[flow_index], timeline.list_versions(sent, received)
-        if versions[-1].verdicts[flow_index]:
-            continue
-        removals = [
-            after.change_id
-            for before, after in pairwise(versions)
-            if before.verdicts[flow_index] and not after.verdicts[flow_index]
-        ]
-        if removals and all(unlisted_since.get((it, *flow[:2]), inf) < sent for it in removals):
-            yield Violation("R9", f"{flow}: passed at {sent:.2f} s, unlisted by changes {removals}")
+        for version in reversed(versions):
+            if version.verdicts[flow_index]:
+                break
+            if unlisted_since.get((version.change_id, *flow[:2]), inf) < sent:
+                message = f"passed at {sent:.2f} s, unlisted by change {version.change_id}"
+                yield Violation("R9", f"{flow}: {message}")
 
 
 def check_stopped_nodes(timeline: Timeline) -> Iterator[Violation]:

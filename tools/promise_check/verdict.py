@@ -37,6 +37,7 @@ CHECKS = (
     propagation_checks.check_fault_coverage,
     address_checks.check_dials,
     address_checks.check_misdeliveries,
+    address_checks.check_leaks,
     key_checks.check_handshakes,
     restart_checks.check_restart_statuses,
     restart_checks.check_restart_traffic,
@@ -61,6 +62,8 @@ def find_violations(history: History) -> list[Violation]:
 
 
 def summarize_run(history: History) -> str:
+    if not history.end:
+        return "(abandoned)"
     timeline = Timeline(history.truncate_before_restore())
     gaps = [
         following - previous
@@ -69,7 +72,7 @@ def summarize_run(history: History) -> str:
         if following - previous > 0.2
         and traffic_checks.is_required(timeline, flow_index, previous, following)
     ]
-    assignments = address_checks.list_assignments(timeline) if history.end else {}
+    assignments = address_checks.list_assignments(timeline)
     counts = {
         "changes": len(timeline.changes),
         "aborted": Counter(change["state"] for change in timeline.changes.values())["aborted"],
