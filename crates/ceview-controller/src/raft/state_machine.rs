@@ -27,6 +27,8 @@ pub type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
 /// After a snapshot, this many times its duration pass before the next one starts.
 const SNAPSHOT_PAUSE_FACTOR: u32 = 9;
+/// The duration can include a stall of the disk or the process, and the log is kept in memory.
+const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_secs(300);
 /// While the log is below this fraction of the last snapshot's size, a snapshot writes much more
 /// than it frees...
 const MIN_LOG_DIVISOR: u64 = 4;
@@ -82,7 +84,7 @@ impl Backlog {
             return exceeds_limits(1);
         }
         let is_log_short = self.bytes < cost.bytes / MIN_LOG_DIVISOR;
-        age >= cost.duration * (SNAPSHOT_PAUSE_FACTOR + 1)
+        age >= cost.duration + (cost.duration * SNAPSHOT_PAUSE_FACTOR).min(MAX_SNAPSHOT_PAUSE)
             && exceeds_limits(if is_log_short { SHORT_LOG_FACTOR } else { 1 })
     }
 }
@@ -332,6 +334,7 @@ mod tests {
     #[test]
     fn a_large_snapshot_is_postponed_by_its_duration_and_by_a_short_log() {
         let large = SnapshotCost { bytes: 256 << 20, duration: Duration::from_secs(5) };
+        let stalled = SnapshotCost { duration: Duration::from_secs(3600), ..large };
         let test_cases = [
             // The cost, the age in seconds, the entries, the log in MiB, the apply time in seconds.
             (SnapshotCost::default(), 0, 20_000, 2, 0, true),
@@ -341,6 +344,8 @@ mod tests {
             (large, 5000, 59_999, 8, 8, false),
             (large, 5000, 60_000, 8, 0, true),
             (large, 5000, 0, 8, 9, true),
+            (stalled, 3899, 0, 100, 0, false),
+            (stalled, 3900, 0, 100, 0, true),
         ];
         for (index, (cost, age, entries, size, apply_time, expected)) in
             test_cases.into_iter().enumerate()
