@@ -117,7 +117,11 @@ impl Coordinator {
         self.revocations.lock().remove_replacements(&mut changes);
         // After a fault, a node can resync with a superseded key, which the cluster then rotates.
         if self.plan.scenario.faults.iter().any(|fault| fault.nodes.is_some()) {
-            changes.retain(|it| it.kind != ChangeKind::KeyRotation || it.actor != CLUSTER_ACTOR);
+            changes.retain(|it| {
+                it.kind != ChangeKind::KeyRotation
+                    || it.actor != CLUSTER_ACTOR
+                    || !it.description.ends_with("after a resync")
+            });
         }
         self.record_changes(started_at, &changes, true);
         self.list_nodes().await.map(drop)
