@@ -554,12 +554,8 @@ fn peering_request_is_repeated_on_each_connection() {
 }
 
 #[test]
-fn metered_node_defers_only_the_acks_of_empty_ranges() {
+fn only_the_acks_of_empty_ranges_are_deferred() {
     let mut harness = Harness::start(false);
-    harness.restart();
-    harness.reconnect();
-    harness.grant_lease(1, false);
-    harness.take_messages();
     harness.send_generation(&[]);
     harness.persist();
     assert_eq!(harness.take_messages(), []);

@@ -195,7 +195,6 @@ impl GenerationLog {
         draft: Draft,
         members: &Members,
         now: ClusterTime,
-
         observer: &mut dyn Observer,
     ) -> Generation {
         let head = self.extend_hash_chain(&draft.content);

@@ -301,7 +301,6 @@ impl Members {
                 self.active.contains(id.0) == node.is_active(),
                 "active is wrong for node_id={id}"
             );
-
             ensure!(
                 self.reachable.contains(id.0) == node.is_reachable(now),
                 "reachable is wrong for node_id={id}"

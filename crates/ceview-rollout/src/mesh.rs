@@ -29,7 +29,6 @@ mod rotations;
 mod rule_changes;
 mod sessions;
 mod tokens;
-
 mod version_2;
 
 use std::net::Ipv4Addr;

@@ -101,8 +101,8 @@ impl Revocations {
         earlier.flat_map(|(&id, _)| self.iter_flows(id, common)).collect()
     }
 
-    /// Lists the access that remains for the node of revocation `id`, and that between it and
-    /// nodes that were revoked earlier, for which only their revocations wait.
+    /// Lists the access that remains for the node of revocation `id`, and for each node that was
+    /// revoked earlier at a peer that is revoked too. Only the earlier revocation waits for that.
     pub fn list_flows_of(&self, id: ChangeId, common: &Common) -> Vec<OpenFlow> {
         let earlier = self.revoked_peers.range(..(id, NodeId(0)));
         let earlier = earlier.map(|(id, peer)| build_flow(self.open[id].0, *peer));

@@ -143,7 +143,6 @@ impl Session {
             },
             Notice::QueryUsage(query) => output.messages.push(ControllerMessage::QueryUsage(query)),
             Notice::LeaseTerms(terms) => output.messages.push(ControllerMessage::LeaseTerms(terms)),
-
             Notice::StateUpgraded => return Err(SessionEnd::Readmit),
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),

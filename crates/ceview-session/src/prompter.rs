@@ -15,7 +15,7 @@ const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::fr
 /// The delay before each round of prompts. The first lets the batches that waited for an election
 /// commit. The later rounds repair lost datagrams.
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
-/// The rounds before this one spare the nodes of proxies, which change controllers by themselves.
+/// The rounds before this one skip the nodes of proxies, which change controllers by themselves.
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
 /// When a metered node that has not acknowledged a generation is prompted. The last is before the
 /// default `grace`, after which a deadline can cut the node off.
@@ -111,9 +111,9 @@ impl Prompter {
                 Some(replica) => find_index(mesh, replica).map(PromptCause::Silence),
             };
             let is_shared = cause != Some(PromptCause::Recovery);
-            let spares_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
+            let skips_proxied = is_shared && index < FIRST_PROXIED_ROUND_INDEX;
             let nodes = (mesh.iter_nodes().filter(|node| node.replica == target))
-                .filter(|node| !spares_proxied || node.path.proxy_id.is_none())
+                .filter(|node| !skips_proxied || node.path.proxy_id.is_none())
                 .filter(|node| !is_shared || self.is_sender(node, index));
             prompts.extend(self.build_prompts(mesh, cause.unwrap_or(PromptCause::Recovery), nodes));
         }

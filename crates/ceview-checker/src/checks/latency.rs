@@ -3,9 +3,8 @@
 //! A verdict gives a node time to recover from a fault, and a figure does not: a node counts unless
 //! it has a fault of its own when the change is requested.
 
-use std::time::Duration;
-
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use super::Context;
 use crate::changes::Change;

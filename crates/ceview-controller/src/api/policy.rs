@@ -92,7 +92,6 @@ async fn tag_node(Path(name): Path<String>, submission: Submission) -> JsonResul
         let queued = mesh.list_future_identities(&[])?;
         let subject = mesh.find_node(&name)?.to_subject(&queued);
         let retags = vec![edit_identity(subject.identity, &edit)?];
-
         let warnings = Vec::from_iter(describe_kept_access(mesh, subject, &retags[0]));
         let depends_on_tags = check_tests_after_retag(mesh, subject, &retags[0])?;
         let request = rollout::PolicyRequest {

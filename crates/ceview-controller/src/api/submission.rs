@@ -64,7 +64,8 @@ impl Basis {
 }
 
 struct Prepared {
-    /// Every entry that can change the result of validation logs an event.
+    /// Every entry that changes a token, a node's identity, a policy or a setting logs an event. The
+    /// retire step of a renumber does not: without it, an old address is translated and not refused.
     event_sequence: u64,
     basis: Basis,
     result: Result<(Request, Vec<String>), Refusal>,

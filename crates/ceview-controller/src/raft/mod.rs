@@ -22,7 +22,6 @@ pub(crate) mod migration;
 mod network;
 mod peer_connections;
 mod planning;
-
 pub mod recovery;
 mod replica;
 mod requests;

@@ -80,7 +80,6 @@ impl AdmissionRequest {
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
             (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
-
             _ if !is_current => (ResyncReason::NewInstance, None),
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),

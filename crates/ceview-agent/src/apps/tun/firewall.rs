@@ -16,7 +16,6 @@ use super::nftables::{Chain, Condition, Rule, Ruleset};
 use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT};
 
 pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
-
 pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
 
 const SOURCE_PORT_OFFSET: usize = 0;
