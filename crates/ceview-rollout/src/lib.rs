@@ -35,6 +35,7 @@ mod rule_change;
 mod session;
 mod settings;
 mod tokens;
+mod waves;
 
 pub use address_plan::AddressPlan;
 pub use address_reports::Collision;

@@ -44,7 +44,7 @@ impl FormatVersion {
         self <= Self::V3
     }
 
-    /// One entry switches every accept wave that is ready.
+    /// One entry switches every node of a rotation or a renumber that is ready.
     pub(crate) fn has_unbounded_switch(self) -> bool {
         self <= Self::V3
     }

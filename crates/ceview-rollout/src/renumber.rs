@@ -27,6 +27,7 @@ use crate::generations::Draft;
 use crate::invariant::ensure;
 use crate::membership::Membership;
 use crate::node_map::iter_ids;
+use crate::waves::take_wave;
 use crate::{AddressPlan, ClusterTime, Gate, InvariantError, Refusal, RenumberRequest};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +60,9 @@ pub(crate) struct Renumber {
     /// The nodes that `Action::Revert` has taken back after their switch.
     #[serde(with = "ceview_model::encoding::added")]
     reverted: RoaringBitmap,
+    /// The last wave left out nodes that were ready to switch. The next entry continues with them.
+    #[serde(with = "ceview_model::encoding::added")]
+    has_due_wave: bool,
 }
 
 impl Renumber {
@@ -93,6 +97,7 @@ impl Renumber {
             reported: RoaringBitmap::new(),
             services: BoundServices::default(),
             reverted: RoaringBitmap::new(),
+            has_due_wave: false,
             participants,
             accept: common.generations.get_next_generation(),
             waves: Vec::new(),
@@ -290,28 +295,39 @@ impl Renumber {
         self.reported -= common.generations.get_pending(wave);
     }
 
+    pub fn has_due_wave(&self) -> bool {
+        self.has_due_wave
+    }
+
     /// Also returns the nodes that the wave switches.
     pub fn draft_switch_wave(&mut self, common: &Common) -> Option<(Draft, RoaringBitmap)> {
         let expects_more = !Gate::AddressAccepted.is_open(common.is_enforced(self.accept));
-        if !self.wave_timer.is_due(common.now(), common.settings.step_timeout, expects_more) {
+        if !std::mem::take(&mut self.has_due_wave)
+            && !self.wave_timer.is_due(common.now(), common.settings.step_timeout, expects_more)
+        {
             return None;
         }
         let has_accepted = |&index: &u32| {
             let node = &common.members[NodeId(index)];
             node.is_active() && Gate::AddressAccepted.is_open(node.acked >= self.accept)
         };
-        let ready: RoaringBitmap =
+        let mut ready: RoaringBitmap =
             self.holds.exclude_held(&self.unswitched).iter().filter(has_accepted).collect();
         if ready.is_empty() {
             return None;
         }
+        let nodes = match common.version.has_unbounded_switch() {
+            true => std::mem::take(&mut ready),
+            false => take_wave(&mut ready, common),
+        };
+        self.has_due_wave = !ready.is_empty();
         self.waves.push(common.generations.get_next_generation());
-        self.unswitched -= &ready;
+        self.unswitched -= &nodes;
         self.wave_timer.record_wave(common.now());
-        let draft = draft_addresses(&ready, common, |NodeRecord { addresses, .. }| {
+        let draft = draft_addresses(&nodes, common, |NodeRecord { addresses, .. }| {
             Addresses::Switched { old: addresses.original(), new: addresses.target() }
         });
-        Some((draft, ready))
+        Some((draft, nodes))
     }
 
     pub fn forget_acked_waves(&mut self, common: &Common) {

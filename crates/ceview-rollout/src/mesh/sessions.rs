@@ -10,6 +10,7 @@ impl Mesh {
     /// Returns whether the next entry continues a step of a transition (R23).
     pub fn has_unfinished_step(&self) -> bool {
         self.rotations.has_due_wave(&self.common)
+            || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
     }
 
     /// Iterates over the active nodes that have a tag in `proxy_tags`, in ID order.
