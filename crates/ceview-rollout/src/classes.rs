@@ -105,6 +105,17 @@ impl<'a> Classifier<'a> {
         Some(parts)
     }
 
+    /// Lists those of `nodes`, each given with its class, that each selector matches.
+    pub fn group_by_selector(&self, nodes: &[(NodeId, u32)]) -> HashMap<&'a Selector, Vec<NodeId>> {
+        let mut groups = vec![Vec::new(); self.selectors.len()];
+        for &(node_id, class) in nodes {
+            for &index in &self.signatures[class as usize].0 {
+                groups[index as usize].push(node_id);
+            }
+        }
+        self.selectors.iter().copied().zip(groups).collect()
+    }
+
     /// Iterates over the selectors that match the nodes of `class`.
     pub fn iter_selectors(&self, class: u32) -> impl Iterator<Item = &'a Selector> {
         self.signatures[class as usize].0.iter().map(|&index| self.selectors[index as usize])

@@ -101,7 +101,10 @@ impl Members {
     }
 
     pub fn iter_removed(&self) -> impl Iterator<Item = &Node> {
-        self.iter_all().filter(|node| node.membership == Membership::Removed)
+        let mut inactive = RoaringBitmap::new();
+        inactive.insert_range(..self.get_next_id().0);
+        let nodes = (inactive - &self.active).into_iter().filter_map(|id| self.get(NodeId(id)));
+        nodes.filter(|node| node.membership == Membership::Removed)
     }
 
     pub fn iter_all(&self) -> impl Iterator<Item = &Node> {

@@ -28,6 +28,7 @@ mod revocations;
 mod rotations;
 mod rule_changes;
 mod sessions;
+mod sweep;
 mod tokens;
 mod version_2;
 
@@ -141,14 +142,7 @@ impl Mesh {
         );
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_INTERVAL;
-            self.expire_leases(observer);
-            self.enforce_deadlines(observer);
-            self.rotate_expired_keys(observer);
-            self.rotations.forget_refused_keys(&self.common);
-            let active = self.common.members.iter().filter(|node| node.is_active());
-            let oldest = active.map(|node| node.get_stored().max(node.snapshot_generation)).min();
-            self.common.generations.forget_hashes_before(oldest.unwrap_or(self.head().generation));
-            self.delete_obsolete_state();
+            self.run_sweep(observer);
         }
         self.common.members.advance_recovery(now);
         self.advance_enforcements();

@@ -63,6 +63,15 @@ impl Peerings {
         self.get(node_id).iter().filter(|(_, peering)| !peering.is_dropped).map(|(&id, _)| id)
     }
 
+    /// Iterates over the peerings in the views at the head, in order and with the lower ID first.
+    pub fn iter_pairs(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.by_node.iter().flat_map(|(node_id, peerings)| {
+            let ends =
+                peerings.iter().filter(move |&(&peer, end)| peer > node_id && !end.is_dropped);
+            ends.map(move |(&peer, _)| (node_id, peer))
+        })
+    }
+
     /// Accepts IDs that name no node.
     pub fn are_peered(&self, first: NodeId, second: NodeId) -> bool {
         let peering = self.by_node.get(first).and_then(|peerings| peerings.get(&second));

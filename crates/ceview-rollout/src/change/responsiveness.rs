@@ -37,6 +37,11 @@ fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
     common.get_silence_start(node).into_iter().chain(resynced_at).min()
 }
 
+/// Returns whether `node` is offline or owes an acknowledgement, for however short a time.
+pub(crate) fn is_silent(node: &Node, common: &Common) -> bool {
+    get_silence_start(node, common).is_some()
+}
+
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
 fn get_response_timeout(common: &Common) -> Duration {
     common.settings.step_timeout.max(MAX_REPORT_INTERVAL)
@@ -45,7 +50,7 @@ fn get_response_timeout(common: &Common) -> Duration {
 impl Responsiveness {
     /// Call every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from becoming unresponsive,
     /// but changes nothing for those that already are.
-    pub fn update(&mut self, common: &Common) {
+    pub fn update(&mut self, silent_nodes: &[NodeId], common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
         let is_overdue = |start| now >= start + get_response_timeout(common);
         let get_status = |node: &Node| {
@@ -68,7 +73,12 @@ impl Responsiveness {
                 status => status,
             }
         };
-        let active = common.members.iter().filter(|node| node.is_active());
+        let mut node_ids = Vec::from_iter(self.by_node.keys().chain(silent_nodes).copied());
+        // This sort merges the two sorted lists in linear time.
+        node_ids.sort();
+        node_ids.dedup();
+        let nodes = node_ids.into_iter().filter_map(|node_id| common.members.get(node_id));
+        let active = nodes.filter(|node| node.is_active());
         self.by_node = Arc::new(active.filter_map(|it| Some((it.id(), get_status(it)?))).collect());
     }
 

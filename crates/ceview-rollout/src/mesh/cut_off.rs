@@ -10,13 +10,6 @@ use crate::rotation::Readmission;
 use crate::{CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Observer, Refusal, Resync};
 
 impl Mesh {
-    pub(super) fn expire_leases(&mut self, observer: &mut dyn Observer) {
-        let now = self.now();
-        let expired =
-            self.common.members.list_ids(|node| node.is_active() && now >= node.cut_off_at);
-        self.cut_off_nodes(&expired, CutOffReason::LeaseExpired, observer);
-    }
-
     pub(super) fn confirm_down(
         &mut self,
         name: &str,

@@ -109,11 +109,16 @@ impl Mesh {
         self.set_deadline(id, self.deadlines.get_duration(id));
     }
 
-    pub(super) fn enforce_deadlines(&mut self, observer: &mut dyn Observer) {
+    /// `silent_nodes` has at least the active nodes that are silent.
+    pub(super) fn enforce_deadlines(
+        &mut self,
+        silent_nodes: &[NodeId],
+        observer: &mut dyn Observer,
+    ) {
         let counts_lateness = self.common.version.counts_lateness_for_each_change();
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
         let ids = Vec::from_iter(near.map(|change| change.id));
-        let sweep = (!counts_lateness).then(|| self.start_sweep());
+        let sweep = (!counts_lateness).then(|| self.start_sweep(silent_nodes));
         for id in ids {
             let (late_nodes, unresponsive_count) = match &sweep {
                 Some(sweep) => self.find_late_nodes(id, sweep),
@@ -144,9 +149,9 @@ impl Mesh {
         !Gate::SuspendedDeadline.is_open(!is_waiting)
     }
 
-    fn start_sweep(&mut self) -> Sweep {
+    fn start_sweep(&mut self, silent_nodes: &[NodeId]) -> Sweep {
         let (now, grace) = (self.now(), self.settings().grace);
-        self.deadlines.responsiveness.update(&self.common);
+        self.deadlines.responsiveness.update(silent_nodes, &self.common);
         if let Some(id) = self.renumber.as_ref().map(|renumber| renumber.id())
             && self.is_deadline_suspended(id)
         {

@@ -1,7 +1,7 @@
 //! What a replica reads from the state in order to serve its connections.
 
-use ceview_model::{Generation, IdentityKey};
-use roaring::RoaringBitmap;
+use ceview_model::{Generation, IdentityKey, NodeId, Selector};
+use roaring::{MultiOps, RoaringBitmap};
 
 use crate::node_map::iter_ids;
 use crate::{Mesh, Node};
@@ -15,8 +15,9 @@ impl Mesh {
 
     /// Iterates over the active nodes that have a tag in `proxy_tags`, in ID order.
     pub fn iter_proxies(&self) -> impl Iterator<Item = &Node> {
-        let has_proxies = !self.settings().proxy_tags.is_empty();
-        (self.iter_nodes().take_while(move |_| has_proxies)).filter(|node| self.is_proxy(node))
+        let (members, tags) = (&self.common.members, self.settings().proxy_tags.iter());
+        let tagged = tags.map(|tag| members.select_active(&Selector::Tag(tag.clone())));
+        tagged.union().into_iter().map(|index| &members[NodeId(index)])
     }
 
     /// Returns the proxy that holds `key`.

@@ -121,15 +121,14 @@ impl Prepeering {
         self.requested_at.take_if(is_due)?;
         let mut classifier = Classifier::new(rules.as_slice());
         let mut classes = vec![0; common.members.get_next_id().0 as usize];
-        let mut groups = Groups::default();
+        let mut members = Vec::new();
         for node in common.members.iter().filter(|node| node.is_member()) {
             let class = classifier.classify(node.record.as_subject());
             classes[node.id().0 as usize] = class;
-            for selector in classifier.iter_selectors(class) {
-                groups.entry(selector).or_default().push(node.id());
-            }
+            members.push((node.id(), class));
         }
-        self.rules = Arc::new(select_small_rules(common, rules, &groups));
+        let groups = classifier.group_by_selector(&members);
+        self.rules = Arc::new(select_small_rules(common, rules, &groups, members.len()));
         let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
         let max_count = match common.version.edits_peerings_at_once() {
             true => VERSION_3_MAX_EDITS,
@@ -153,12 +152,15 @@ impl Prepeering {
         let pairs = self.rules.as_slice().iter().flat_map(|rule| {
             let destinations = &groups[&rule.destination];
             groups[&rule.source].iter().flat_map(move |&source| {
-                let node = &common.members[source];
+                let peerings = common.peerings.get(source);
                 let is_missing = move |&&peer: &&NodeId| {
                     peer != source
-                        && !common.peerings.are_peered(source, peer)
+                        && peerings.get(&peer).is_none_or(|peering| peering.is_dropped)
                         && (rule.destination != Selector::SameUser
-                            || self.covers(&node.record, &common.members[peer].record))
+                            || self.covers(
+                                &common.members[source].record,
+                                &common.members[peer].record,
+                            ))
                 };
                 destinations.iter().filter(is_missing).map(move |&peer| (source, peer))
             })
@@ -177,29 +179,38 @@ fn list_unrelated_peerings(
     let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
     let mut is_related_by_classes = HashMap::default();
     let mut unrelated = Vec::new();
-    for node in common.members.iter() {
-        for peer in common.peerings.iter_peers(node.id()).filter(|&peer| peer >= node.id()) {
-            let key = (classes[node.id().0 as usize], classes[peer.0 as usize]);
-            let is_related = is_related_by_classes
-                .entry(key)
-                .or_insert_with(|| leads_to(key.0, key.1) || leads_to(key.1, key.0));
-            if !*is_related {
-                unrelated.push((node.id(), peer));
-            }
+    // Most of a node's peers are in one class, so this saves most lookups.
+    let mut last_related = None;
+    for (node_id, peer) in common.peerings.iter_pairs() {
+        let key = (classes[node_id.0 as usize], classes[peer.0 as usize]);
+        if last_related == Some(key) {
+            continue;
+        }
+        let is_related = is_related_by_classes
+            .entry(key)
+            .or_insert_with(|| leads_to(key.0, key.1) || leads_to(key.1, key.0));
+        if *is_related {
+            last_related = Some(key);
+        } else {
+            unrelated.push((node_id, peer));
         }
     }
     unrelated
 }
 
 /// Selects the pairs of groups to peer ahead of use, the smallest first.
-fn select_small_rules(common: &Common, rules: &RuleSet, groups: &Groups<'_>) -> RuleSet {
+fn select_small_rules(
+    common: &Common,
+    rules: &RuleSet,
+    groups: &Groups<'_>,
+    member_count: usize,
+) -> RuleSet {
     let count_members = |selector| groups.get(selector).map_or(0, Vec::len);
     let same_groups = |first: &Rule, second: &Rule| {
         (&first.source, &first.destination) == (&second.source, &second.destination)
     };
     // An allow-all rule says nothing about who talks. Its peerings would join offline gateways
     // that have never met, and such a pair would hold up the change that narrows it (R8).
-    let member_count = common.members.iter().filter(|node| node.is_member()).count();
     let is_whole_mesh = |selector| {
         count_members(selector) == member_count
             && matches!(selector, Selector::Any | Selector::Tagged | Selector::Network(_))

@@ -54,6 +54,24 @@ impl Fleet {
         fleet
     }
 
+    /// Enrolls `node_count` nodes that report only what the test applies for them.
+    pub fn with_unconnected_nodes(node_count: u32) -> Self {
+        let mut fleet = Self::new(&[]);
+        let token_hash = fleet.create_token(TokenScope::Enroll {
+            allows_other_names: false,
+            tags: vec!["tag:scanner".into()],
+            user: None,
+            remaining_uses: None,
+        });
+        let enroll = |id: u32| Enrollment {
+            token_hash,
+            name: format!("scanner-{id}").into(),
+            keys: make_keys(u128::from(id) + 1),
+        };
+        fleet.apply(Command::Enroll((0..node_count).map(enroll).collect()));
+        fleet
+    }
+
     /// The site of most tests: two scanners that may reach one server on two ports.
     pub fn new_site() -> Self {
         let mut fleet = Self::new(&["server-1", "scanner-1", "scanner-2"]);

@@ -272,19 +272,7 @@ fn one_new_key_satisfies_every_rotation_that_was_queued_before_it() {
 
 #[test]
 fn a_large_step_continues_in_the_next_entry() {
-    let mut fleet = Fleet::new(&[]);
-    let token_hash = fleet.create_token(TokenScope::Enroll {
-        allows_other_names: false,
-        tags: vec!["tag:scanner".into()],
-        user: None,
-        remaining_uses: None,
-    });
-    let enroll = |id: u32| Enrollment {
-        token_hash,
-        name: format!("scanner-{id}").into(),
-        keys: make_keys(u128::from(id) + 1),
-    };
-    fleet.apply(Command::Enroll((0..8200).map(enroll).collect()));
+    let mut fleet = Fleet::with_unconnected_nodes(8200);
     let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
     let request = fleet.mesh.head().generation;
     let offer = |id: u32| {
