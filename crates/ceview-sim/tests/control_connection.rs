@@ -293,3 +293,13 @@ fn a_metered_node_leaves_a_controller_that_only_it_cannot_reach() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn a_metered_node_leaves_a_controller_that_has_not_received_its_endpoints() -> Result<()> {
+    let mut simulation = Simulation::new(1, 1, &Settings::default())?;
+    simulation.machines[0].is_metered = true;
+    simulation.run_until(MINUTE, |it| it.machines[0].get_view().is_some())?;
+    let index = simulation.machines[0].get_replica_index().unwrap();
+    simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+    simulation.run_until(7 * SECOND, are_all_live)
+}

@@ -210,11 +210,14 @@ impl Node {
             Some(NodeMessage::Usage(self.data_plane.as_mut()?.poll_usage_report()?.into()))
         });
         let message = message.or_else(|| self.poll_proxy_listener());
-        // An application waits for the answer, which a proxy could hold until the next heartbeat.
-        if matches!(message, Some(NodeMessage::RequestPeering(_)))
-            && self.link.config.is_metered
-            && self.link.get_proxy().is_some()
-        {
+        let needs_confirmation = match message {
+            // An application waits for the answer, which a proxy could hold until the next heartbeat.
+            Some(NodeMessage::RequestPeering(_)) => self.link.get_proxy().is_some(),
+            // Prompts go to these, so none would reveal that this report was lost (R29).
+            Some(NodeMessage::SetEndpoints(_)) => true,
+            _ => false,
+        };
+        if needs_confirmation && self.link.config.is_metered {
             self.request_heartbeat(now);
         }
         message.inspect(|_| self.link.record_sent(now.instant))
