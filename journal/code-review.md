@@ -161,3 +161,35 @@ No cold run of the final script passed from start to end on an idle machine. One
 at a load average of 60. With it the builds took 348 s, and at `1cc5d08` the black-box check took 150 s and the system
 tests 265 s (141 s in an earlier, quieter run). At idle priority beside a 40,000-node run, the black-box check failed
 with gaps of up to 13 s, and two controller tests failed; those two are in the table of faults above.
+
+## Review of 0.3.0
+
+A model that had written none of the changes since 0.2.0 read the control connection and the proxies, early acknowledgements,
+deadlines, silent pairs, old keys, the upgrade to state version 4, the Raft storage and leadership, address translation, and most of
+`--tun`. Kernel and protocol behavior was compared from memory. It did not read the relay, the CLI, the web page or most of the lab.
+
+| fault | found by | fix | test |
+|---|---|---|---|
+| A peer that returned within 20 s kept the old key until the upgrade's backoff ended | a scenario that had lost its margin | `retry-budget.md`; 12 seeds of that scenario now end after 23.2-25.1 s, where the limit is 30 s | `returning_peers_leave_the_old_key_without_waiting_for_the_backoff` |
+| A metered node that lost its path before it had reported its endpoints got no prompt, waited 25 s for a lease, and could be cut off | a simulation seed | a heartbeat follows that report | `a_metered_node_leaves_a_controller_that_has_not_received_its_endpoints` |
+| The pause after a snapshot was nine times its duration, stalls included, with the log in memory | reading | at most 5 min | `a_large_snapshot_is_postponed_by_its_duration_and_by_a_short_log` |
+
+A rule change that is proposed without a read index relies on the event sequence. Each entry that changes a token, an identity, a policy
+or a setting logs an event, and tokens expire by the wall clock. A renumber's retire step logs none, so a stale replica translates an
+old address where a current one refuses it, which selects the same nodes.
+
+A duplicate that seemed never to dial again was not reproduced: with a temporary check, the longest pause in over 13,000 seeds was 25 s.
+Its backoff can reach 60 s, which equals the simulation's timeout for convergence and is the likely cause.
+
+| changed check | as strict as before? |
+|---|---|
+| The checker lets an explicit deadline cut off the ends of an earlier open removal | Yes: it is R9, needs that removal to be open at the deadline, and has a failing case |
+| The lab hides the cluster's own rotations in scenarios with node faults | It hid all of them, and now only those after a resync. A request that is saved twice has the operator's name |
+| A disk may be behind an acknowledgement, and a lost tail can hold any generation reached before forwarding resumes | No, as R4 is weaker. Forwarding behind an acknowledgement still fails |
+| The fan-out's limits rose from 160, 32, 86 and 395 ms to 374, 77, 106 and 410 ms | No: updates now get 40% of an interface. The limit on its queue is unchanged |
+| Nodes avoid the farthest controller, where they had to reach the nearest | No: R31 shares the load first |
+| Spoofed sources, retired ranges in the interface's plan, acknowledgements with `offline_start_tags` | Stricter, or equal |
+| Deadline tests use an automatic retirement | Yes: a manual one suspends the deadline, which has its own tests |
+
+Two seeds fail with two faults at once, for which the simulation allows the time of one: a hostile proxy followed by an unreachable
+controller (112612), and a false idle report behind a proxy that holds updates (110190).
