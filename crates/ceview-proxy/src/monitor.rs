@@ -157,9 +157,11 @@ impl<Id: Copy + Ord> UplinkMonitor<Id> {
         let has_answered =
             |id, it: &UplinkState| id != selection.id && it.remote.heard_at > suspected_at;
         // Sessions leave a silent leader during the election, in which no controller is serving.
+        // They go by rank alone, or all of a region's would overload its other controller.
+        let answering = self.uplinks.iter().filter(|&(&id, it)| has_answered(id, it));
+        let better = answering.filter(|(_, it)| it.remote.is_serving || is_silent);
         let better_id =
-            find_preferred(&self.uplinks, |id, it| has_answered(id, it) && it.remote.is_serving)
-                .or_else(|| find_preferred(&self.uplinks, has_answered).filter(|_| is_silent));
+            better.min_by_key(|(_, it)| (!it.remote.is_serving, it.rank)).map(|(&id, _)| id);
         selection.outperformed_at = better_id.map(|_| selection.outperformed_at.unwrap_or(now));
         // A controller shows that it is serving again only in its next pong.
         let delay = FAILOVER_DELAY + if is_silent { Duration::ZERO } else { PING_INTERVAL };

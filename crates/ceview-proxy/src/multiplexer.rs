@@ -192,6 +192,10 @@ impl Multiplexer {
         has_capacity
     }
 
+    pub fn is_closed_remotely(&self, stream_id: StreamId) -> bool {
+        self.streams[&stream_id].is_closed_remotely
+    }
+
     /// Moves received bytes into `buffer`. It adds none at the end of the stream.
     pub fn poll_read(
         &mut self,

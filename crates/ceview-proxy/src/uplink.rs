@@ -172,6 +172,13 @@ pub struct Stream {
     id: StreamId,
 }
 
+impl Stream {
+    /// Returns whether the other end has closed the stream, even if bytes are left to read.
+    pub fn is_closed(&self) -> bool {
+        self.uplink.0.lock().multiplexer.is_closed_remotely(self.id)
+    }
+}
+
 impl Drop for Stream {
     fn drop(&mut self) {
         self.uplink.edit_multiplexer(|multiplexer| multiplexer.close_stream(self.id));

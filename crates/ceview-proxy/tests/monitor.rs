@@ -67,12 +67,13 @@ fn only_the_preferred_controller_is_pinged_often() {
 }
 
 #[test]
-fn a_failed_controller_is_left_for_the_nearest_working_one() {
+fn a_failed_controller_is_left_for_a_working_one_at_any_distance() {
     let test_cases = [
-        ([Serving, Silent, Serving], 2, 500),
+        ([Serving, Silent, Serving], 0, 500),
+        ([Detached, Silent, Serving], 2, 500),
         ([Serving, Silent, Silent], 0, 500),
         ([Serving, Detached, Detached], 0, 550),
-        ([Detached, Silent, Detached], 2, 500),
+        ([Detached, Silent, Detached], 0, 500),
     ];
     for (conditions, expected_id, max_delay_ms) in test_cases {
         let mut fixture = Fixture::start();
@@ -97,6 +98,6 @@ fn a_controller_that_returns_gets_its_sessions_back() {
     fixture.run_for(Duration::from_secs(5), [Serving, Silent, Serving]).unwrap();
     assert_eq!(fixture.run_for(Duration::from_secs(20), [Serving; 3]), None);
     fixture.connect_uplink(1);
-    assert_eq!(fixture.run_for(Duration::from_secs(20), [Serving; 3]).map(|it| it.0), Some(2));
+    assert_eq!(fixture.run_for(Duration::from_secs(20), [Serving; 3]).map(|it| it.0), Some(0));
     assert_eq!(fixture.monitor.get_active_id(), Some(1));
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
-use ceview_proto::{ClientKind, NodeAcceptor};
+use ceview_proto::{ClientKind, NodeAcceptor, StreamStatistics};
 use ceview_rollout::ReplicaId;
 use ceview_session::{
     AddressedPrompt, ChunkStore, Health, Prompter, ProxyDirectory, Redirects, Route,
@@ -34,8 +34,10 @@ use connection_limit::ConnectionLimit;
 /// Admission control (R13): further clients wait in the kernel's accept queue.
 const MAX_HANDSHAKE_COUNT: usize = 512;
 /// These cost fewer packets, and wait longer for each other's round trips.
-const MAX_PROXIED_HANDSHAKE_COUNT: usize = 1024;
+const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
 const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node gives a handshake 2 s. One that has waited half of that is closed without the computation.
+const MAX_CLIENT_HELLO_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A longer burst could overflow the interface's queue.
 pub(crate) const PROMPTS_PER_MILLISECOND: usize = 64;
@@ -176,10 +178,14 @@ async fn serve_client(
 ) {
     let kind = Box::pin(tokio::time::timeout(CLIENT_HELLO_TIMEOUT, ClientKind::peek(&socket)));
     let (Ok(Ok(kind)), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
+    let is_stale = || {
+        StreamStatistics::read(&socket).is_ok_and(|it| it.receive_idle_time > MAX_CLIENT_HELLO_AGE)
+    };
     match kind {
         // The relay needs no majority.
         ClientKind::Relay => server.relay.adopt_connection(socket, address, connection_permit),
         _ if server.committer.get_health() == Health::Stalled => {}
+        ClientKind::Node if is_stale() => {}
         ClientKind::Node if !server.connections.admit_direct_session() => {}
         ClientKind::Node => {
             let route = Route { remote_address: address.ip().to_canonical(), proxy: None };

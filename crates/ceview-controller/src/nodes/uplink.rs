@@ -17,7 +17,7 @@ use super::Server;
 use super::handshake::serve_node;
 
 /// A proxy's share of the replica's handshakes. A hostile one could otherwise hold them all.
-const MAX_HANDSHAKE_COUNT: usize = 32;
+const MAX_HANDSHAKE_COUNT: usize = 256;
 /// The most uplinks of one proxy: one in use, and one that has not timed out yet.
 const MAX_UPLINK_COUNT: usize = 2;
 /// A ping that is this late makes the replica prompt the proxy's nodes.
@@ -77,6 +77,9 @@ async fn accept_sessions(
         }
         let own_permit = own_handshakes.clone().acquire_owned().await?;
         let permits = (own_permit, server.proxied_handshakes.clone().acquire_owned().await?);
+        if stream.is_closed() {
+            continue;
+        }
         let (runtime, server) = (&server.runtime, server.clone());
         runtime.spawn(async move { serve_node(&server, stream, route, permits, None).await });
     }

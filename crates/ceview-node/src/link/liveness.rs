@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use ceview_model::PromptCause;
 use ceview_model::control::ANSWER_TIMEOUT;
 
+/// The most that a direct connection adds to its heartbeat interval.
+const MAX_HEARTBEAT_JITTER: Duration = Duration::from_secs(1);
 /// The timeout for a heartbeat's reply on a link without delay. It covers a busy controller.
 const BASE_REPLY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The same timeout once another controller has reported this one silent.
@@ -75,15 +77,15 @@ pub(super) struct Liveness {
 }
 
 impl Liveness {
-    /// Starts at the `Hello`. `jitter`, from 0 to 1, shortens the interval by up to a tenth, which
-    /// spreads out nodes that one update has synchronized.
+    /// Starts at the `Hello`. `jitter`, from 0 to 1, spreads out nodes that one update has
+    /// synchronized. No pacer covers the answers to their heartbeats.
     pub fn new(
         mut settings: HeartbeatSettings,
         round_trip_time: Duration,
         jitter: f64,
         now: Instant,
     ) -> Self {
-        settings.interval -= settings.interval.mul_f64(jitter / 10.0);
+        settings.interval += MAX_HEARTBEAT_JITTER.mul_f64(jitter);
         Self {
             settings,
             last_received: now,
