@@ -26,7 +26,7 @@ pub struct NodeConfig {
     pub lan_address: Option<SocketAddr>,
     /// The source address of control connections. One address has about 28,000 ephemeral ports.
     pub control_source: Option<IpAddr>,
-    /// Sends a heartbeat every 25 s instead of every 2 s.
+    /// Sends a heartbeat every 25 s instead of every 2 to 3 s.
     pub is_metered: bool,
     /// Forwards nothing until [`crate::NodeHandle::set_listeners_bound`] is called.
     pub waits_for_listeners: bool,

@@ -35,7 +35,7 @@ pub struct Arguments {
     /// The source address of connections to the controllers
     #[arg(long, value_name = "IP")]
     control_source: Option<IpAddr>,
-    /// Send a heartbeat every 25 s instead of every 2 s, for links that charge by the byte
+    /// Send a heartbeat every 25 s instead of every 2 to 3 s, for links that charge by the byte
     #[arg(long = "metered")]
     is_metered: bool,
     /// Run N independent nodes, named NAME-1 to NAME-N
