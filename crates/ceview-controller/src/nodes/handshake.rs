@@ -14,7 +14,7 @@ use super::Server;
 use super::connection::ConnectionTask;
 use super::socket::SessionSocket;
 
-/// `handshake_permit` is held until the first decision, and `connection_permit` until the end.
+/// `handshake_permit` is held until the first decision and its commit, and `connection_permit` until the end.
 pub async fn serve_node<S: SessionSocket>(
     server: &Server,
     socket: S,
@@ -74,9 +74,10 @@ async fn run_negotiation<S: SessionSocket>(
         step = match step {
             NegotiationStep::Admit => {
                 let admission = server.admitter.admit(negotiation.request(), &mailbox).await?;
-                // Handshakes then start no faster than nodes are admitted.
-                drop(permit.take());
-                negotiation.handle_admission(admission, Instant::now())
+                let step = negotiation.handle_admission(admission, Instant::now());
+                // Handshakes then start no faster than nodes are admitted, or enrolled.
+                drop(permit.take_if(|_| !matches!(step, NegotiationStep::Commit(_))));
+                step
             }
             // The node should try another controller, and not wait for this one's next leader.
             NegotiationStep::CatchUp if server.replica.is_detached() => {
