@@ -191,5 +191,6 @@ Its backoff can reach 60 s, which equals the simulation's timeout for convergenc
 | Spoofed sources, retired ranges in the interface's plan, acknowledgements with `offline_start_tags` | Stricter, or equal |
 | Deadline tests use an automatic retirement | Yes: a manual one suspends the deadline, which has its own tests |
 
-Two seeds fail with two faults at once, for which the simulation allows the time of one: a hostile proxy followed by an unreachable
-controller (112612), and a false idle report behind a proxy that holds updates (110190).
+Four of about 25,000 seeds still fail. In 112612 a hostile proxy is followed by an unreachable controller, and the simulation allows
+the time of one. In 110190 and 211854 a false idle report drops a peering in use, and a proxy delays its return beyond 2 s. In 205221
+the simulated operator's `confirm-down` is refused, probably because the lease ended just before it.
