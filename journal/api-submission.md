@@ -36,6 +36,16 @@ A wait for a change state needs no majority when the state is reached, because s
 handler wakes on each applied entry. Only a timed-out poll asks the majority, which is how a client
 leaves a partitioned replica.
 
+## Without the read index
+
+Between regions the overlap still leaves one round trip before the proposal. A valid rule change is now proposed at once,
+with the event sequence on which it was validated, and the state machine refuses it if that has moved. The request then
+takes the path above, which costs one more entry. Refusals still wait for the read index, so a stale replica refuses nothing.
+
+With three regions 30, 30 and 60 ms apart, the median change for every node was saved after 116 ms before, and after 55 to
+64 ms in three runs since, all without proxies. Other changes landed in between. The price: in the moment after a majority
+is lost, a rule change ends as unknown where it used to end as not saved.
+
 ## Read, modify, write
 
 `node tag --add` and `settings set` read the state and write a whole value, so two at once would lose one

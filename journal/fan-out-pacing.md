@@ -1,5 +1,8 @@
 # Pacing the fan-out
 
+The pings, the loss probe and the window of 900 below were replaced in 0.3.0: see `control-packets.md` and
+`overload-simulation.md`.
+
 ## Problem
 
 A rule change for 38,000 nodes had a p99 of 83 ms on one machine, and 676 ms on 56. Each controller wrote one segment
