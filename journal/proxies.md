@@ -17,8 +17,8 @@ packets a second that is 25 to 50 ms. Three regions add 30 ms for the commit, an
 
 So only one design has numbers. Handshakes do limit a failover, as the last section shows, which is the case for the second.
 
-The multiplexer is our own, in 300 lines. From its documentation, yamux has no order among streams and no way to batch
-writes across them, and both are the point here. It was not measured.
+The multiplexer is our own, in 300 lines. An order among streams and writes that are batched across them are the point here,
+and we knew of no library with both. None was measured.
 
 ## Gains
 
