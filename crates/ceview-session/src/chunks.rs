@@ -10,6 +10,8 @@ use ceview_model::control::{Chunk, ChunkId, ControllerMessage, Hello};
 use fastcdc::v2020::FastCDC;
 use parking_lot::Mutex;
 
+use crate::mailbox::estimate_delta_bytes;
+
 /// A smaller message is sent whole. A link of 16 kbit/s needs 12 s for this.
 const MIN_MESSAGE_BYTES: usize = 24 << 10;
 const MIN_AVERAGE_CHUNK_BYTES: usize = 8 << 10;
@@ -27,12 +29,13 @@ impl ChunkStore {
         message: &ControllerMessage,
         held: &[ChunkId],
     ) -> Option<Vec<ControllerMessage>> {
-        let mut counter = ByteCounter(0);
-        Chunk::ENCODING.encode_into(message, &mut counter);
-        if counter.0 < MIN_MESSAGE_BYTES {
+        if is_short(message) {
             return None;
         }
         let bytes = Chunk::ENCODING.encode(message);
+        if bytes.len() < MIN_MESSAGE_BYTES {
+            return None;
+        }
         let average = (2 * bytes.len() / Hello::MAX_HELD_CHUNK_COUNT).next_power_of_two();
         let average = average.clamp(MIN_AVERAGE_CHUNK_BYTES, MAX_AVERAGE_CHUNK_BYTES);
         let messages = FastCDC::new(&bytes, average / 4, average, average * 4).map(|range| {
@@ -64,10 +67,14 @@ impl ChunkStore {
     }
 }
 
-struct ByteCounter(usize);
-
-impl Extend<u8> for ByteCounter {
-    fn extend<Bytes: IntoIterator<Item = u8>>(&mut self, bytes: Bytes) {
-        self.0 += bytes.into_iter().count();
+/// Recognizes the frequent messages without encoding them, which the stream does anyway.
+fn is_short(message: &ControllerMessage) -> bool {
+    match message {
+        ControllerMessage::Update(update) => {
+            let byte_counts = update.deltas.iter().map(|(_, delta)| estimate_delta_bytes(delta));
+            byte_counts.sum::<usize>() < MIN_MESSAGE_BYTES / 8
+        }
+        ControllerMessage::Heartbeat | ControllerMessage::Current { .. } => true,
+        _ => false,
     }
 }

@@ -207,6 +207,14 @@ fn wake_connection(mut inner: MutexGuard<'_, Inner>) {
 
 /// Returns the typical size of what `notice` makes a session send, without encoding it.
 fn estimate_byte_count(notice: &Notice) -> usize {
+    match notice {
+        Notice::Delta { delta, .. } => estimate_delta_bytes(delta),
+        Notice::Presence(_) | Notice::IdentityRequired(_) => 0,
+        _ => 30,
+    }
+}
+
+pub(crate) fn estimate_delta_bytes(delta: &[Operation]) -> usize {
     let estimate_operation = |operation: &Operation| match operation {
         Operation::EditRules(delta) => 40 * (delta.added.len() + delta.removed.len()),
         Operation::AddPeer(_) => 120,
@@ -214,11 +222,7 @@ fn estimate_byte_count(notice: &Notice) -> usize {
         Operation::SetAddresses(..) => 14,
         Operation::RemovePeer(_) | Operation::SetCutOff(..) | Operation::SetKeyRequest(_) => 5,
     };
-    match notice {
-        Notice::Delta { delta, .. } => 5 + delta.iter().map(estimate_operation).sum::<usize>(),
-        Notice::Presence(_) | Notice::IdentityRequired(_) => 0,
-        _ => 30,
-    }
+    5 + delta.iter().map(estimate_operation).sum::<usize>()
 }
 
 #[cfg(test)]
