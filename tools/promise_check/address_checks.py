@@ -88,8 +88,15 @@ def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
         it.end < dial.start < it.end + PROPAGATION_TIMEOUT_SECONDS for it in replacements
     ):
         return False
-    later = (row for rows, row in timeline.iterate_rows(dial.destination) if rows.start > dial.end)
-    return dial.address in next(later, {"addresses": []})["addresses"]
+    for listing, row in timeline.iterate_rows(dial.destination):
+        if listing.start > dial.end:
+            # The address may have been retired, and assigned again since.
+            return dial.address in row["addresses"] and not any(
+                dial.start < it.start < listing.end
+                and it.addresses.get(dial.destination) == dial.address
+                for it in timeline.renumbers
+            )
+    return False
 
 
 def check_misdeliveries(timeline: Timeline) -> Iterator[Violation]:

@@ -8,9 +8,17 @@ from contextlib import contextmanager
 from random import Random
 
 from .cluster import Cluster, Process, RunError
-from .fleet import FAULT_TARGETS, NODES, PREVIOUS_RELEASE_NODE, PROXY_NODES, SHORT_LEASE_NODE
+from .fleet import (
+    FAULT_TARGETS,
+    NODES,
+    PREVIOUS_RELEASE_NODE,
+    PROXIED_NODES,
+    PROXY_NODES,
+    SHORT_LEASE_NODE,
+)
 from .history import Fault, get_time
 from .middlebox import BEHAVIORS
+from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
 from .workload import submit_change
 
 # The longer ones outlast the short lease, a deadline with its grace, and the heartbeat timeout.
@@ -46,6 +54,11 @@ async def interrupt_process(process: Process, kind: str) -> None:
         await process.stop(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
 
 
+def count_proxied_nodes(cluster: Cluster, proxy: str) -> int:
+    addresses = (cluster.latest[node]["proxy"] or "" for node in PROXIED_NODES)
+    return sum(address.startswith(f"{cluster.machines[proxy].host}:") for address in addresses)
+
+
 @contextmanager
 def make_proxies_hostile(cluster: Cluster, behaviors: dict[str, str]) -> Iterator[None]:
     """`behaviors` has what every proxy does to each node during the block."""
@@ -72,7 +85,7 @@ class Faults:
 
     async def run_clone(self, random: Random) -> None:
         """Runs a copy of a connected node on another machine. The first copy has to stay (R28), so
-        no controller may fail meanwhile."""
+        no controller or proxy may fail meanwhile."""
         cluster, start = self._cluster, get_time()
         node = random.choice([node for node in FAULT_TARGETS if node != PREVIOUS_RELEASE_NODE])
         self._faulty_nodes.add(node)
@@ -142,6 +155,12 @@ class Faults:
         node, kind = random.choice(FAULT_TARGETS), random.choice(AGENT_FAULTS)
         await self._interrupt_agent(node, kind, random)
 
+    async def fail_used_proxy(self, random: Random) -> None:
+        """Fails the proxy with the most nodes, for longer than those may take to leave it."""
+        proxy = max(PROXY_NODES, key=lambda it: count_proxied_nodes(self._cluster, it))
+        kind = random.choice(("pause", "kill", "revoke"))
+        await self._interrupt_agent(proxy, kind, random, PROPAGATION_TIMEOUT_SECONDS + 2)
+
     async def inject_proxy_fault(self, random: Random) -> None:
         await asyncio.sleep(random.uniform(4, 12))
         node, kind = random.choice(PROXY_NODES), random.choice(PROXY_FAULTS)
@@ -169,8 +188,11 @@ class Faults:
             await self._resume_agent(node, "kill")
         self._faulty_nodes.remove(node)
 
-    async def _interrupt_agent(self, node: str, kind: str, random: Random) -> None:
-        duration, saves_copy = random.choice(AGENT_DURATIONS_SECONDS), random.random() < 0.5
+    async def _interrupt_agent(
+        self, node: str, kind: str, random: Random, min_duration: float = 0
+    ) -> None:
+        duration = max(min_duration, random.choice(AGENT_DURATIONS_SECONDS))
+        saves_copy = random.random() < 0.5
         if node in self._faulty_nodes:
             return
         self._faulty_nodes.add(node)

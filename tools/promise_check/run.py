@@ -7,10 +7,11 @@ from pathlib import Path
 from random import Random
 
 from .cluster import FINAL_STATES, Cluster, RunError
-from .faults import Faults, save_copies
+from .faults import Faults, count_proxied_nodes, save_copies
 from .fleet import GRACE_SECONDS, NODES, PROXY_NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
 from .gateway import record_leaks, release_range
 from .history import History, Stall, Violation, get_time
+from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
 from .restore import restore_backup
 from .script import Script, scan_disks
 from .traffic import Traffic
@@ -34,7 +35,7 @@ async def record_run(
             await script.read_keys()
             background = tasks.create_task(_run_background_jobs(cluster, seed))
             await script.play(Random(f"{seed} script"))
-            await _apply_changes_and_faults(cluster, workload, seed, get_time() + duration)
+            await _apply_changes_and_faults(cluster, workload, seed, duration)
             await _wait_until_converged(cluster)
             await asyncio.sleep(COOLDOWN_SECONDS)
             await cluster.record_call("events", "--limit=10000")
@@ -112,11 +113,20 @@ async def _monitor_processes(cluster: Cluster) -> None:
 
 
 async def _apply_changes_and_faults(
-    cluster: Cluster, workload: Workload, seed: int, end: float
+    cluster: Cluster, workload: Workload, seed: int, duration: float
 ) -> None:
     faults = Faults(cluster)
-    await workload.change_rules()
     async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(faults.run_clone(Random(f"{seed} clone")))
+        await workload.change_rules()
+        await cluster.wait_until_applied(await workload.allow_port_once())
+    await cluster.wait_until(
+        "a node to use a proxy", lambda: any(count_proxied_nodes(cluster, it) for it in PROXY_NODES)
+    )
+    end = get_time() + duration
+    async with asyncio.TaskGroup() as tasks:
+        # The first rule change then removes that port while the proxy is down.
+        tasks.create_task(faults.fail_used_proxy(Random(f"{seed} used proxy")))
         tasks.create_task(faults.isolate_pair(Random(f"{seed} pair")))
         for action in (
             workload.change_rules,
@@ -128,7 +138,8 @@ async def _apply_changes_and_faults(
             partial(faults.inject_disk_fault, Random(f"{seed} disks")),
         ):
             tasks.create_task(_repeat_action(action, end=end))
-        await faults.run_clone(Random(f"{seed} clone"))
+        # A fault of the controllers would excuse a late removal.
+        await asyncio.sleep(PROPAGATION_TIMEOUT_SECONDS)
         action = partial(faults.inject_controller_fault, Random(f"{seed} controllers"))
         await _repeat_action(action, end=end)
 

@@ -78,6 +78,12 @@ class Workload:
                 await self._abort_change(change_id)
         await asyncio.sleep(random.choice([0, 0, 0.3, 1, 3]))
 
+    async def allow_port_once(self) -> int | None:
+        """Opens a port between all nodes, until the next change_rules."""
+        return await self.submit_policy(
+            [*self._rules, ("*", "*", VARIABLE_PORTS[1])], {}, ["--overlap"]
+        )
+
     async def _submit_stale_policy(self) -> None:
         if await self.submit_policy([("*", "*", FORBIDDEN_PORT)], {}, ["--if-match=0"]):
             self._cluster.history.violations.append(Violation("P1", "--if-match=0 was accepted"))
