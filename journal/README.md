@@ -1,0 +1,98 @@
+# Journal
+
+Each file records one design decision: the problem, the options, their numbers and the wrong guesses. A file describes the
+code of its time; [docs/](../README.md#documentation) describes today's.
+
+## Changes and gates
+
+- [overlapping-credentials](overlapping-credentials.md): why old and new keys and addresses work at the same time
+- [gates](gates.md): where the gates differ from the first design
+- [generations-and-backlogs](generations-and-backlogs.md): how a generation is stored and replayed
+- [early-acknowledgements](early-acknowledgements.md): acknowledging before the write
+- [wait-or-overlap](wait-or-overlap.md): whether a rule change waits for an earlier removal
+- [remaining-access](remaining-access.md): naming the access that outlasts a change
+- [leases-and-cut-off](leases-and-cut-off.md): leases, liveness and starting without a controller
+- [deadlines](deadlines.md): whom a deadline cut off in 0.2.0
+- [unresponsive-time](unresponsive-time.md): whom a deadline cuts off from state version 4
+- [renumber-holds](renumber-holds.md): holds, reverts and the approval of a renumber
+- [clones-and-restores](clones-and-restores.md): cloned disks and restored backups
+- [transition-steps](transition-steps.md): the time spent applying a log entry
+
+## Policies and the API
+
+- [policy-dialect](policy-dialect.md): where the dialect differs from Tailscale's
+- [policy-store](policy-store.md): storing and applying policies
+- [flow-diff](flow-diff.md): which flows open and close, and policy tests
+- [text-diff](text-diff.md): comparing policy texts in bounded time
+- [live-impact](live-impact.md): which connections a change would end
+- [token-authority](token-authority.md): what a token may do
+- [api-submission](api-submission.md): the path of a write, and dry runs
+- [api-failover](api-failover.md): finding a controller, and learning a write's outcome
+- [api-latency](api-latency.md): answering operators within a second
+
+## Controllers
+
+- [raft-storage-and-transport](raft-storage-and-transport.md): Raft's log, snapshots and connections
+- [log-writes](log-writes.md): what a controller writes to disk
+- [controller-restart](controller-restart.md): restarting on a disk that may be old
+- [lagging-controllers](lagging-controllers.md): a controller whose applied state lags
+- [controller-certificates](controller-certificates.md): the authority and node identities
+- [controller-memory](controller-memory.md): memory at 40,000 nodes
+- [connection-limits](connection-limits.md): limits on connections
+- [state-versions](state-versions.md): changing the state machine after a release
+- [message-evolution](message-evolution.md): adding fields and variants to messages
+
+## The control connection
+
+- [control-connection](control-connection.md): heartbeats, failover and the metered budget
+- [control-packets](control-packets.md): what a direct connection costs in packets, and which mechanisms were deleted
+- [proxies](proxies.md): the design of control-session proxies
+- [fan-out](fan-out.md): the time from a commit to the last node
+- [fan-out-pacing](fan-out-pacing.md): how 0.2.0 paced updates
+- [reconnect-collapse](reconnect-collapse.md): a reconnect storm that never ended
+
+## Tunnels and relays
+
+- [wireguard-engine](wireguard-engine.md): why Ceview has its own engine
+- [key-overlap](key-overlap.md): replacing a session without losing a packet
+- [handshake-pacing](handshake-pacing.md): pacing the handshakes of a rotation
+- [retry-budget](retry-budget.md): retries to absent peers
+- [flow-addresses](flow-addresses.md): the addresses of a flow in a renumber
+- [path-mtu](path-mtu.md): paths with a small MTU
+- [nat-traversal](nat-traversal.md): NAT traversal and the relay
+- [relay-routes](relay-routes.md): reaching a relay without UDP, or in another address family
+- [relay-failover](relay-failover.md): a failed relay, and an idle gateway with a new address
+- [relay-trust](relay-trust.md): what a node believes about relays
+
+## The agent
+
+- [host-scheduler](host-scheduler.md): scheduling thousands of nodes in one process
+- [crypto-budget](crypto-budget.md): the CPU budget that preceded the scheduler
+- [update-share](update-share.md): the CPU share of updates
+- [multi-core-hub](multi-core-hub.md): one node on several cores
+- [throughput](throughput.md): the throughput of one agent
+- [agent-memory](agent-memory.md): the resident size of an idle agent
+- [node-storage](node-storage.md): how a host stores thousands of nodes
+- [key-erasure](key-erasure.md): erasing a retired key from the disk
+- [tcp-stack](tcp-stack.md): the userspace TCP stack
+- [tun-interface](tun-interface.md): the optional kernel interface
+- [tun-isolation](tun-isolation.md): keeping that interface closed when other programs edit the network
+
+## Verification
+
+- [model-check-and-simulation](model-check-and-simulation.md): their design, and what they found
+- [overload-simulation](overload-simulation.md): simulating interfaces that drop packets
+- [hostile-proxies](hostile-proxies.md): simulating proxies that attack their nodes
+- [history-checker](history-checker.md): judging a recorded run
+- [fault-scenarios](fault-scenarios.md): faults on real processes
+- [promise-check](promise-check.md): an independent check of the promises
+- [code-review](code-review.md): what reviews by models found
+
+## The lab and measurements
+
+- [lab-design](lab-design.md): one design for one machine and for a thousand
+- [lab-emulation](lab-emulation.md): emulating networks and disks outside the agent
+- [lab-traffic](lab-traffic.md): traffic that does not disturb what it measures
+- [lab-figures](lab-figures.md): figures that include the slowest cases
+- [baseline](baseline.md): the first measured commit
+- [many-machines](many-machines.md): the freight workload on 100 and 1,000 machines
