@@ -1,28 +1,19 @@
 //! `ceview node`.
 
+mod confirm_down;
 mod revoke;
 
-use std::time::{Duration, Instant};
-
-use ceview_api::{
-    ClientError, Node, NodeDetail, NodeFilter, NodeState, Operation, Problem, ProblemCode,
-    RenameRequest, TagRequest,
-};
+use ceview_api::{Node, NodeDetail, NodeFilter, NodeState, Operation, RenameRequest, TagRequest};
 
 use crate::operator::format::{
     format_count, format_fields, format_list, format_quantity, format_table, format_time, indent,
 };
-use crate::operator::submit::{
-    DryRunArguments, RuleChangeArguments, SubmitArguments, submit_action, submit_change,
-};
+use crate::operator::submit::{RuleChangeArguments, SubmitArguments, submit_change};
 use crate::options::{GlobalOptions, parse_keyword};
-use crate::output::{note, print_result};
+use crate::output::print_result;
 
 const EARLIER_SUFFIX: &str = ceview_rollout::Node::EARLIER_INSTANCE_SUFFIX;
 const SHOWN_PEER_COUNT: usize = 10;
-/// Longer than the heartbeat timeout of a node that is not metered.
-const OFFLINE_WAIT: Duration = Duration::from_secs(15);
-const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -61,9 +52,10 @@ pub enum Arguments {
         #[command(flatten)]
         change: RuleChangeArguments,
     },
-    /// State that a node is powered off, so that no change waits for it; it resyncs if it returns
+    /// State that nodes are powered off, so that no change waits for them; one that returns resyncs
     ConfirmDown {
-        name: String,
+        #[command(flatten)]
+        selection: confirm_down::Selection,
         #[command(flatten)]
         submit: SubmitArguments,
     },
@@ -140,7 +132,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             let request = TagRequest { set, add, remove, user, options: change.to_options() };
             submit_change(options, &Operation::TagNode(name, request), change.into_submit(false))
         }
-        Arguments::ConfirmDown { name, submit } => confirm_down(options, &name, submit.preview),
+        Arguments::ConfirmDown { selection, submit } => {
+            confirm_down::confirm_down(options, selection, submit)
+        }
         Arguments::Rename { name, new_name, submit } => {
             submit_change(options, &Operation::RenameNode(name, RenameRequest { new_name }), submit)
         }
@@ -148,34 +142,6 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Remove { name, submit } => {
             submit_change(options, &Operation::RemoveNode(name), submit)
         }
-    }
-}
-
-/// Repeats the request while the node counts as live, which a machine that was just switched off
-/// does until its heartbeat timeout.
-fn confirm_down(
-    options: &GlobalOptions,
-    name: &str,
-    preview: DryRunArguments,
-) -> anyhow::Result<()> {
-    let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(OFFLINE_WAIT));
-    let operation = Operation::ConfirmDown(name.into());
-    let mut has_announced_wait = false;
-    loop {
-        let state = if name.ends_with(EARLIER_SUFFIX) { "has no lease" } else { "is cut off" };
-        let confirmation = format!("{name} {state}, and no change waits for it");
-        let result = submit_action(options, &operation, preview, confirmation);
-        let is_live = matches!(
-            result.as_ref().map_err(anyhow::Error::downcast_ref),
-            Err(Some(ClientError::Refused(Problem { code: ProblemCode::Conflict, .. })))
-        );
-        if !is_live || preview.dry_run || start.elapsed() >= timeout {
-            return result;
-        }
-        if !std::mem::replace(&mut has_announced_wait, true) {
-            note(&format!("{name} is live; waiting up to {timeout:?} for its heartbeat timeout"));
-        }
-        std::thread::sleep(OFFLINE_POLL_INTERVAL);
     }
 }
 

@@ -170,11 +170,7 @@ pub fn submit_changes(
         let query = WriteQuery { message: arguments.message, ..WriteQuery::default() };
         let client = &client.clone().with_write_query(query);
         if arguments.preview.dry_run {
-            let previews = stream::iter(operations).then(|it| fetch_preview(client, it));
-            let previews: Vec<_> = previews.try_collect().await?;
-            return print_result(options.json, &previews, |all| {
-                Vec::from_iter(all.iter().map(render_preview)).join("\n\n")
-            });
+            return print_previews(options, client, operations).await;
         }
         let mut changes = Vec::new();
         for operation in operations {
@@ -255,12 +251,24 @@ async fn print_preview(
     print_result(options.json, &preview, render_preview)
 }
 
+pub async fn print_previews(
+    options: &GlobalOptions,
+    client: &Client,
+    operations: &[Operation],
+) -> anyhow::Result<()> {
+    let previews = stream::iter(operations).then(|it| fetch_preview(client, it));
+    let previews: Vec<_> = previews.try_collect().await?;
+    print_result(options.json, &previews, |all| {
+        Vec::from_iter(all.iter().map(render_preview)).join("\n\n")
+    })
+}
+
 pub async fn fetch_preview(client: &Client, operation: &Operation) -> anyhow::Result<Preview> {
     let preview = report_warnings(client.preview(operation).await?).preview;
     preview.ok_or_else(|| anyhow::anyhow!("the controller's response to a dry run has no preview"))
 }
 
-fn report_warnings(outcome: Outcome) -> Outcome {
+pub fn report_warnings(outcome: Outcome) -> Outcome {
     outcome.warnings.iter().for_each(|warning| warn(warning));
     outcome
 }

@@ -145,6 +145,33 @@ fn confirm_down_waits_for_the_heartbeat_timeout_and_spares_a_running_node() {
 }
 
 #[test]
+fn confirm_down_takes_names_a_tag_or_a_state_and_confirms_none_if_one_is_refused() {
+    let cluster = Cluster::start(1);
+    let _agent = Agent::enroll(&cluster);
+    let inventory = "name,tags\na,tag:dock\nb,tag:dock\nc,tag:gate\nd,tag:gate\ne,tag:yard\n";
+    std::fs::write(cluster.get_path("inventory.csv"), inventory).unwrap();
+    cluster.run("inventory import inventory.csv");
+    let list_confirmed = || {
+        let audit = cluster.run("audit");
+        let is_confirmed = |name: &char| audit.contains(&format!("confirm that {name} is down"));
+        String::from_iter("abcde".chars().filter(is_confirmed))
+    };
+    cluster.assert_fails("node confirm-down a truck --timeout 2s", 1, "so it cannot be down");
+    cluster.assert_fails("node confirm-down a mistyped", 1, "mistyped");
+    cluster.assert_fails("node confirm-down --tag tag:unused", 1, "no node matches");
+    cluster.assert_fails("node confirm-down a --tag tag:gate", 2, "cannot be used with");
+    cluster.assert_fails("node confirm-down", 2, "required");
+    cluster.run("node confirm-down --tag tag:gate --dry-run");
+    assert_eq!(list_confirmed(), "");
+    for (arguments, expected_names) in
+        [("a b", "ab"), ("--tag tag:gate", "abcd"), ("--state reserved", "abcde")]
+    {
+        cluster.run(&format!("node confirm-down {arguments}"));
+        assert_eq!(list_confirmed(), expected_names, "arguments={arguments}");
+    }
+}
+
+#[test]
 fn a_non_voting_replica_serves_nodes_and_operators_and_counts_toward_no_majority() {
     let mut cluster = Cluster::start(1);
     cluster.create(1, "join --non-voting");
