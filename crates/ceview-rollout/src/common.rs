@@ -73,7 +73,8 @@ impl Common {
         let is_overdue =
             |emitted_at| self.now() >= deadline.max(emitted_at + self.settings.step_timeout);
         self.is_enforced(generation)
-            || self.generations.get_emitted_at(generation).is_some_and(is_overdue)
+            || !self.version.is_migrating()
+                && self.generations.get_emitted_at(generation).is_some_and(is_overdue)
     }
 
     pub fn insert_node(&mut self, node: Node) {

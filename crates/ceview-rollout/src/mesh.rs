@@ -99,7 +99,9 @@ impl Mesh {
     pub fn apply(&mut self, entry: &Entry, observer: &mut impl Observer) -> Reply {
         self.common.clock.advance(entry.stamp);
         let now = self.now();
-        self.common.members.expire_reachable(now);
+        if !self.common.version.is_migrating() {
+            self.common.members.expire_reachable(now);
+        }
         if !self.common.version.ignores_blocked_failover() {
             self.common.members.track_failovers(&entry.command, now);
         }

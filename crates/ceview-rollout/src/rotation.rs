@@ -286,7 +286,8 @@ impl Rotations {
         let dequeued = self.open.values_mut().map(|rotation| rotation.queued.remove(node_id.0));
         let was_queued = dequeued.filter(|&was_queued| was_queued).count() > 0;
         if was_queued || self.keys.get_phase(node_id).get_rotation().is_some() {
-            self.mark_missed(node_id, common.generations.get_next_generation(), was_queued);
+            let is_superseded = was_queued || common.version.is_migrating();
+            self.mark_missed(node_id, common.generations.get_next_generation(), is_superseded);
         }
         for &peer in common.peerings.get(node_id).keys() {
             self.remove_pending_confirmation(peer, node_id);

@@ -152,7 +152,7 @@ impl RuleChanges {
             if covered_ends.contains(node_id.0) {
                 response
             } else {
-                response.exempt_from_deadline()
+                response.exempt_from_deadline(common.version)
             }
         };
         let awaited = reachable | flows.list_ends(generation, true);

@@ -131,6 +131,10 @@ impl Mesh {
         common.generations.set_epoch(epoch);
         let (generation, now) = (common.generations.get_next_generation(), common.now());
         common.members.start_recovery_epoch(generation, now, &common.settings, observer);
+        if common.version.is_migrating() {
+            common.publish(Draft::default(), observer);
+            return;
+        }
         common.members.start_recovery(generation, now);
         if !common.version.ignores_lost_enrollments_and_changes() {
             common.members.await_lost_enrollments(now, &common.settings);

@@ -106,7 +106,9 @@ impl Mesh {
 
     /// Gives nodes the whole deadline of change `id` again, for a step that an operator started.
     pub(super) fn restart_deadline(&mut self, id: ChangeId) {
-        self.set_deadline(id, self.deadlines.get_duration(id));
+        if !self.common.version.is_migrating() {
+            self.set_deadline(id, self.deadlines.get_duration(id));
+        }
     }
 
     /// `silent_nodes` has at least the active nodes that are silent.
@@ -115,6 +117,9 @@ impl Mesh {
         silent_nodes: &[NodeId],
         observer: &mut dyn Observer,
     ) {
+        if self.common.version.is_migrating() {
+            return self.enforce_deadlines_of_version_2(observer);
+        }
         let counts_lateness = self.common.version.counts_lateness_for_each_change();
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
         let ids = Vec::from_iter(near.map(|change| change.id));
@@ -220,7 +225,7 @@ impl Mesh {
     }
 
     /// The nodes of an outage become late one by one, so the hold counts all unresponsive ones.
-    fn cut_off_late_nodes(
+    pub(super) fn cut_off_late_nodes(
         &mut self,
         id: ChangeId,
         late_nodes: &RoaringBitmap,

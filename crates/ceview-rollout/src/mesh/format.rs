@@ -22,14 +22,12 @@ pub enum DecodeError {
     )]
     ObsoleteVersion,
     /// [`Mesh::migrate_version_2`] reads the state.
-    #[error(
-        "mesh state has format_version=2, that of release 0.1.0; first upgrade every controller to \
-         0.2.0, as CHANGELOG.md describes"
-    )]
+    #[error("mesh state has format_version=2, that of release 0.1.0, and is not migrated yet")]
     NeedsMigration,
     #[error(
-        "the log has an entry that release 0.1.0 may have accepted, and this release refuses ({0}); \
-         start or restore this directory with release 0.2.0 first"
+        "the snapshot is from release 0.1.0, and its log has an entry that 0.2.0 may have accepted \
+         and this release refuses ({0}); the data is unchanged: run release 0.2.0 on every \
+         controller for an hour, in which each stores a snapshot, and upgrade again"
     )]
     AmbiguousLog(String),
     #[error("mesh state is corrupt: {0}")]

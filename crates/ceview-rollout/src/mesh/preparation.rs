@@ -148,7 +148,7 @@ impl Mesh {
         let mut previous_rules = self.policies.current().rules.clone();
         let (mut translated_bytes, mut is_changed) = (0, false);
         for (id, mut text) in self.policies.iter_saved_texts() {
-            if translated_bytes > MAX_TRANSLATED_BYTES {
+            if translated_bytes > MAX_TRANSLATED_BYTES && !self.common.version.is_migrating() {
                 return Err(Refusal::conflict(format!(
                     "the {} queued rule changes have over {} MiB of policies to translate",
                     self.policies.queue().len(),

@@ -59,7 +59,9 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> ChangeId {
         let id = self.save_change(ChangeKind::Revocation, actor, description, deadline);
-        self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+        if !self.common.version.is_migrating() {
+            self.rule_changes.search_open_flows(&self.common, &self.policies.current().rules);
+        }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
         if membership == Membership::Removed && !self.common.version.keeps_replace_tokens() {

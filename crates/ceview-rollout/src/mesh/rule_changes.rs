@@ -110,13 +110,14 @@ impl Mesh {
         let mut cost = 0;
         loop {
             let rules = &self.policies.current().rules;
-            if !self.may_overlap() && !self.policies.queue().is_empty() {
+            let is_migrating = self.common.version.is_migrating();
+            if (is_migrating || !self.may_overlap()) && !self.policies.queue().is_empty() {
                 self.rule_changes.search_open_flows(&self.common, rules);
             } else {
                 self.rule_changes.search_due_changes(&self.common, rules);
             }
             self.settle_rule_changes();
-            if !self.may_start_rule_change() || cost >= MAX_START_COST {
+            if !self.may_start_rule_change() || cost >= MAX_START_COST && !is_migrating {
                 return;
             }
             self.start_rule_change(observer);

@@ -24,6 +24,8 @@ const MAX_EDITS_PER_ENTRY: usize = 12_000;
 const MAX_IMMEDIATE_EDITS: usize = 3000;
 /// Replaces each of these limits at version 3.
 const VERSION_3_MAX_EDITS: usize = 50_000;
+/// Version 2 does not limit the removals.
+const VERSION_2_MAX_ADDED: usize = 100_000;
 /// Keeps the peerings made ahead of use proportional to the node count under any policy.
 const MAX_PAIRS_PER_NODE: usize = 32;
 /// A group is peered only on demand if its rules together lead to more nodes than this many large
@@ -134,8 +136,12 @@ impl Prepeering {
             true => VERSION_3_MAX_EDITS,
             false => MAX_EDITS_PER_PASS,
         };
-        unrelated.truncate(max_count);
-        let max_added_count = max_count - unrelated.len();
+        let max_added_count = if common.version.is_migrating() {
+            VERSION_2_MAX_ADDED
+        } else {
+            unrelated.truncate(max_count);
+            max_count - unrelated.len()
+        };
         let missing = self.list_missing_peerings(common, &groups, max_added_count);
         if missing.len() == max_added_count {
             self.request(now);
@@ -236,6 +242,7 @@ fn select_small_rules(
     let max_peer_count = MAX_LARGE_GROUP_COUNT * common.settings.prepeer_large_group_size as usize;
     candidates.retain(|(_, rule)| {
         peer_counts[&rule.source].max(peer_counts[&rule.destination]) <= max_peer_count
+            || common.version.is_migrating()
     });
     candidates.sort_unstable();
     let mut budget = Some(MAX_PAIRS_PER_NODE * common.members.by_name().len());

@@ -9,7 +9,7 @@ impl Renumber {
         if let Some(retire) = self.retire {
             let acks =
                 common.generations.list_pending_acks(retire, Some(common.members.reachable()));
-            return acks.into_iter().map(PendingResponse::exempt_from_deadline).collect();
+            return acks.into_iter().map(|ack| ack.exempt_from_deadline(common.version)).collect();
         }
         let waves = self.waves.iter();
         let mut responses: Vec<_> = waves

@@ -65,7 +65,8 @@ impl Rotations {
         let peers = common.peerings.get(node_id).keys().copied();
         let unaware_peers: RoaringBitmap =
             iter_unaware_peers(node_id, peers, missed.request, common).map(|peer| peer.0).collect();
-        let is_needed = !Gate::ResyncAcked.is_open(unaware_peers.is_empty());
+        let is_needed =
+            !Gate::ResyncAcked.is_open(unaware_peers.is_empty()) && !common.version.is_migrating();
         let record_key = common.members[node_id].record.keys.active();
         let used_keys = match missed.new_keys.filter(|new| new.wireguard == record_key) {
             Some(switched) => [Some(keys), Some(switched)],

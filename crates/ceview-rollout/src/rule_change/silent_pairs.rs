@@ -42,8 +42,10 @@ pub(super) struct SilentPairs {
 /// closes a flow (R7), and so does an end that may not forward.
 pub(super) fn is_pair_behind(ends: Pair, generation: Generation, common: &Common) -> bool {
     // The peering of two revoked nodes is forgotten without an acknowledgement from either.
-    let are_both_revoked =
-        || !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()));
+    let are_both_revoked = || {
+        !common.version.is_migrating()
+            && !Gate::RevokedEnds.is_open(ends.iter().any(|&end| common.members[end].is_member()))
+    };
     ends.iter().all(|&end| common.members.may_enforce_older(end, generation, common.now()))
         && (common.peerings.get(ends[0]).contains_key(&ends[1]) || are_both_revoked())
 }

@@ -82,42 +82,58 @@ fn the_version_3_sample_opens_with_its_changes_in_progress() {
     assert!(encode_for_previous_release(&(FormatVersion::V3, &mesh)).unwrap() == sample);
 }
 
-/// Lists what operators and nodes have saved, as opposed to the progress of its rollout.
-fn list_saved_data(mesh: &Mesh) -> Vec<String> {
+/// Lists what operators and nodes have saved, and every decision that a later entry depends on.
+fn describe_state(mesh: &Mesh) -> Vec<String> {
     let queued = mesh.list_future_identities(&[]).unwrap();
     let nodes = mesh.iter_nodes().map(|node| {
-        let newest_key = mesh.iter_identity_keys(node.id()).last();
-        format!(
-            "{:?} {:?} {newest_key:?}",
-            node.to_subject(&queued).identity,
-            node.record.addresses.target()
-        )
+        let keys = Vec::from_iter(mesh.iter_identity_keys(node.id()));
+        let peers = Vec::from_iter(mesh.iter_peers(node.id()));
+        let identity = node.to_subject(&queued).identity;
+        let progress = (node.get_state(mesh.now()), node.incarnation, node.acked, node.lease);
+        format!("{identity:?} {:?} {keys:?} {peers:?} {progress:?}", node.record)
     });
-    let changes = mesh.iter_changes().filter(|change| change.actor != "controller");
-    let changes = changes.map(|change| format!("{} {}", change.description, change.is_aborting));
-    let others = format!("{:?} {:?}", mesh.get_saved_policy().1.text, mesh.settings());
-    nodes.chain(changes).chain([others]).collect()
+    let changes = mesh.iter_changes().map(|change| {
+        let Change { id, description, state, generation, deadline, is_aborting, .. } = change;
+        format!("{id} {description} {state} {generation:?} {deadline:?} {is_aborting}")
+    });
+    let tokens = mesh.iter_tokens().map(|token| format!("{token:?}"));
+    let (text, generation) = (&mesh.get_saved_policy().1.text, mesh.head().generation);
+    let others = format!("{text:?} {:?} {generation}", mesh.settings());
+    nodes.chain(changes).chain(tokens).chain([others]).collect()
 }
 
-/// The sample holds logs that release 0.1.0 applied, each with the state before and after it. Many
-/// have conflicting requests and lost keys on purpose.
+/// The samples hold logs that release 0.1.0 applied, each with the state before and after it. Many
+/// have conflicting requests and lost keys on purpose. In the second, a refused rotation is retried.
 #[test]
-fn a_version_2_log_keeps_what_release_0_1_0_saved_or_fails_to_migrate() {
-    let logs: Vec<(Vec<u8>, Vec<Entry>, Vec<u8>)> =
-        Encoding::V1.decode(&read_sample("replay-v2.bin")).unwrap();
-    let mut migrated_count = 0;
-    for (index, (initial, entries, expected)) in logs.into_iter().enumerate() {
-        let expected = Mesh::migrate_version_2(&expected, []).unwrap();
-        expected.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
-        let mesh = match Mesh::migrate_version_2(&initial, entries) {
-            Err(DecodeError::AmbiguousLog(_)) => continue,
-            result => result.unwrap(),
-        };
-        mesh.check_invariants().unwrap_or_else(|error| panic!("log={index}: {error}"));
-        assert_eq!(list_saved_data(&mesh), list_saved_data(&expected), "log={index}");
-        migrated_count += 1;
+fn a_version_2_log_gives_the_state_that_release_0_1_0_reached() {
+    for (name, expected_count) in [("replay-v2.bin", 88), ("replay-v2-retry.bin", 1)] {
+        let logs: Vec<(Vec<u8>, Vec<Entry>, Vec<u8>)> =
+            Encoding::V1.decode(&read_sample(name)).unwrap();
+        assert_eq!(logs.len(), expected_count);
+        for (index, (initial, entries, expected)) in logs.into_iter().enumerate() {
+            let expected = Mesh::migrate_version_2(&expected, []).unwrap();
+            let mesh = Mesh::migrate_version_2(&initial, entries).unwrap();
+            for mesh in [&mesh, &expected] {
+                mesh.check_invariants().unwrap_or_else(|error| panic!("{name}[{index}]: {error}"));
+            }
+            assert_eq!(describe_state(&mesh), describe_state(&expected), "{name}[{index}]");
+        }
     }
-    assert!(migrated_count >= 52, "migrated_count={migrated_count}");
+}
+
+#[test]
+fn a_conflict_fails_the_migration_only_in_entries_of_release_0_2_0() {
+    let migrate = |first_action| {
+        // Change 8 is a revocation, which cannot be aborted.
+        let entries =
+            [(1, first_action), (2, Action::Abort(ChangeId(8)))].map(|(key, action)| Entry {
+                stamp: Stamp { clock_id: 1, monotonic_ms: 0, unix_ms: 0 },
+                command: Command::Operate(Request::new(u128::MAX - key, "admin", action).into()),
+            });
+        Mesh::migrate_version_2(&read_sample("mesh-v2.bin"), entries)
+    };
+    migrate(Action::UpgradeToVersion2).unwrap();
+    assert!(matches!(migrate(Action::UpgradeToVersion3), Err(DecodeError::AmbiguousLog(_))));
 }
 
 #[test]
