@@ -115,9 +115,32 @@ A directory of 0.1.0 has a snapshot and up to 20,000 later entries, whose exact 
 | option | of the 88 logs in `replay-v2.bin` |
 |---|---|
 | Apply them with the new behavior, rewrite the generations in reports, and start a recovery epoch | 83 kept everything. Five silently lost a policy, an abort or a key |
-| The same without rewriting, and fail at a conflict or an unknown key | 52 keep everything, and 36 fail with a message that names 0.2.0. Chosen |
+| The same without rewriting, and fail at a conflict or an unknown key | 52 keep everything, and 36 fail with a message that names 0.2.0. Chosen at first |
+| Keep the decisions of version 2, without its layout of updates and its encoder | All 88 reach the same generation, keys, peerings, leases, tokens and changes. Chosen |
 
 We had guessed that rewriting would hide the drift. In one log the new history refused an abort, and then every policy that was
 compiled for the old addresses. The log has no results, so a refusal that 0.1.0 shared cannot be told from a new one. Those logs
 have many on purpose; the API refuses most conflicts before they reach a log. Three checks are skipped while migrating, since they
 would change an address or keep a revoked token.
+
+A refusal of 36 logs is not "opens whole", so the decisions came back. We went through every version check of 0.2.0, and kept those
+that change a generation, a cut-off or a result. They are about 20 lines outside `version_2.rs`, behind one predicate. The checks
+that change only the layout of an update stay deleted, which changes the history hash, so the recovery epoch stays too.
+
+The 88 logs passed at once, and that proved too little. A temporary hook in 0.1.0 recorded 4,897 more, from 1,500 seeds and the
+random reports, with many starting at a snapshot in mid-run. 62 differed silently. The migration had replaced a refused second
+rotation by a request without effect, which stored its idempotency key, and so ignored the retry that 0.1.0 accepted. With a tick
+in its place, none differs; `replay-v2-retry.bin` is one of the 62. These meshes are small, so the size limits that the migration
+lifts were only compared by reading. Entries that 0.2.0 added after its upgrade entry keep the strict rule, because they name
+revisions of a policy history that 0.2.0 rebuilt at that entry.
+
+**Several controllers.** Their snapshots end at different indexes, so each would compute another hash.
+
+| option | result |
+|---|---|
+| Each migrates, and a log entry starts the epoch | Rejected. The replicas' states would differ in their pending updates and policy history |
+| All but one start with an empty state, and Raft sends the snapshot | Rejected. They would discard entries before a copy is durable |
+| Before Raft starts, the newest log migrates and the others fetch its snapshot | Chosen |
+
+It waits for every member, as a restart of the whole cluster waits for every voter (R20). With only a majority, two controllers
+could each migrate another log under one epoch.

@@ -6,16 +6,19 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ceview_proto::{bind_tcp_listener, raise_open_file_limit};
+use futures::future::{Either, select};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::ControllerConfig;
 use crate::credentials::Credentials;
+use crate::raft::migration::{migrate_directory, needs_migration};
 use crate::raft::storage::{Storage, remove_temporary_files};
 use crate::raft::{Replica, ReplicaOptions};
 use crate::relay::RelayListener;
@@ -70,16 +73,9 @@ pub fn run_controller(
     let (_node_runtime, node_runtime) = BackgroundRuntime::start("nodes", node_thread_count)?;
     let (_api_runtime, api_runtime) = BackgroundRuntime::start("api", API_THREAD_COUNT)?;
     let (_relay_runtime, relay_runtime) = BackgroundRuntime::start("relay", RELAY_THREAD_COUNT)?;
-    let termination = raft_runtime.block_on(async { install_signal_handlers() })?;
+    let mut termination = pin!(raft_runtime.block_on(async { install_signal_handlers() })?);
     let open_file_limit = raise_open_file_limit();
 
-    let storage = Storage::open(data_directory)?;
-    remove_temporary_files(data_directory)?;
-    let id = storage.identity.controller_id;
-    let state = storage.machine.get_shared_state().clone();
-    let authority = storage.machine.read_cluster().authority.clone();
-    let credentials = Arc::new(Credentials::new(&authority)?);
-    let api_tls = credentials.build_api_config(config.api_certificate)?;
     let options = ReplicaOptions {
         addresses: addresses.clone(),
         peer_source_ip: config.peer.listen.ip(),
@@ -87,6 +83,26 @@ pub fn run_controller(
         election_timeout: config.election_timeout,
         compaction: config.compaction,
     };
+    let storage = match Storage::open(data_directory) {
+        Err(error) if needs_migration(&error) => {
+            let listener = raft_runtime.block_on(bind_listener("peer", config.peer.listen))?;
+            let migration = pin!(migrate_directory(data_directory, &options, listener));
+            let Either::Left((result, _)) =
+                raft_runtime.block_on(select(migration, termination.as_mut()))
+            else {
+                return Ok(());
+            };
+            result.with_context(|| format!("cannot migrate {data_directory:?}"))?;
+            Storage::open(data_directory)?
+        }
+        result => result?,
+    };
+    remove_temporary_files(data_directory)?;
+    let id = storage.identity.controller_id;
+    let state = storage.machine.get_shared_state().clone();
+    let authority = storage.machine.read_cluster().authority.clone();
+    let credentials = Arc::new(Credentials::new(&authority)?);
+    let api_tls = credentials.build_api_config(config.api_certificate)?;
     let replica = Replica::new(storage, credentials.clone(), options, raft_runtime.clone())?;
 
     let peer_listener = raft_runtime.block_on(bind_listener("peer", config.peer.listen))?;

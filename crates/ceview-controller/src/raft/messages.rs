@@ -86,6 +86,10 @@ pub enum Request {
     /// Asks for the newest version of the mesh state that the controller supports.
     GetFormatVersion,
     CollectUsage(Box<UsageRequest>),
+    /// Asks for up to [`SNAPSHOT_CHUNK_BYTES`] of the stored snapshot.
+    ReadSnapshot {
+        offset: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,6 +105,11 @@ pub enum Response {
     Refused(String),
     FormatVersion(FormatVersion),
     Usage(UsageResponse),
+    SnapshotChunk(Bytes),
+    /// The stored snapshot is from release 0.1.0, and the log ends at `last_log`.
+    Unmigrated {
+        last_log: Option<LogId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

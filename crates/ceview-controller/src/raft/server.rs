@@ -21,10 +21,10 @@ use super::snapshot::{SnapshotData, split_snapshot};
 use super::state_machine::build_raft_snapshot;
 use super::types::{ControllerId, TypeConfig, Vote};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the memory and descriptors that unauthenticated clients occupy.
 const MAX_HANDSHAKE_COUNT: usize = 256;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// When a whole cluster restarts, a vote request can arrive just before this recovery ends.
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
 
@@ -154,6 +154,9 @@ async fn handle_request(
         Request::InstallSnapshot(vote) => Response::SnapshotInstalled(
             install_snapshot(vote, std::mem::take(snapshot_bytes), replica).await?,
         ),
+        Request::ReadSnapshot { offset } => {
+            Response::SnapshotChunk(replica.machine.read_snapshot_chunk(offset).await?.into())
+        }
         Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
     })
 }

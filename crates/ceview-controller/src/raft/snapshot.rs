@@ -161,6 +161,13 @@ impl SnapshotFile {
         Ok(self.path.metadata()?.len())
     }
 
+    /// Returns fewer than `byte_count` bytes only at the end of the file.
+    pub fn read_range(&self, offset: u64, byte_count: u64) -> io::Result<Vec<u8>> {
+        let (mut file, mut bytes) = (File::open(&self.path)?, Vec::new());
+        file.seek(io::SeekFrom::Start(offset))?;
+        file.take(byte_count).read_to_end(&mut bytes).map(|_| bytes)
+    }
+
     pub fn open(&self) -> io::Result<Option<(ClusterState, SnapshotData)>> {
         let current = self.current.lock();
         let Some(cluster) = current.clone() else { return Ok(None) };

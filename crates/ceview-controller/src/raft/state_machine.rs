@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
+use super::messages::SNAPSHOT_CHUNK_BYTES;
 use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
@@ -201,6 +202,13 @@ impl StateMachine {
             }
             tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
         }
+    }
+
+    pub async fn read_snapshot_chunk(&self, offset: u64) -> io::Result<Vec<u8>> {
+        self.run_blocking(move |machine| {
+            machine.0.snapshot_file.read_range(offset, SNAPSHOT_CHUNK_BYTES as u64)
+        })
+        .await
     }
 
     /// Runs `job` off the threads that send heartbeats.

@@ -4,11 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use ceview_rollout::Mesh;
 use openraft::LogIdOptionExt;
 
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::migration::{migrate_snapshot, needs_migration, store_migration};
+use super::migration::{migrate_snapshot, needs_migration};
 use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, get_proposer_vote};
@@ -46,19 +45,17 @@ impl Storage {
             .with_context(|| format!("cannot write {path:?}"))
     }
 
+    /// A directory of release 0.1.0 gives an error for which [`needs_migration`] holds.
     pub fn open(directory: &Path) -> Result<Self> {
-        Self::open_with(directory, store_migration)
+        Self::open_with(directory, false)
     }
 
     /// Leaves a directory of release 0.1.0 unchanged. Its state is then only fit for a restore.
     pub fn open_for_restore(directory: &Path) -> Result<Self> {
-        Self::open_with(directory, |_, _, _| Ok(()))
+        Self::open_with(directory, true)
     }
 
-    fn open_with(
-        directory: &Path,
-        finish_migration: fn(&Path, &ClusterState, &mut Mesh) -> Result<()>,
-    ) -> Result<Self> {
+    fn open_with(directory: &Path, may_migrate: bool) -> Result<Self> {
         let path = directory.join(LOG_FILE_NAME);
         let (log_file, identity, log) =
             LogFile::open(&path).with_context(|| format!("cannot open {path:?}"))?;
@@ -66,23 +63,11 @@ impl Storage {
         let describe_error = || format!("cannot read {path:?}");
         let bytes = std::fs::read(&path).with_context(describe_error)?;
         let decoded = decode_snapshot(&bytes);
-        let is_migrated = decoded.as_ref().is_err_and(needs_migration);
+        let is_migrated = may_migrate && decoded.as_ref().is_err_and(needs_migration);
         let decoded = if is_migrated { migrate_snapshot(&bytes, &log.entries) } else { decoded };
-        let (cluster, mut mesh) = decoded.with_context(describe_error)?;
+        let (cluster, mesh) = decoded.with_context(describe_error)?;
         drop(bytes);
-        ensure!(
-            cluster.cluster_id == identity.cluster_id,
-            "{path:?} belongs to another cluster than the log"
-        );
-        ensure!(
-            cluster.last_applied >= log.last_purged,
-            "{path:?} is older than the start of the log"
-        );
-
-        if is_migrated {
-            finish_migration(&path, &cluster, &mut mesh)
-                .with_context(|| format!("cannot migrate {path:?}"))?;
-        }
+        check_snapshot(&cluster, identity, &log).with_context(describe_error)?;
 
         let state = Arc::new(SharedState::default());
         state.replace(mesh);
@@ -104,6 +89,19 @@ impl Storage {
         }
         Ok(())
     }
+}
+
+/// Fails unless `log`, which belongs to `identity`, continues the snapshot of `cluster`.
+pub fn check_snapshot(cluster: &ClusterState, identity: Identity, log: &LogContents) -> Result<()> {
+    ensure!(
+        cluster.cluster_id == identity.cluster_id,
+        "the snapshot belongs to another cluster than the log"
+    );
+    ensure!(
+        cluster.last_applied >= log.last_purged,
+        "the snapshot is older than the start of the log"
+    );
+    Ok(())
 }
 
 /// Deletes partial snapshots that a crash left in `directory`, which must be locked.

@@ -1,16 +1,39 @@
 //! What the binaries of earlier releases stored.
 //!
-//! Each sample is from a mesh of two nodes and a controller at `127.77.MINOR.1`, which was killed
+//! The sample of each release is from a mesh of two nodes and a controller at `127.77.MINOR.1`, which was killed
 //! after a policy, a rotation, a renumber and a retag. Those are only in its log, and in the backup.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::administration::Agent;
 use crate::cluster::{Cluster, copy_directory, wait_until};
+
+fn copy_private_file(sample: &Path, cluster: &Cluster, name: &str) {
+    std::fs::copy(sample.join(name), cluster.get_path(name)).unwrap();
+    std::fs::set_permissions(cluster.get_path(name), PermissionsExt::from_mode(0o600)).unwrap();
+}
+
+fn run_json(cluster: &Cluster, line: &str) -> Value {
+    serde_json::from_str(&cluster.run(&format!("{line} --json"))).unwrap()
+}
+
+fn spawn_dock_agent(cluster: &Cluster) -> Agent {
+    let line = format!("agent --name dock --data-dir dock --listen {}:7200", cluster.get_ip(7));
+    Agent(cluster.build_command(&line).stderr(Stdio::null()).spawn().unwrap())
+}
+
+fn wait_for_dock_agent(cluster: &Cluster) -> Value {
+    wait_until("the agent is live", || {
+        let node = run_json(cluster, "node list")[0].take();
+        (node["state"] == "live" && node["agent_version"] == env!("CARGO_PKG_VERSION"))
+            .then_some(node)
+    })
+}
 
 /// Starts the controller from `source`, or without one from its own directory, and then an agent.
 fn check_sample(minor_version: u8, source: Option<&str>) {
@@ -18,8 +41,7 @@ fn check_sample(minor_version: u8, source: Option<&str>) {
     let sample =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/0.{minor_version}.0"));
     for name in ["backup", "operator.toml"] {
-        std::fs::copy(sample.join(name), cluster.get_path(name)).unwrap();
-        std::fs::set_permissions(cluster.get_path(name), PermissionsExt::from_mode(0o600)).unwrap();
+        copy_private_file(&sample, &cluster, name);
     }
     copy_directory(&sample.join("dock"), &cluster.get_path("dock"));
     copy_directory(
@@ -31,25 +53,14 @@ fn check_sample(minor_version: u8, source: Option<&str>) {
         cluster.create(0, &format!("restore {source} --accept-loss"));
     }
     cluster.spawn(0);
-    let mut command = cluster.build_command(&format!(
-        "agent --name dock --data-dir dock --listen {}:7200",
-        cluster.get_ip(7)
-    ));
-    let _agent = Agent(command.stderr(Stdio::null()).spawn().unwrap());
-    let run_json = |cluster: &Cluster, line: &str| -> Value {
-        serde_json::from_str(&cluster.run(&format!("{line} --json"))).unwrap()
-    };
+    let _agent = spawn_dock_agent(&cluster);
     for is_restarted in [false, true] {
         if is_restarted {
             cluster.kill(&[0]);
             cluster.spawn(0);
         }
         cluster.wait_until_healthy();
-        let node = wait_until("the agent is live", || {
-            let node = run_json(&cluster, "node list")[0].take();
-            (node["state"] == "live" && node["agent_version"] == env!("CARGO_PKG_VERSION"))
-                .then_some(node)
-        });
+        let node = wait_for_dock_agent(&cluster);
         assert_eq!(node["tags"], json!(["tag:dock", "tag:node"]), "source={source:?}");
         assert!(node["addresses"].to_string().contains("100.64.0."), "{node}");
         assert!(cluster.run("policy get").contains("100.64.0.0/24"));
@@ -65,4 +76,51 @@ fn the_directories_and_the_backup_of_release_0_1_0_open_whole() {
 #[test]
 fn the_directories_and_the_backup_of_release_0_2_0_open_whole() {
     [None, Some("controller"), Some("backup")].into_iter().for_each(|it| check_sample(2, it));
+}
+
+/// The sample's three controllers at `127.77.3.N` have snapshots at different indexes. The third was
+/// killed first. Only the logs of the others have the last policy, a token and a revocation.
+#[test]
+fn a_cluster_of_release_0_1_0_migrates_once_every_controller_runs_this_release() {
+    let mut cluster = Cluster::with_subnet([77, 3]);
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0-cluster");
+    for name in ["data-0", "data-1", "data-2", "dock"] {
+        copy_directory(&sample.join(name), &cluster.get_path(name));
+    }
+    copy_private_file(&sample, &cluster, "operator.toml");
+
+    // A majority is not enough, since the missing log could be the newest.
+    let read_snapshot = |path: &Path| std::fs::read(path.join("snapshot")).unwrap();
+    for machine in [0, 2] {
+        cluster.spawn(machine);
+        let message = "unchanged until controller 2 runs this release";
+        wait_until("it waits", || cluster.read_log(machine).contains(message).then_some(()));
+    }
+    cluster.assert_fails("node list --stale --timeout 2s", 1, "Connection refused");
+    cluster.send_signal(0, Signal::TERM);
+    assert_eq!(cluster.wait_for_exit(0), Some(0));
+    for name in ["data-0", "data-2"] {
+        assert!(read_snapshot(&cluster.get_path(name)) == read_snapshot(&sample.join(name)));
+    }
+
+    [0, 1].into_iter().for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.assert_policy(&[0, 1, 2], 2);
+    let _agent = spawn_dock_agent(&cluster);
+    wait_for_dock_agent(&cluster);
+    assert_eq!(run_json(&cluster, "node list")[1]["state"], "revoked");
+    assert!(cluster.run("token list").contains("tag:late"));
+    cluster.save_policy(&[2], 3);
+
+    // An old disk gets the state of the running cluster.
+    cluster.kill(&[2]);
+    std::fs::remove_dir_all(cluster.get_data_directory(2)).unwrap();
+    copy_directory(&sample.join("data-2"), &cluster.get_data_directory(2));
+    cluster.spawn(2);
+    cluster.wait_until_healthy();
+    cluster.assert_policy(&[0, 1, 2], 3);
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    cluster.assert_policy(&[0, 1, 2], 3);
+    wait_for_dock_agent(&cluster);
 }
