@@ -17,7 +17,7 @@ use crate::common::Common;
 use crate::membership::MAX_REPORT_INTERVAL;
 use crate::{ClusterTime, Node};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Status {
     /// `since` is backdated by the unresponsive time that still counted.
     Unresponsive { since: ClusterTime },
@@ -50,12 +50,17 @@ fn get_response_timeout(common: &Common) -> Duration {
 impl Responsiveness {
     /// Call every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from becoming unresponsive,
     /// but changes nothing for those that already are.
+    /// `silent_nodes` is sorted, and the records of other nodes are not read.
     pub fn update(&mut self, silent_nodes: &[NodeId], common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
         let is_overdue = |start| now >= start + get_response_timeout(common);
-        let get_status = |node: &Node| {
-            let silence_start = get_silence_start(node, common);
-            match self.by_node.get(&node.id()).copied() {
+        let get_status = |node_id: NodeId, status: Option<Status>, is_silent: bool| {
+            if !common.members.active().contains(node_id.0) {
+                return None;
+            }
+            let node = is_silent.then(|| &common.members[node_id]);
+            let silence_start = node.and_then(|node| get_silence_start(node, common));
+            match status {
                 Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {
                     Some(Status::Recovering {
                         // It may have responded just after the previous update.
@@ -64,7 +69,9 @@ impl Responsiveness {
                     })
                 }
                 status @ Some(Status::Unresponsive { .. }) => status,
-                _ if silence_start.is_some() && is_overdue(get_unexcused_start(node, common)) => {
+                _ if let Some(node) = node
+                    && is_overdue(get_unexcused_start(node, common)) =>
+                {
                     Some(Status::Unresponsive { since: self.get_backdated_start(node, common) })
                 }
                 Some(Status::Recovering { until, .. }) if until <= silence_start.unwrap_or(now) => {
@@ -73,13 +80,25 @@ impl Responsiveness {
                 status => status,
             }
         };
-        let mut node_ids = Vec::from_iter(self.by_node.keys().chain(silent_nodes).copied());
-        // This sort merges the two sorted lists in linear time.
-        node_ids.sort();
-        node_ids.dedup();
-        let nodes = node_ids.into_iter().filter_map(|node_id| common.members.get(node_id));
-        let active = nodes.filter(|node| node.is_active());
-        self.by_node = Arc::new(active.filter_map(|it| Some((it.id(), get_status(it)?))).collect());
+        let mut silent_nodes = silent_nodes.iter().copied().peekable();
+        let mut edits = Vec::new();
+        let mut check_node = |node_id, previous, is_silent| {
+            let status = get_status(node_id, previous, is_silent);
+            edits.extend((status != previous).then_some((node_id, status)));
+        };
+        for (&node_id, &status) in self.by_node.iter() {
+            while let Some(earlier_id) = silent_nodes.next_if(|&id| id < node_id) {
+                check_node(earlier_id, None, true);
+            }
+            check_node(node_id, Some(status), silent_nodes.next_if_eq(&node_id).is_some());
+        }
+        silent_nodes.for_each(|node_id| check_node(node_id, None, true));
+        for (node_id, status) in edits {
+            match status {
+                Some(status) => drop(Arc::make_mut(&mut self.by_node).insert(node_id, status)),
+                None => self.remove(node_id),
+            }
+        }
     }
 
     pub fn remove(&mut self, node_id: NodeId) {

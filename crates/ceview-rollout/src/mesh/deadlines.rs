@@ -111,7 +111,7 @@ impl Mesh {
         }
     }
 
-    /// `silent_nodes` has at least the active nodes that are silent.
+    /// `silent_nodes` has the nodes that are silent, in ID order.
     pub(super) fn enforce_deadlines(
         &mut self,
         silent_nodes: &[NodeId],
@@ -123,7 +123,11 @@ impl Mesh {
         let counts_lateness = self.common.version.counts_lateness_for_each_change();
         let near = self.iter_open_changes().filter(|change| self.is_deadline_near(change));
         let ids = Vec::from_iter(near.map(|change| change.id));
-        let sweep = (!counts_lateness).then(|| self.start_sweep(silent_nodes));
+        if !counts_lateness {
+            self.deadlines.responsiveness.update(silent_nodes, &self.common);
+            self.suspend_renumber_deadline();
+        }
+        let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep());
         for id in ids {
             let (late_nodes, unresponsive_count) = match &sweep {
                 Some(sweep) => self.find_late_nodes(id, sweep),
@@ -154,14 +158,16 @@ impl Mesh {
         !Gate::SuspendedDeadline.is_open(!is_waiting)
     }
 
-    fn start_sweep(&mut self, silent_nodes: &[NodeId]) -> Sweep {
-        let (now, grace) = (self.now(), self.settings().grace);
-        self.deadlines.responsiveness.update(silent_nodes, &self.common);
+    fn suspend_renumber_deadline(&mut self) {
         if let Some(id) = self.renumber.as_ref().map(|renumber| renumber.id())
             && self.is_deadline_suspended(id)
         {
-            self.deadlines.suspend_until(id, now + SWEEP_INTERVAL + grace);
+            self.deadlines.suspend_until(id, self.now() + SWEEP_INTERVAL + self.settings().grace);
         }
+    }
+
+    fn build_sweep(&self) -> Sweep {
+        let (now, grace) = (self.now(), self.settings().grace);
         let [unresponsive, past_grace] = [Duration::ZERO, grace].map(|duration| {
             self.deadlines.responsiveness.list_unresponsive(duration, &self.common)
         });
