@@ -356,3 +356,30 @@ fn full_disk_costs_no_traffic_and_a_restart_replays() -> Result<()> {
     assert_eq!(server.snapshot_count, 1, "only the enrollment takes a snapshot");
     Ok(())
 }
+
+#[test]
+fn revocation_completes_if_an_earlier_instance_is_confirmed_down_as_its_lease_ends() -> Result<()> {
+    for remaining_ms in (0..300).step_by(25) {
+        let settings = Settings { offline_deadline: 30 * SECOND, ..Settings::default() };
+        let mut simulation = Simulation::new(1, 2, &settings)?;
+        simulation.flows.push(Flow::new(SCANNER, SERVER, 1));
+        change_rules(&mut simulation, [Grant::allow_all(1)])?;
+        simulation.converge(MINUTE)?;
+        simulation.crash_machine(SCANNER, 600_000);
+        simulation.clone_machine(SCANNER, 600_000);
+        let get_remaining_ms = |it: &Simulation| {
+            let end = it.mesh().find_node("n0").ok()?.get_earlier_lease_end(it.mesh().now())?;
+            Some(end.0 - it.mesh().now().0)
+        };
+        simulation.run_until(MINUTE, |it| get_remaining_ms(it).is_some())?;
+        let id = submit(&mut simulation, Operation::Revoke(SERVER), None)?;
+        let delay_ms = get_remaining_ms(&simulation).unwrap() - remaining_ms;
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+        simulation.confirm_straggler_down()?;
+        assert_eq!(get_remaining_ms(&simulation), None, "remaining_ms={remaining_ms}");
+        simulation.run_until(SECOND, |it| {
+            it.mesh().get_change(id).is_ok_and(|change| change.state == ChangeState::Complete)
+        })?;
+    }
+    Ok(())
+}

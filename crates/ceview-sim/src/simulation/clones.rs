@@ -6,6 +6,7 @@ use anyhow::Result;
 use ceview_model::InstanceId;
 use ceview_rollout::{Action, Node};
 
+use super::cluster::Proposal;
 use super::{Machine, Simulation};
 use crate::policy::format_name;
 use crate::{Operation, Slot};
@@ -82,7 +83,11 @@ impl Simulation {
         })
     }
 
-    pub(super) fn confirm_down(&mut self, name: &str) -> Result<()> {
+    /// Confirms that a stopped instance is down, if a change still waits for one.
+    pub fn confirm_straggler_down(&mut self) -> Result<()> {
+        // Cluster time advances only with an entry, and the lease may have ended since the last one.
+        self.commit(Proposal::create_tick(self.now_ms()))?;
+        let Some(name) = self.find_stopped_straggler() else { return Ok(()) };
         self.operate(Operation::Other(Action::ConfirmDown(name.into())), None).map(drop)
     }
 }

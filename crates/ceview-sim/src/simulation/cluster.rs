@@ -22,6 +22,12 @@ pub(super) struct Proposal {
     pub proposer: Option<ReplicaId>,
 }
 
+impl Proposal {
+    pub fn create_tick(due_ms: u64) -> Self {
+        Self { due_ms, command: Command::Tick, operation: None, proposer: None }
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Commit {
     pub time_ms: u64,
@@ -94,12 +100,7 @@ impl Cluster {
         }
         let tick_ms = Command::TICK_INTERVAL.as_millis() as u64;
         let is_idle = self.log.last().is_none_or(|commit| now_ms >= commit.time_ms + tick_ms);
-        is_idle.then_some(Proposal {
-            due_ms: now_ms,
-            command: Command::Tick,
-            operation: None,
-            proposer: None,
-        })
+        is_idle.then(|| Proposal::create_tick(now_ms))
     }
 
     pub fn commit(&mut self, environment: &Environment, proposal: Proposal) -> Result<Reply> {

@@ -289,8 +289,8 @@ impl Schedule {
             let result = self.simulation.run_until(CONVERGENCE_TIMEOUT, is_decided);
             let work = self.simulation.find_unfinished_work().unwrap_or_default();
             result.map_err(|error| error.context(format!("while {work}")))?;
-            if let Some(name) = self.simulation.find_stopped_straggler() {
-                self.simulation.confirm_down(&name)?;
+            if self.simulation.find_stopped_straggler().is_some() {
+                self.simulation.confirm_straggler_down()?;
                 continue;
             }
             if let Some(operation) = find_operator_step(&self.simulation) {
