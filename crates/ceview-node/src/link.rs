@@ -37,6 +37,9 @@ const PROXY_MOVE_JITTER: Duration = Duration::from_secs(2);
 /// the delays of several proxies do not add up to a cut-off (R18).
 const PROXY_RETURN_DELAY: Duration = Duration::from_secs(11);
 const MAX_PROXIED_BACKOFF: Duration = Duration::from_millis(50);
+/// How long suspended flows wait for an answer through a proxy. The rest of the 2 s that P3 allows
+/// is for a direct dial, the request and a tunnel's handshake.
+const SUSPENDED_FLOW_PROXY_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct OpenConnection {
     /// Unknown through a proxy, until the `Welcome`.
@@ -82,6 +85,9 @@ pub(crate) struct ControlLink {
     proxy_deadline: Option<Instant>,
     /// The last connection went through a proxy, and no dial has followed it.
     has_left_proxy: bool,
+    /// Set while flows are suspended: when the node leaves a proxy. It dials none meanwhile, unless
+    /// a direct dial fails.
+    suspension_deadline: Option<Instant>,
     handshake_timeout: Duration,
     is_proxy: bool,
     /// The `time` of the newest [`Prompt`].
@@ -106,6 +112,7 @@ impl ControlLink {
             move_target: None,
             proxy_deadline: None,
             has_left_proxy: false,
+            suspension_deadline: None,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
             is_proxy: false,
             prompt_time: (0, 0),
@@ -154,7 +161,7 @@ impl ControlLink {
         } else if is_due(liveness.and_then(Liveness::get_heartbeat_time)) {
             self.request_heartbeat(client, now);
         }
-        let is_failing = is_due(self.open.as_ref().and_then(|it| it.liveness.get_failover_time()));
+        let is_failing = is_due(self.get_failover_time());
         if let Some(Dial { proxy: Some(_), deadline, .. }) = self.dial
             && (is_due(deadline) || is_failing)
         {
@@ -220,6 +227,7 @@ impl ControlLink {
         }
         let address = &dial.targets[target_index].address;
         self.controllers.record_failure(address);
+        self.suspension_deadline = None;
         if !(dial.is_move && self.open.is_some()) {
             // The delay counts from the start of the attempt, so none follows a timeout.
             self.record_failure(
@@ -328,6 +336,20 @@ impl ControlLink {
             self.proxy_deadline.map(|time| if self.has_left_proxy { now } else { time });
     }
 
+    /// Reports that flows wait for a peering request, whose answer a proxy must not delay (P3).
+    pub fn begin_suspension(&mut self, client: &mut ControlClient, now: Instant) {
+        self.suspension_deadline.get_or_insert(now + SUSPENDED_FLOW_PROXY_TIMEOUT);
+        self.cancel_dial(|dial| dial.proxy.is_some());
+        self.check_connection(client, now);
+    }
+
+    /// Reports that no flow waits any longer.
+    pub fn end_suspension(&mut self, now: Instant) {
+        if self.suspension_deadline.take().is_some() && self.open.is_some() {
+            self.cancel_needless_dial(now);
+        }
+    }
+
     /// Handles a controller's statement that the node's path may have failed, or that it is back.
     pub fn handle_prompt(&mut self, client: &mut ControlClient, datagram: &[u8], now: Instant) {
         let prompt =
@@ -383,27 +405,35 @@ impl ControlLink {
         self.proxies.postpone_move(earliest + PROXY_MOVE_JITTER.mul_f64(self.random.random()));
     }
 
+    /// Returns the time from which the node dials a replacement for the open connection.
+    fn get_failover_time(&self) -> Option<Instant> {
+        let open = self.open.as_ref()?;
+        let suspension_deadline = self.suspension_deadline.filter(|_| open.proxy.is_some());
+        open.liveness.get_failover_time().into_iter().chain(suspension_deadline).min()
+    }
+
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
         let dials_at = self.dials_at.filter(|_| self.dial.is_none())?;
         let Some(open) = self.open.as_ref().filter(|_| self.move_target.is_none()) else {
             return Some(dials_at);
         };
         // A node leaves for a proxy only with nothing in flight, so the move delays no update.
-        let move_time =
-            || self.proxies.get_move_time(open.proxy).filter(|_| client.is_established());
-        Some(open.liveness.get_failover_time().or_else(move_time)?.max(dials_at))
+        let can_move = client.is_established() && self.suspension_deadline.is_none();
+        let move_time = || self.proxies.get_move_time(open.proxy).filter(|_| can_move);
+        Some(self.get_failover_time().or_else(move_time)?.max(dials_at))
     }
 
     fn start_dial(&mut self, client: &ControlClient, now: Instant) {
         let Some(keys) = client.get_tls_keys().cloned() else { return };
         self.has_left_proxy = false;
         let cluster = client.cluster().clone();
-        let is_working =
-            self.open.as_ref().is_some_and(|it| it.liveness.get_failover_time().is_none());
+        let is_working = self.open.is_some() && self.get_failover_time().is_none();
         let is_move = is_working || self.move_target.is_some();
         // A proxy that has gone silent may be hostile, and so may the next one.
         let deadline = self.proxy_deadline.filter(|&time| now < time && !is_working);
-        let can_use_proxy = self.move_target.is_none() && (is_working || deadline.is_some());
+        let can_use_proxy = self.move_target.is_none()
+            && self.suspension_deadline.is_none()
+            && (is_working || deadline.is_some());
         let proxy = self.proxies.select_proxy(self.get_proxy(), now).filter(|_| can_use_proxy);
         let targets = match self.move_target.take().or(proxy.map(|it| it.address.to_string())) {
             Some(address) => vec![DialTarget { address, delay: Duration::ZERO }],
@@ -429,7 +459,7 @@ impl ControlLink {
 
     /// Cancels a failover from a controller that was only slow.
     fn cancel_needless_dial(&mut self, now: Instant) {
-        let failover_time = self.open.as_ref().and_then(|open| open.liveness.get_failover_time());
+        let failover_time = self.get_failover_time();
         self.cancel_dial(|dial| !dial.is_move && failover_time.is_none_or(|time| time > now));
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod control;
+mod idle;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -16,6 +17,7 @@ use ceview_tunnel::{
 };
 use smol_str::SmolStr;
 
+use self::idle::IdlePeers;
 use crate::address_reporter::AddressReporter;
 use crate::link::ControlLink;
 use crate::suspend::{Now, SuspendDetector};
@@ -54,6 +56,7 @@ pub struct Node {
     /// The view comes from the disk, and the node has not forwarded since.
     has_restarted: bool,
     idle_timeout: Option<Duration>,
+    idle_peers: IdlePeers,
     /// The last known addresses of each controller.
     controller_addresses: Vec<Vec<SocketAddr>>,
     second_address: Option<IpAddr>,
@@ -89,6 +92,7 @@ impl Node {
             installed_keys: Vec::new(),
             is_forwarding: false,
             idle_timeout: None,
+            idle_peers: IdlePeers::default(),
             controller_addresses: Vec::new(),
             second_address: None,
             proxy_offer: None,
@@ -298,6 +302,7 @@ impl Node {
         }
         self.update_forwarding(now, output);
         self.refresh_relays(now, output);
+        self.check_suspensions(now);
         self.client
             .set_network_fault(self.data_plane.as_ref().and_then(DataPlane::get_network_fault));
         for event in output.events.extract_if(.., |event| is_for_client(event)) {
@@ -308,9 +313,7 @@ impl Node {
                 Event::KeysConfirmed(owners) => {
                     owners.into_iter().for_each(|owner| self.client.confirm_keys(owner))
                 }
-                Event::PeersIdle(peers) => {
-                    peers.into_iter().for_each(|peer| self.client.report_idle(peer))
-                }
+                Event::PeersIdle(peers) => self.report_idle_peers(peers),
                 Event::EndpointsChanged(endpoints) => self.client.set_endpoints(endpoints),
                 Event::OldAddressUsed(old_use) => {
                     self.client.report_old_address_use(old_use, now.boot_ms)
@@ -362,6 +365,7 @@ impl Node {
                     plane.handle_view_change(context, change)
                 });
                 self.update_name_index(change);
+                self.handle_dropped_peerings(change, now);
                 if let Some(view) = self.client.view() {
                     self.address_reporter.handle_view_change(view, change, now.instant);
                 }
@@ -401,7 +405,7 @@ impl Node {
         let owners = data_plane.list_confirmed_owners(view);
         let idle_peers = data_plane.list_idle_peers(view, now.instant);
         owners.into_iter().for_each(|owner| self.client.confirm_keys(owner));
-        idle_peers.into_iter().for_each(|peer| self.client.report_idle(peer));
+        self.report_idle_peers(idle_peers);
     }
 
     fn update_name_index(&mut self, change: &ViewChange) {

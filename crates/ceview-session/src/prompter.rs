@@ -19,10 +19,13 @@ const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
 /// When a metered node that has not acknowledged a generation is prompted. The last is before the
 /// default `grace`, after which a deadline can cut the node off.
-const LATE_ACK_DELAYS_MS: [u64; 4] = [1000, 2500, 4000, 6000];
+const LATE_ACK_DELAYS_MS: [u64; 5] = [1000, 2500, 3000, 4000, 6000];
 /// The earlier ones are only for rule changes and revocations, because a transition can wait that
 /// long in the fan-out.
-const FIRST_GENERAL_CHECK_INDEX: usize = 2;
+const FIRST_GENERAL_CHECK_INDEX: usize = 3;
+/// The check that includes unmetered nodes. A node that waits for a `Welcome` sends no heartbeat, and
+/// would stay for 4.5 s. A welcomed one leaves no sooner than its own heartbeat can make it.
+const UNMETERED_CHECK_INDEX: usize = 2;
 /// A replica that has just started looks no further back.
 const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
 /// Changes that start within this time share one series of prompts.
@@ -130,7 +133,8 @@ impl Prompter {
                 && silent_leader.is_none()
             {
                 let nodes = (mesh.list_unacknowledged_nodes(&generations).into_iter())
-                    .filter(|node| node.replica.is_some() && !node.path.has_frequent_heartbeats)
+                    .filter(|node| node.replica.is_some())
+                    .filter(|it| index == UNMETERED_CHECK_INDEX || !it.path.has_frequent_heartbeats)
                     .filter(|node| self.is_sender(node, index));
                 prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes));
             }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use ceview_model::control::PeerTarget;
 use ceview_model::encoding::Encoding;
 use ceview_rollout::{Action, EventKind, NodeState, Settings};
-use ceview_sim::simulation::{HeldMessages, Machine, ProxyFault, Simulation};
+use ceview_sim::simulation::{Flow, HeldMessages, Machine, ProxyFault, Simulation};
 use ceview_sim::{Grant, Operation, RuleChange};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -261,6 +261,69 @@ fn a_metered_node_leaves_a_proxy_that_holds_the_answer_to_a_peering_request() ->
         simulation.run_until(6 * SECOND, |it| it.machines[2].get_proxy_slot().is_none())?;
     }
     Ok(())
+}
+
+#[test]
+fn a_proxy_cannot_delay_the_return_of_a_peering_that_is_in_use() -> Result<()> {
+    let faults = [
+        hold_messages(HeldMessages::Updates),
+        hold_messages(HeldMessages::ToController),
+        ProxyFault { delay_ms: 950, ..ProxyFault::default() },
+        ProxyFault { closes_after_ms: Some(0), handshake_delay_ms: 1900, ..ProxyFault::default() },
+    ];
+    for (fault, is_metered) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut simulation = start_mesh(4, |machine| machine.is_metered = is_metered)?;
+        enable_proxies(&mut simulation)?;
+        simulation.flows.push(Flow::new(1, 2, 1));
+        enforce_rule_change(&mut simulation, SECOND)?;
+        simulation.run_for(3 * SECOND)?;
+        simulation.idle_peering(1, 2, None);
+        simulation.run_until(SECOND, |it| {
+            it.machines[1].get_view().is_some_and(|view| view.peers.is_empty())
+        })?;
+        for slot in [0, 3] {
+            simulation.set_proxy_fault(slot, ProxyFault { until_ms: u64::MAX, ..fault });
+        }
+        let context = format!("{fault:?} is_metered={is_metered}");
+        simulation.run_for(5 * SECOND).context(context.clone())?;
+        let max_gap_ms = simulation.flows[0].max_gap_ms;
+        assert!((1..1000).contains(&max_gap_ms), "max_gap_ms={max_gap_ms} {context}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_that_suspends_flows_moves_no_node_from_a_slow_proxy() -> Result<()> {
+    let mut simulation = start_mesh(3, |_| {})?;
+    enable_proxies(&mut simulation)?;
+    simulation.flows.push(Flow::new(1, 2, 1));
+    enforce_rule_change(&mut simulation, SECOND)?;
+    let fault = ProxyFault { until_ms: u64::MAX, delay_ms: 300, ..ProxyFault::default() };
+    simulation.set_proxy_fault(0, fault);
+    simulation.converge(5 * SECOND)?;
+    let dial_count = simulation.machines[1].dial_count;
+    simulation.operate(Operation::Revoke(2), None)?;
+    simulation.run_for(5 * SECOND)?;
+    assert_eq!(simulation.machines[1].dial_count, dial_count);
+    Ok(())
+}
+
+#[test]
+fn a_node_leaves_a_hostile_proxy_and_then_a_controller_that_sends_no_welcome() -> Result<()> {
+    let fault =
+        ProxyFault { closes_after_ms: Some(0), handshake_delay_ms: 2500, ..ProxyFault::default() };
+    let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+    simulation.run_for(SECOND / 5)?;
+    let change = RuleChange::from_grants([Grant::allow_all(1)]);
+    simulation.operate(Operation::ChangeRules(change), None)?;
+    let (generation, committed_at_ms) = (simulation.mesh().head().generation, simulation.now_ms());
+    let is_direct =
+        |it: &Machine| it.get_replica_index().is_some() && it.get_proxy_slot().is_none();
+    simulation.run_until(3 * SECOND, |it| is_direct(&it.machines[1]))?;
+    let index = simulation.machines[1].get_replica_index().unwrap();
+    simulation.machines[1].replica_blocked_until_ms[index] = u64::MAX;
+    let timeout = Duration::from_millis(committed_at_ms + 5000 - simulation.now_ms());
+    simulation.run_until(timeout, |it| it.mesh().iter_nodes().all(|node| node.acked >= generation))
 }
 
 #[test]

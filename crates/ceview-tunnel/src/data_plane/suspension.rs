@@ -90,6 +90,11 @@ impl Suspensions {
 }
 
 impl DataPlane {
+    /// Returns whether flows wait for the return of the peering with `peer_id`.
+    pub fn has_suspended_flows(&self, peer_id: NodeId) -> bool {
+        self.suspensions.peers.contains_key(&peer_id)
+    }
+
     /// Takes the flows of the former peer `record` out of use, and requests the peering again. Does
     /// nothing if the view already shows that it cannot be granted.
     pub(super) fn suspend_flows(&mut self, context: &mut Context<'_>, record: &NodeRecord) {
