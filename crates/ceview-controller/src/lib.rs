@@ -7,6 +7,7 @@ mod api_certificate;
 pub mod config;
 mod credentials;
 mod fan_out;
+mod heap;
 mod live_count;
 mod nodes;
 mod process;

@@ -42,6 +42,7 @@ impl BackgroundRuntime {
             .thread_name(name)
             .worker_threads(thread_count)
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .on_thread_park(crate::heap::collect_thread_heap)
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
@@ -64,6 +65,7 @@ pub fn run_controller(
     data_directory: &Path,
     node_thread_count: Option<NonZeroUsize>,
 ) -> Result<()> {
+    crate::heap::configure_allocator();
     let config = ControllerConfig::load(data_directory)?;
     let addresses = config.get_addresses();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);

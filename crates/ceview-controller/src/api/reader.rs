@@ -31,7 +31,7 @@ impl Reader {
         self,
         read: impl FnOnce(&Mesh) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let task = tokio::task::spawn_blocking(move || {
+        let task = crate::heap::spawn_blocking(move || {
             let reader = self;
             read(&reader.mesh)
         });

@@ -37,7 +37,7 @@ impl Admitter {
                     }
                 };
                 // This fails only when the runtime shuts down.
-                let _ = tokio::task::spawn_blocking(admit).await;
+                let _ = crate::heap::spawn_blocking(admit).await;
             }
         };
         (Self(sender), serve)

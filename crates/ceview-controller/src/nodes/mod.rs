@@ -111,7 +111,7 @@ pub(crate) async fn serve(
 async fn survey_nodes(server: Arc<Server>) {
     loop {
         let server = server.clone();
-        let survey = tokio::task::spawn_blocking(move || {
+        let survey = crate::heap::spawn_blocking(move || {
             let mesh = server.state.clone_mesh();
             *server.redirects.lock() = Redirects::new(server.replica_id, &mesh);
             let directory = server.proxies.read().build_successor(&mesh);

@@ -117,7 +117,13 @@ impl StateMachine {
         let cluster = watch::Sender::new(cluster);
         let (apply_jobs, jobs) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         let thread = std::thread::Builder::new().name("apply".into());
-        thread.spawn(move || jobs.iter().for_each(|job| job())).expect("a thread can be started");
+        let run_jobs = move || {
+            for job in jobs {
+                job();
+                crate::heap::collect_thread_heap();
+            }
+        };
+        thread.spawn(run_jobs).expect("a thread can be started");
         Self(Arc::new(Inner {
             state,
             cluster,
@@ -217,7 +223,7 @@ impl StateMachine {
         job: impl FnOnce(Self) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let machine = self.clone();
-        tokio::task::spawn_blocking(move || job(machine)).await?
+        crate::heap::spawn_blocking(move || job(machine)).await?
     }
 }
 

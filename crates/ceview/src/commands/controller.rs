@@ -108,16 +108,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
 }
 
 fn run_controller(data_directory: &Path, node_thread_count: Option<NonZeroUsize>) -> Result<()> {
-    const PURGE_DELAY_MS: std::ffi::c_long = 50;
     if !data_directory.join(CONFIG_FILE_NAME).try_exists()? {
         let help = "create one with `ceview controller join`, with `--replace ID` if this machine \
                     lost its disk; `ceview controller init` starts a new mesh";
         let message = format!("{data_directory:?} holds no controller");
         return Err(Failure::failed(message).with_help(help).into());
     }
-    // By default freed memory stays resident for 4 s, so the steps of a transition add up
-    // (`journal/controller-memory.md`).
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     ceview_controller::run_controller(data_directory, node_thread_count)
 }
 

@@ -1,0 +1,41 @@
+//! Returns freed memory to the operating system (`journal/controller-memory.md`).
+
+use std::cell::Cell;
+use std::ffi::c_long;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinHandle;
+
+/// By default freed memory stays resident for 4 s, so the steps of a transition add up.
+const PURGE_DELAY_MS: c_long = 50;
+const COLLECT_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) fn configure_allocator() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+}
+
+/// Releases the empty pages of this thread's heap, at most once in [`COLLECT_INTERVAL`]. Call it
+/// before the thread waits for work.
+///
+/// Only the thread that owns a page can release it, and mimalloc looks for such pages after a number
+/// of allocations. A thread that is quiet after a burst would keep what other threads have freed.
+pub(crate) fn collect_thread_heap() {
+    thread_local!(static COLLECTED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
+    let now = Instant::now();
+    if COLLECTED_AT.get().is_none_or(|time| now >= time + COLLECT_INTERVAL) {
+        COLLECTED_AT.set(Some(now));
+        mimalloc::collect(false);
+    }
+}
+
+/// Like [`tokio::task::spawn_blocking`], for a job that allocates much. The pool's threads have no
+/// hook for when they become idle.
+pub(crate) fn spawn_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    tokio::task::spawn_blocking(move || {
+        let result = job();
+        collect_thread_heap();
+        result
+    })
+}
