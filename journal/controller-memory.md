@@ -38,3 +38,37 @@ The last row's changes were not measured one by one. Outside transitions a contr
 In `benches/scale.rs` the state alone is resident with 80 MB after 40,000 enrollments with a token each, 100 MB with 330,000 peerings, and
 up to 127 MB in a step of a transition. The log adds up to 40 MB by its limits, and a snapshot keeps a copy of whatever changes while it is
 written. So more than half of a controller's 400 MB is outside the state and the log: connections, requests and freed memory.
+
+## What the rest is
+
+We wrapped mimalloc in a sampler that keeps a stack for each 64 KB of live objects, so that one run shows both the objects and what the
+allocator holds beyond them. The load was `freight.toml` with 40,000 nodes and slower probes, on one busy machine. Sizes here are MiB.
+
+| a controller with 8,700 sessions, between transitions | MiB |
+|---|---|
+| resident heap that holds no object | 120-145 |
+| rustls's read buffer, 4 KB for each connection, idle or not | 36 |
+| the rest of TLS | about 21 |
+| sessions' tasks and connections | about 52 |
+| nodes, peerings and keys | about 62 |
+| the log and redb's cache | 12 |
+| the executable | 26 |
+
+In a transition the objects grow from about 200 to 240-285. That is the log, the key index with two keys for each node, and one copy of the
+node and key tables while a snapshot or an API read holds a clone. Backlogs took 5. We had expected clones that stay alive to be the largest part.
+
+The largest part is the allocator's. A page that other threads have emptied stays with its owner, which looks for such pages only after
+10,000 slow allocations, and most threads work in bursts. Each row is one run, with the range over its controllers.
+
+| change | heap without objects, mean | peak RSS |
+|---|---|---|
+| none | 121-134 | 403-471 |
+| `page_full_retain` 0, by itself, on one controller | 133 | 443 |
+| runtime threads, the apply thread and the survey collect their heaps when idle, at most every 250 ms | 76-94 | 370-462 |
+| also after API reads, admissions and snapshots | 73-83 | 377-418 |
+
+Three controllers of the third row also had `page_full_retain` 0, with no visible gain, so it stays at its default. In a rotation and a
+renumber, the function that gathers freed blocks took 1.5% of a controller's CPU, ordinary allocations included. The machine was too busy
+to compare latencies. The target is still missed: the objects and the executable alone reach 275-300 at the peak.
+
+Not built: rustls's unbuffered API would free the read buffers, but needs a stream of our own in place of `tokio-rustls`, and a channel binding that works with it.

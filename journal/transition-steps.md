@@ -69,3 +69,30 @@ The target is 20 ms at 40,000 nodes and 100 ms at 400,000. The figures are from 
 Keeping the plan in the state also ended the planning for every 50,000 edits: all passes at 400,000 nodes took 5.8 s and not 33 s. The plan
 itself still reads every node and peering, and no function in its profile has half of the time. A retag and the start of a renumber are one
 generation each, which P6 and R10 need. Splitting them needs entries that prepare a generation without publishing it, and is not built.
+
+## The sweep and the plan
+
+On real machines an entry that ran the timers took 25-35 ms at 40,000 nodes while they enrolled. The sweep read the node table four times,
+and we expected one pass to fix it. That gained nothing. The time was in rebuilding the table of unresponsive nodes each second, which after
+an enrollment or an outage has every node for a grace period, and in listing them although no deadline was near.
+
+`benches/scale.rs`, 40,000 nodes, ms, three alternating runs on a machine with a load of over 100. Each column adds to the one before.
+
+| | before | one pass over the nodes, fewer lookups in the plan, switch waves | only changed entries of that table are written |
+|---|---|---|---|
+| three sweeps, together | 28, 21, 34 | 31, 55, 38 | 26, 12, 12 |
+| the longest of them | 12, 8, 12 | 11, 19, 13 | 10, 6, 6 |
+| the plan and three sweeps, together | 45, 49, 68 | 57, 55, 77 | 101, 32, 32 |
+| the longest of them | 24, 24, 35 | 27, 26, 38 | 70, 21, 21 |
+| a renumber after its start, the longest entry | 33, 24, 36 | 46, 29, 39 | 99, 25, 28 |
+
+The last column needs the one pass, which finds the silent nodes. The fewer lookups of the plan are within the noise: it still classifies
+every node and reads every peering.
+
+A renumber's switch now goes in waves of 8,192 nodes, like a rotation's. The last row does not show it, because the retirement is as long
+and is still one generation. Cutting it would give views that no test has yet, with one end retired and the other not, and the simulation's
+fleets are too small to reach a second wave. Each switch wave looks at every unswitched node again, so at 400,000 nodes the steps together
+took 2.3 s and not 1.1 s.
+
+At 400,000 nodes, in one run each, the longest of three sweeps went from 92 to 71 ms, and their sum from 260 to 144 ms. The plan stayed at
+about 350 ms.
