@@ -26,7 +26,7 @@ The benchmark builds every node's delta; a replica builds a fifth of them.
 | snapshot in mid-rotation, MB | 85 | 43 | 43 |
 
 The renumber rows show the delta table alone. Ordering removals made the first row slower, because it reads each node's tags for a rule
-from `*`; the tag index, which an earlier round had judged not worth its invariant, more than repaid that. Classifying a renumber's
+from `*`; the tag index, earlier judged not worth its invariant, more than repaid that. Classifying a renumber's
 nodes only by rules that name addresses does not show here, since the benchmark has none.
 
 `freight.toml`, one run each, with other work landing between the first two:
