@@ -54,8 +54,9 @@ would need their own authentication and repair. Proxies remove more (`proxies.md
 ## A node that cannot reach a working controller
 
 Prompts needed a replica that stops committing, so a metered node whose own path had failed stayed for 27 s. Other replicas
-now prompt a metered node that owes the acknowledgement of a rule change after 1 s. Unmetered nodes are left out: their own
-heartbeats find the fault, and under overload every late node would cost three more packets.
+now prompt a metered node that owes the acknowledgement of a rule change after 1 s. Unmetered nodes were left out: their own
+heartbeats find the fault, and under overload every late node would cost three more packets. They now get one prompt, after 3 s
+(`hostile-proxies.md`).
 
 With two of five controllers partitioned, nodes moved from one to the other. They now dial the sender of the prompt first,
 and later rounds of prompts no longer name the failed controller, so they also reach a node that has moved.

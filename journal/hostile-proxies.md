@@ -34,3 +34,31 @@ first six fixes was removed in turn, and a test in `control_connection.rs` faile
 proxy's timeout fails the scripted attacks but not the 400 quick seeds, which do notice missing prompts.
 
 A metered node that prompts cannot reach still depends on its 25 s heartbeat.
+
+## Rarer failures
+
+Four of about 25,000 further seeds failed at `79ee74c`. At `158dbe3` they passed, but only because heartbeat jitter had changed
+their schedules. With the fixes below applied to `79ee74c`, all four pass.
+
+**A proxy delayed the return of a peering (110190, 211854).** A flow opens after both idle reports, the peering is dropped, and the
+node asks again. A proxy may take 2 s to answer, which is all that P3 allows. A node with such flows now cancels a move to a proxy,
+waits 200 ms, and dials the controllers while it keeps the old connection.
+
+| option | why not |
+|---|---|
+| Keep the tunnel while asking | A node cannot tell the drop from a revocation, and its acknowledgement takes the pair out of every gate (R8). Not built. |
+| Dial directly for any suspended flow | Revoking a hub would send all its peers to the controllers. Only a peer that the node has reported idle counts. Not built. |
+| No move with a request in flight | It fixes 211854 only: in 110190 the proxy closed the session, and the next one held the answer. Not built. |
+
+A temporary schedule dropped a used peering in one step of ten, and gave a proxy of one end a fault within 300 ms. Of 4,000 seeds,
+96 had a gap before and 1 after. In that one the schedule dropped the same peering three times in 1.3 s. An idle report is not
+saved, so a node that has restarted since its last one waits for its proxy as before.
+
+**A node waited 4.5 s for a `Welcome` (112612).** It had left a hostile proxy, and lost the path to its controller just after the
+handshake. Seed 903404 did the same without a proxy's delay, so the first guess, that the simulation allowed too little for two
+faults, was wrong. Before the `Welcome` a node sends no heartbeat, and only metered nodes were prompted. Every node that owes a rule
+change is now prompted after 3 s. It then leaves at 3.8 s, and a welcomed node's own heartbeat makes it leave after 3.5 to 4.5 s.
+A shorter timeout for the `Hello` would have made every slow admission a second dial. The cost at 40,000 nodes was not measured.
+
+**The schedule confirmed an instance down whose lease had ended (205221).** Its operator read the state of the last entry, and the
+entry of its own command ended the lease. The refusal was right. It now commits a tick first, and any refusal still fails the run.
