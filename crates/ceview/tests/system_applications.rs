@@ -250,11 +250,11 @@ fn kernel_connections_on_tun_survive_all_three_changes() {
         assert_ne!(error.kind(), std::io::ErrorKind::TimedOut, "target={refused:?}");
     }
 
-    assert!(list_addresses().contains(&format!("{old_local}/32")));
+    assert!(list_addresses().contains(&format!("inet {old_local} ")));
     // A reset leaves no socket in TIME-WAIT to hold the retired address.
     for stream in [inbound, outbound] {
         socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
     }
-    wait_until(list_addresses, |addresses| !addresses.contains(&format!("{old_local}/32")));
+    wait_until(list_addresses, |addresses| !addresses.contains(&format!("inet {old_local} ")));
     exchange_echo(&fresh).unwrap();
 }

@@ -272,15 +272,17 @@ fn the_authority_rotates_while_a_node_and_a_controller_are_away() {
 #[test]
 fn a_retirement_right_after_a_rotation_waits_for_the_new_certificates() {
     let cluster = Cluster::start(3);
-    let client = cluster.connect(&[0]);
-    cluster.runtime.block_on(async {
-        for _ in 0..10 {
+    for _ in 0..10 {
+        // An operator's file can open new connections for only six rotations.
+        cluster.run("controller refresh-config");
+        let client = cluster.connect(&[0]);
+        cluster.runtime.block_on(async {
             let replaces = client.get_cluster_status().await.unwrap().authority.name;
             let request = RotateAuthorityRequest { replaces, lifetime_seconds: None };
             client.rotate_authority(&request).await.unwrap();
             client.retire_previous_authorities().await.unwrap();
-        }
-    });
+        });
+    }
 }
 
 #[test]
