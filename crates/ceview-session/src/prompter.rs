@@ -17,20 +17,53 @@ const SILENCE_TIMEOUT: Duration = MAX_BATCH_INTERVAL.saturating_add(Duration::fr
 const ROUND_DELAYS_MS: [u64; 6] = [40, 300, 400, 800, 2000, 4000];
 /// The rounds before this one skip the nodes of proxies, which change controllers by themselves.
 const FIRST_PROXIED_ROUND_INDEX: usize = 3;
-/// When a metered node that has not acknowledged a generation is prompted. The last is before the
-/// default `grace`, after which a deadline can cut the node off.
-const LATE_ACK_DELAYS_MS: [u64; 5] = [1000, 2500, 3000, 4000, 6000];
-/// The earlier ones are only for rule changes and revocations, because a transition can wait that
-/// long in the fan-out.
-const FIRST_GENERAL_CHECK_INDEX: usize = 3;
-/// The check that includes unmetered nodes. A node that waits for a `Welcome` sends no heartbeat, and
-/// would stay for 4.5 s. A welcomed one leaves no sooner than its own heartbeat can make it.
-const UNMETERED_CHECK_INDEX: usize = 2;
+/// When a node that has not acknowledged a generation is prompted. The last is before the default
+/// `grace`, after which a deadline can cut the node off.
+const ACK_CHECKS: [AckCheck; 6] = [
+    AckCheck { delay_ms: 1000, is_urgent: false, recipients: Recipients::MeteredNearCutOff },
+    AckCheck { delay_ms: 1000, is_urgent: true, recipients: Recipients::Metered },
+    AckCheck { delay_ms: 2500, is_urgent: true, recipients: Recipients::Metered },
+    AckCheck { delay_ms: 3000, is_urgent: true, recipients: Recipients::All },
+    AckCheck { delay_ms: 4000, is_urgent: false, recipients: Recipients::Metered },
+    AckCheck { delay_ms: 6000, is_urgent: false, recipients: Recipients::Metered },
+];
+/// A node with less of its `grace` left at 1 s cannot wait for the one at 4 s.
+const MIN_REMAINING_GRACE: Duration = Duration::from_secs(5);
 /// A replica that has just started looks no further back.
 const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
 /// Changes that start within this time share one series of prompts.
 const MIN_LATE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RECENT_CHANGE_COUNT: usize = 64;
+
+struct AckCheck {
+    delay_ms: u64,
+    /// Only for rule changes and revocations, because a transition can wait that long in the fan-out.
+    is_urgent: bool,
+    recipients: Recipients,
+}
+
+#[derive(Clone, Copy)]
+enum Recipients {
+    Metered,
+    /// An earlier fault has used up most of their `grace` (R18).
+    MeteredNearCutOff,
+    /// A node that waits for a `Welcome` sends no heartbeat, and would stay for 4.5 s. At 3 s, a
+    /// welcomed one leaves no sooner than its own heartbeat can make it.
+    All,
+}
+
+impl Recipients {
+    fn includes_node(self, mesh: &Mesh, node: &Node) -> bool {
+        let is_metered = !node.path.has_frequent_heartbeats;
+        match self {
+            Self::Metered => is_metered,
+            Self::MeteredNearCutOff => {
+                is_metered && mesh.predict_grace_end(node) < mesh.now() + MIN_REMAINING_GRACE
+            }
+            Self::All => true,
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct AddressedPrompt {
@@ -50,8 +83,8 @@ pub struct Prompter {
     rounds: BTreeMap<Option<ReplicaId>, (usize, Option<Instant>)>,
     /// The generation up to which changes have their checks, and when the last ones were scheduled.
     checked: (Generation, Option<Instant>),
-    /// For each of `LATE_ACK_DELAYS_MS`: when to look for the nodes that owe these generations.
-    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; LATE_ACK_DELAYS_MS.len()],
+    /// For each of `ACK_CHECKS`: when to look for the nodes that owe these generations.
+    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; ACK_CHECKS.len()],
     /// The proxies that this replica has stopped hearing since the last poll.
     silent_proxies: Vec<NodeId>,
 }
@@ -128,13 +161,13 @@ impl Prompter {
             prompts.extend(self.build_prompts(mesh, PromptCause::Silence(index), nodes));
         }
         self.schedule_ack_checks(mesh, now);
-        for index in 0..self.ack_checks.len() {
+        for (index, check) in ACK_CHECKS.iter().enumerate() {
             if let Some((_, generations)) = self.ack_checks[index].pop_front_if(|it| it.0 <= now)
                 && silent_leader.is_none()
             {
                 let nodes = (mesh.list_unacknowledged_nodes(&generations).into_iter())
                     .filter(|node| node.replica.is_some())
-                    .filter(|it| index == UNMETERED_CHECK_INDEX || !it.path.has_frequent_heartbeats)
+                    .filter(|node| check.recipients.includes_node(mesh, node))
                     .filter(|node| self.is_sender(node, index));
                 prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes));
             }
@@ -160,10 +193,10 @@ impl Prompter {
         let all = Vec::from_iter((last_checked + 1..=head.0).map(Generation));
         self.checked = (head, (!all.is_empty()).then_some(now));
         for (index, checks) in self.ack_checks.iter_mut().enumerate() {
-            let generations = if index < FIRST_GENERAL_CHECK_INDEX { &urgent } else { &all };
+            let generations = if ACK_CHECKS[index].is_urgent { &urgent } else { &all };
             if !generations.is_empty() {
                 checks.push_back((
-                    now + Duration::from_millis(LATE_ACK_DELAYS_MS[index]),
+                    now + Duration::from_millis(ACK_CHECKS[index].delay_ms),
                     generations.clone(),
                 ));
             }

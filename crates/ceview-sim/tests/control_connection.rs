@@ -358,6 +358,22 @@ fn a_metered_node_leaves_a_controller_that_only_it_cannot_reach() -> Result<()> 
 }
 
 #[test]
+fn a_metered_node_with_little_grace_left_leaves_an_unreachable_controller_in_time() -> Result<()> {
+    let mut simulation = start_mesh(2, |machine| machine.is_metered = true)?;
+    let until_ms = simulation.now_ms() + 6000;
+    simulation.machines[0].block_control(until_ms);
+    enforce_rule_change(&mut simulation, 9 * SECOND)?;
+    simulation.run_for(2 * SECOND)?;
+    let index = simulation.machines[0].get_replica_index().unwrap();
+    simulation.machines[0].replica_blocked_until_ms[index] = u64::MAX;
+    simulation.operate(Operation::Rotate(None), Some(SECOND))?;
+    simulation.converge(10 * SECOND)?;
+    let mut events = simulation.mesh().iter_events_after(0);
+    assert!(events.all(|event| event.kind != EventKind::NodeCutOff));
+    Ok(())
+}
+
+#[test]
 fn a_metered_node_leaves_a_controller_that_has_not_received_its_endpoints() -> Result<()> {
     let mut simulation = Simulation::new(1, 1, &Settings::default())?;
     simulation.machines[0].is_metered = true;

@@ -39,8 +39,8 @@ pub enum ClientError {
     #[error("refused a snapshot at {snapshot:?}, because the node is at {head:?}")]
     StaleSnapshot { snapshot: Head, head: Head },
     #[error(
-        "the controller takes node_id={local} for node_id={announced}, so a restore has lost this \
-         node's enrollment; enroll it again with a replacement token"
+        "the controller takes node_id={local} for node_id={announced}, so this node was \
+         removed, or a restore has lost its enrollment; enroll it again with a replacement token"
     )]
     DifferentNode { announced: NodeId, local: NodeId },
     #[error("the controller sent a message out of order")]

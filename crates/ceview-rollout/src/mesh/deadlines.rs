@@ -12,7 +12,7 @@ use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::rule_change::OpenFlowIndex;
 use crate::{
-    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Observer,
+    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Node, Observer,
     PendingResponse, format_duration,
 };
 
@@ -90,7 +90,12 @@ impl Mesh {
         let node = self.get_node(response.node_id).filter(|node| node.is_active())?;
         let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
         let deadline = self.deadlines.get_deadline(change, response)?;
-        Some(deadline.max(self.deadlines.responsiveness.predict_grace_end(node, &self.common)))
+        Some(deadline.max(self.predict_grace_end(node)))
+    }
+
+    /// Returns when the grace period of `node` ends, if it does not respond from now on.
+    pub fn predict_grace_end(&self, node: &Node) -> ClusterTime {
+        self.deadlines.responsiveness.predict_grace_end(node, &self.common)
     }
 
     /// Returns the deadline of a change that no operator submitted, for which only leases cut
