@@ -139,7 +139,9 @@ impl Liveness {
         }
         // The answer to a `Hello` can wait for a commit, so it is no measure of the link.
         if let Some(sent_at) = self.probe_sent_at.filter(|_| was_welcomed) {
-            self.round_trip_time = (self.round_trip_time * 3 + (now - sent_at)) / 4;
+            // An answer that has waited out an outage must not lengthen the timeouts by seconds.
+            let sample = (now - sent_at).min(BASE_REPLY_TIMEOUT + 4 * self.round_trip_time);
+            self.round_trip_time = (self.round_trip_time * 3 + sample) / 4;
         }
         if let Some((time, sent_at)) = self.proxied_heartbeat_at.as_mut().zip(self.probe_sent_at) {
             *time = sent_at + self.settings.interval;
@@ -325,6 +327,21 @@ mod tests {
         liveness.record_probe(now);
         liveness.record_received(answer, now);
         assert_eq!(liveness.get_failover_time(), None);
+    }
+
+    #[test]
+    fn one_late_answer_lengthens_the_timeout_little_and_repeated_ones_cover_their_delay() {
+        let (mut now, delay) = (Instant::now(), Duration::from_secs(8));
+        let mut liveness = create_welcomed(false, Duration::ZERO, now);
+        let mut timeouts = Vec::new();
+        for _ in 0..4 {
+            liveness.record_probe(now);
+            timeouts.push(liveness.get_failover_time().unwrap() - now);
+            now += delay;
+            liveness.record_received(MessageKind::Head, now);
+        }
+        assert_eq!(timeouts[1], 2 * BASE_REPLY_TIMEOUT);
+        assert!(timeouts[3] > delay, "timeouts={timeouts:?}");
     }
 
     #[test]
