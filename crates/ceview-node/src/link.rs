@@ -10,7 +10,7 @@ mod transfer;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Prompt, PromptCause, ProxyCandidate, ProxyOffer};
+use ceview_model::{IdentityKey, Prompt, PromptCause, ProxyCandidate, ProxyOffer};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -59,6 +59,7 @@ impl OpenConnection {
 struct Dial {
     targets: Vec<DialTarget>,
     proxy: Option<ProxyCandidate>,
+    tls_key: IdentityKey,
     started_at: Instant,
     /// When a node without a working connection gives up on the proxy.
     deadline: Option<Instant>,
@@ -293,6 +294,8 @@ impl ControlLink {
                 self.proxy_deadline = None;
             }
         }
+        // A restored controller would accept the erased key, and send a view that names no other (R21).
+        self.cancel_dial(|dial| client.keys().iter().all(|it| it.identity_key != dial.tls_key));
         self.cancel_needless_dial(now);
     }
 
@@ -450,8 +453,15 @@ impl ControlLink {
             return self.stop_dialing();
         }
         let deadline = deadline.filter(|_| proxy.is_some());
-        self.dial =
-            Some(Dial { targets: targets.clone(), proxy, started_at: now, deadline, is_move });
+        let tls_key = keys.identity_key;
+        self.dial = Some(Dial {
+            targets: targets.clone(),
+            proxy,
+            tls_key,
+            started_at: now,
+            deadline,
+            is_move,
+        });
         let handshake_timeout = self.handshake_timeout;
         let request = DialRequest { targets, cluster, keys, handshake_timeout };
         self.actions.push_back(LinkAction::Dial(Box::new(request)));

@@ -327,6 +327,22 @@ fn a_node_leaves_a_hostile_proxy_and_then_a_controller_that_sends_no_welcome() -
 }
 
 #[test]
+fn a_dial_that_a_proxy_delays_ends_when_its_key_is_retired() -> Result<()> {
+    let mut simulation = start_mesh(2, |_| {})?;
+    let fault =
+        ProxyFault { until_ms: u64::MAX, handshake_delay_ms: 3000, ..ProxyFault::default() };
+    simulation.set_proxy_fault(0, fault);
+    let settings = Settings { proxy_tags: ["tag:t0".into()].into(), ..Settings::default() };
+    simulation.operate(Operation::Other(Action::SetSettings(settings)), None)?;
+    let dial_count = simulation.machines[1].dial_count;
+    simulation.run_until(MINUTE, |it| it.machines[1].dial_count > dial_count)?;
+    simulation.operate(Operation::Rotate(Some(1)), None)?;
+    simulation.converge(2 * SECOND)?;
+    simulation.run_until(5 * SECOND, |it| it.machines[1].get_proxy_slot().is_some())?;
+    simulation.converge(SECOND)
+}
+
+#[test]
 fn a_proxy_that_keeps_closing_sessions_causes_few_dials() -> Result<()> {
     for closes_after_ms in [Some(1000), Some(3000)] {
         let fault = ProxyFault { closes_after_ms, ..ProxyFault::default() };

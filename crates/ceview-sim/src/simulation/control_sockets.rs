@@ -142,6 +142,8 @@ impl ControlSockets {
             Ok(index) => {
                 self.close_stream(environment);
                 let (replica, tls_key) = (&mut replicas[index], dial.tls_key);
+                let has_key = node.client().keys().iter().any(|it| it.identity_key == tls_key);
+                assert!(has_key, "R21: n{} connects with a key that it has erased", machine.slot);
                 let (stream, remote, path_round_trip_ms) = match target {
                     Target::Replica(_) => {
                         let round_trip_ms = attachment.round_trips_ms[index];
