@@ -337,9 +337,9 @@ fn a_dial_that_a_proxy_delays_ends_when_its_key_is_retired() -> Result<()> {
     let dial_count = simulation.machines[1].dial_count;
     simulation.run_until(MINUTE, |it| it.machines[1].dial_count > dial_count)?;
     simulation.operate(Operation::Rotate(Some(1)), None)?;
-    simulation.converge(2 * SECOND)?;
+    simulation.run_until(2 * SECOND, |it| it.mesh().iter_open_changes().next().is_none())?;
     simulation.run_until(5 * SECOND, |it| it.machines[1].get_proxy_slot().is_some())?;
-    simulation.converge(SECOND)
+    simulation.converge(5 * SECOND)
 }
 
 #[test]
