@@ -226,7 +226,7 @@ Not checked here: the exact time of a cut-off (R18; only that it has a cause), t
 listener holds (R25), the limit of `approve-retire`, proxies behind NAT, overload (R31, R32), and a start on a full disk.
 
 A middlebox in front of both proxies alters only what a node receives, so its controller keeps hearing it. A full disk is
-`RLIMIT_FSIZE` of 0: a full tmpfs would still accept writes to pages that the file already has. Random proxy faults were weak. In six of the eight
+`RLIMIT_FSIZE` of 0: a full tmpfs would still accept writes to pages that the file already has. Random proxy faults were weak. In seven of the eight
 seeds from 31012, the only judged removals behind a faulty proxy were the script's four, probably because nodes avoid a proxy that
 has failed and controller outages excuse the rest. Each run now also removes a rule while the most used proxy is paused, killed or revoked.
 
