@@ -244,3 +244,17 @@ Four failures were the check's. Each was judged from its history.
   The node has the retired ranges, and could refuse by itself.
 - **31009 to 31012, first attempt:** the script waited for the node with the 6 s lease to use a proxy, which such a node had just stopped doing.
 - **31021:** an address was retired, rightly refused, and assigned again before the next listing, 0.7 s after its retirement.
+
+Each seed had 60 s of random changes and faults, four at a time, at load averages of 31 to 150 on 32 cores.
+
+| seeds | build | result |
+|---|---|---|
+| 31001-31008 | 953cda5 with fix 5 | 31001, 31005 and 31008 fail |
+| 31009-31015 | 8f24d91 | pass, after the script's correction |
+| 31016-31019 | 68d493e, which has fix 6 | pass |
+| 31020-31026 | edb8715 | 31021 fails |
+| 31027-31030, 31031-31033, 31034-31037, 31038-31041, 31042-31044 | 158dbe3, d71b1bb, bbe5f35, 4a5fb2c, 6589a61 | pass |
+
+The 44 runs had 3,665 changes, 77 reverts, 297 removals behind a faulty proxy, 8.0 million deliveries, and 2.6 million forbidden
+probes with none delivered. The longest gap of a run had a median of 0.49 s, and the worst was 1.33 s. Only one run gave an address
+to another node, so these seeds say little about R24.
