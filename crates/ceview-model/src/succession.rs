@@ -34,6 +34,10 @@ impl KeyChain {
         Self([retained, &[Link { key: get_public_key(&signer), signature }]].concat())
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = IdentityKey> {
+        self.0.iter().map(|link| link.key)
+    }
+
     /// Returns the newest predecessor that `is_known` accepts, if `key` descends from it.
     ///
     /// A forged chain costs one signature check, because the checks start at the known key.

@@ -355,8 +355,11 @@ impl ControlLink {
 
     /// Handles a controller's statement that the node's path may have failed, or that it is back.
     pub fn handle_prompt(&mut self, client: &mut ControlClient, datagram: &[u8], now: Instant) {
-        let prompt =
-            client.keys().iter().find_map(|pair| Prompt::decode(datagram, pair.identity_key));
+        // Restored controllers know only an earlier key. The node's peers rejoin at their own prompts,
+        // and then refuse its current key until it has rejoined too (R21).
+        let prompt = (client.keys().iter())
+            .flat_map(|pair| std::iter::once(pair.identity_key).chain(pair.chain.iter_keys()))
+            .find_map(|key| Prompt::decode(datagram, key));
         let Some(prompt) = prompt.filter(|prompt| prompt.time > self.prompt_time) else { return };
         self.prompt_time = prompt.time;
         let cluster = client.cluster().clone();

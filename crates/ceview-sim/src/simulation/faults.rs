@@ -131,3 +131,35 @@ impl Simulation {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+
+    use ceview_rollout::{NodeState, Settings};
+
+    use super::*;
+
+    #[test]
+    fn restored_controllers_prompt_nodes_that_rotated_after_the_backup() -> Result<()> {
+        let mut simulation = Simulation::new(1, 5, &Settings::default())?;
+        simulation.machines.iter_mut().for_each(|machine| machine.is_metered = true);
+        simulation.converge(Duration::from_secs(60))?;
+        let backup = simulation.cluster.clone();
+        simulation.operate(Operation::Rotate(None), None)?;
+        simulation.converge(Duration::from_secs(60))?;
+        // The nodes' backoff grows to over a minute.
+        for index in 0..simulation.servers.replicas.len() {
+            simulation.isolate_replica(index, 1_800_000);
+        }
+        simulation.run_for(Duration::from_secs(1700))?;
+
+        simulation.restore_backup(backup)?;
+        let epoch = simulation.mesh().head().epoch;
+        simulation.run_until(Duration::from_secs(3), |it| {
+            (0..5).all(|slot| {
+                it.machines[slot].get_view().is_some_and(|view| view.head.epoch == epoch)
+                    && it.get_node_state(slot) == Some(NodeState::Live)
+            })
+        })
+    }
+}
