@@ -191,6 +191,5 @@ Its backoff can reach 60 s, which equals the simulation's timeout for convergenc
 | Spoofed sources, retired ranges in the interface's plan, acknowledgements with `offline_start_tags` | Stricter, or equal |
 | Deadline tests use an automatic retirement | Yes: a manual one suspends the deadline, which has its own tests |
 
-Four of about 25,000 seeds still fail. In 112612 a hostile proxy is followed by an unreachable controller, and the simulation allows
-the time of one. In 110190 and 211854 a false idle report drops a peering in use, and a proxy delays its return beyond 2 s. In 205221
-the simulated operator's `confirm-down` is refused, probably because the lease ended just before it.
+Four of about 25,000 seeds failed after this review, and four more of 100,000 after their fixes. One of those eight still fails.
+`hostile-proxies.md` has each cause.
