@@ -67,7 +67,7 @@ entry of its own command ended the lease. The refusal was right. It now commits 
 
 Seeds 1,000,000 to 1,099,999 ran twice. Four failed at `4a5fb2c`, which has the fixes above, and one at `c071b8c`. The second run
 is no independent sample, as the first one chose its fixes. It had 33,381 restores, and 10,553 rule changes or revocations for a
-sound node behind a faulty proxy. Each fix has a test that fails without it.
+sound node behind a faulty proxy. Each fix has a regression test. Seeds 1,100,000 to 1,149,999 were new, and all passed at `b310bf3`.
 
 | seed | cause | fix |
 |---|---|---|
