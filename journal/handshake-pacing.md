@@ -143,6 +143,17 @@ The first figure is for 900 leaves after 90 s in `overload.rs`, with a buffer of
 reaches 334, because the kernel discards for free. It was rejected: a healthy hub needs the large one for bursts. A limit on age
 without the 2 s of backlog was rejected too, because a node that was only paused would lose packets that it has time for.
 
+That bound has a livelock. If datagrams arrive faster than the hub can read and discard them, every one is too old, and it
+accepts none. The leaves then turn to the relay's TLS stream, whose backlog has no age limit, and the hub answers initiations that
+expired long ago. A real hub with 2.5% of a core stopped at 950 to 2,000 of 4,500 tunnels.
+
+| attempt | tunnels after 75 s, one run |
+|---|---|
+| admit initiations up to an age of 2 s | 1,024 |
+| shrink the buffer to 256 KiB for 10 s once a standing backlog is 1 s old | 2,546 after 55 s, and still 50 more a second |
+
+The second stays: only an overrun hub loses its large buffer. The stream's backlog still has no age limit.
+
 A smaller window of jobs was not built. On a shared host that window is the hub's share of the queue.
 
 With 100,000 leaves, 100 µs for a step, half of the CPU for echoes and a buffer of 10,000 datagrams, first contact took 20-25 s of virtual

@@ -22,6 +22,9 @@ pub trait DatagramSocket: Send + Sync {
 
     /// Sends without waiting, and returns the number of datagrams that the kernel refused.
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
+
+    /// Switches between a small receive buffer and the usual one. Queued datagrams remain.
+    fn limit_backlog(&self, _is_limited: bool) {}
 }
 
 const RECEIVE_BATCH_SIZE: usize = 16;
@@ -30,6 +33,8 @@ const MESSAGE_CAPACITY: usize = 1 << 16;
 /// A limit and not an allocation, so every node can have what a hub needs. Linux caps it at
 /// `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// The receive buffer of a node that cannot even discard datagrams as fast as they arrive.
+const LIMITED_BUFFER_BYTES: usize = 256 << 10;
 
 /// Shared by the nodes of one thread. Pages that no datagram has touched are not resident.
 pub struct ReceiveBuffer {
@@ -157,6 +162,12 @@ impl DatagramSocket for TunnelSocket {
         chunks
             .map(|chunk| send_segments(self.socket.get_ref(), destination, chunk, segment_size))
             .sum()
+    }
+
+    fn limit_backlog(&self, is_limited: bool) {
+        let byte_count = if is_limited { LIMITED_BUFFER_BYTES } else { SOCKET_BUFFER_BYTES };
+        // The same call has succeeded in `bind`.
+        let _ = self.state.set_recv_buffer_size(self.socket.get_ref().into(), byte_count);
     }
 }
 

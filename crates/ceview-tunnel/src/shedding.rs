@@ -43,6 +43,7 @@ pub struct Backlog {
 #[derive(Default)]
 pub struct LoadShedder {
     first_read_at: Option<Instant>,
+    is_overrun: bool,
     /// The cost of the datagrams admitted from each address, and from each node behind a relay.
     usages: foldhash::HashMap<(SocketAddr, Option<NodeId>), usize>,
     max_usage: usize,
@@ -50,11 +51,18 @@ pub struct LoadShedder {
 }
 
 impl LoadShedder {
+    /// Returns whether datagrams arrive faster than the node can read and discard them. All of them
+    /// are then too old, and only a smaller socket buffer lets any through.
+    pub fn is_overrun(&self) -> bool {
+        self.is_overrun
+    }
+
     /// Returns whether to handle a datagram.
     pub fn admit_datagram(&mut self, source: SocketAddr, bytes: &[u8], backlog: Backlog) -> bool {
         let Backlog { read_at, delay, is_congested } = backlog;
         let is_standing = read_at >= *self.first_read_at.get_or_insert(read_at) + MAX_BURST_TIME;
         let is_stale = is_standing && delay > MAX_STANDING_DELAY;
+        self.is_overrun = is_standing && delay > 2 * MAX_STANDING_DELAY;
         let is_congested = is_congested || (is_standing && delay > MAX_STANDING_DELAY / 2);
         let (sender, message) = match Frame::decode(bytes) {
             Some(Frame::Delivery { source: sender, payload }) => (Some(sender), payload),
@@ -128,6 +136,20 @@ mod tests {
             }
         }
         counts.into_iter().map(|(total, handled)| handled / total).collect()
+    }
+
+    #[test]
+    fn only_a_lasting_backlog_of_old_datagrams_is_an_overrun() {
+        let (mut shedder, start) = (LoadShedder::default(), Instant::now());
+        let source = SocketAddr::from(([192, 0, 2, 1], 1));
+        for (elapsed_ms, delay_ms, expected) in
+            [(0, 5000, false), (1900, 5000, false), (2100, 1500, true), (2200, 600, false)]
+        {
+            let read_at = start + Duration::from_millis(elapsed_ms);
+            let delay = Duration::from_millis(delay_ms);
+            shedder.admit_datagram(source, &[], Backlog { read_at, delay, is_congested: true });
+            assert_eq!(shedder.is_overrun(), expected, "elapsed_ms={elapsed_ms}");
+        }
     }
 
     #[test]

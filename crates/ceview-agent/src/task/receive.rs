@@ -10,7 +10,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ceview_tunnel::{Backlog, DatagramBatch, DecryptedBatch, LoadShedder};
 use parking_lot::Mutex;
@@ -32,6 +32,9 @@ const BATCH_CAPACITY: usize = JOB_BYTE_COUNT + 2048;
 /// With this many decryptions pending, datagrams wait in the socket.
 const MAX_JOB_COUNT: usize = 16;
 
+/// How long the socket's buffer stays small after an overrun.
+const BACKLOG_LIMIT_TIME: Duration = Duration::from_secs(10);
+
 type SharedSocket = Mutex<Option<Arc<dyn DatagramSocket>>>;
 
 #[derive(Default)]
@@ -44,6 +47,7 @@ pub(super) struct ReceiveState {
     /// The socket has datagrams, and is read when a job ends.
     is_read_due: bool,
     bulk: BulkDetector,
+    backlog_limited_until: Option<Instant>,
     shedder: Option<Box<LoadShedder>>,
 }
 
@@ -128,7 +132,7 @@ impl NodeTask {
                     self.node.handle_datagram(source, bytes, turn.now, turn.output);
                 }
             }
-            self.finish_reception(reception);
+            self.finish_reception(reception, turn.now.instant);
             if !buffer.is_full() {
                 return;
             }
@@ -142,7 +146,7 @@ impl NodeTask {
         for _ in 0..MAX_RESULTS_PER_TURN {
             if let Some(reception) = self.receive.reads.take_result() {
                 self.receive.is_read_due |= reception.has_backlog;
-                self.finish_reception(reception);
+                self.finish_reception(reception, turn.now.instant);
             }
             self.start_due_read();
             let Some(batch) = self.receive.decryptions.take_result() else { return };
@@ -195,7 +199,15 @@ impl NodeTask {
         Reception { shedder, is_port_congested, ..Reception::default() }
     }
 
-    fn finish_reception(&mut self, reception: Reception) {
+    fn finish_reception(&mut self, reception: Reception, now: Instant) {
+        let limited_until = &mut self.receive.backlog_limited_until;
+        if reception.shedder.as_ref().is_some_and(|shedder| shedder.is_overrun()) {
+            if limited_until.replace(now + BACKLOG_LIMIT_TIME).is_none() {
+                self.socket.limit_backlog(true);
+            }
+        } else if limited_until.take_if(|deadline| *deadline <= now).is_some() {
+            self.socket.limit_backlog(false);
+        }
         self.receive.shedder = reception.shedder;
         self.drops.overload += reception.shed_count;
         let Some(data_plane) = self.node.data_plane() else { return };

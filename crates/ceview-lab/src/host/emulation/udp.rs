@@ -123,6 +123,10 @@ impl DatagramSocket for EmulatedSocket {
         Poll::Ready(())
     }
 
+    fn limit_backlog(&self, is_limited: bool) {
+        self.sender.sockets.read().iter().for_each(|it| it.socket.limit_backlog(is_limited));
+    }
+
     fn send_transmit(&self, mut transmit: Transmit<'_>) -> usize {
         if let Some(peer) = find_private_node(transmit.destination) {
             // A private address is reachable only inside its site.
