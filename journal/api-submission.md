@@ -71,3 +71,9 @@ Whole commands, in ms:
 At this size the rules dominate: `policy explain`, which does little but parse them, takes 43 ms. The part
 that grows with the nodes needs the run at 40,000. If that misses one second, the first thing to try is to
 compute the flow diff and apply the action on separate threads.
+
+## A loop of writes starved the followers
+
+Without the read index, a client at the leader saves its next change before a follower has applied the last one, so each attempt of
+the follower is outdated. With three clients in closed loops, one request was refused after 64 attempts, and the worst of 1,245
+others took 42. A rule change within 50 ms of that controller's last write now waits for the read index: the worst of 1,524 took 5.

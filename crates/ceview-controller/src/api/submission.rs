@@ -2,6 +2,7 @@
 //! (`journal/api-submission.md`).
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts};
@@ -31,6 +32,9 @@ use super::scan_permits::ScanKind;
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
 const MAX_ATTEMPT_COUNT: usize = 64;
+/// A rule change this soon after the last write waits for the round trip to the majority. Otherwise
+/// a loop of writes at the leader would outdate every attempt of a follower.
+const MIN_EARLY_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A validated action, and what the operator should know about it.
 pub struct Proposal {
@@ -323,6 +327,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         {
             return Ok(None);
         }
+        let last_saved_at = *self.api.last_saved_at.lock();
+        if last_saved_at.is_some_and(|it| it.elapsed() < MIN_EARLY_COMMIT_INTERVAL) {
+            return Ok(None);
+        }
         let _guard = lock_policy(&self.api, request).await;
         let is_authorized = self.caller.authorize_action(&self.api, &request.action).is_ok();
         let is_current = {
@@ -355,7 +363,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         request: Request,
     ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
-            Reply::Operated(outcome) => Ok(outcome),
+            Reply::Operated(outcome) => {
+                Ok(outcome.inspect(|_| *self.api.last_saved_at.lock() = Some(Instant::now())))
+            }
             reply => Err(ApiError::new(
                 ProblemCode::OutcomeUnknown,
                 format!("unexpected reply {reply:?}"),
