@@ -16,7 +16,9 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [unresponsive-time](unresponsive-time.md): whom a deadline cuts off from state version 4
 - [renumber-holds](renumber-holds.md): holds, reverts and the approval of a renumber
 - [clones-and-restores](clones-and-restores.md): cloned disks and restored backups
+- [late-proposals](late-proposals.md): enrollments and requests that commit late or twice
 - [transition-steps](transition-steps.md): the time spent applying a log entry
+- [fleet-scale-apply](fleet-scale-apply.md): the same at 400,000 nodes, and the bytes that nodes receive
 
 ## Policies and the API
 
@@ -47,6 +49,8 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [control-connection](control-connection.md): heartbeats, failover and the metered budget
 - [control-packets](control-packets.md): what a direct connection costs in packets, and which mechanisms were deleted
 - [proxies](proxies.md): the design of control-session proxies
+- [transition-bytes](transition-bytes.md): what a rule change carries in a rotation, and shorter elections
+- [ten-times-the-fleet](ten-times-the-fleet.md): 400,000 nodes, and overload that made nodes move
 - [fan-out](fan-out.md): the time from a commit to the last node
 - [fan-out-pacing](fan-out-pacing.md): how 0.2.0 paced updates
 - [reconnect-collapse](reconnect-collapse.md): a reconnect storm that never ended
@@ -62,6 +66,8 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [nat-traversal](nat-traversal.md): NAT traversal and the relay
 - [relay-routes](relay-routes.md): reaching a relay without UDP, or in another address family
 - [relay-failover](relay-failover.md): a failed relay, and an idle gateway with a new address
+- [hub-relay-failover](hub-relay-failover.md): a failed relay between a gateway and a large hub
+- [relay-stream-age](relay-stream-age.md): stale datagrams in a relay's TLS connection
 - [relay-trust](relay-trust.md): what a node believes about relays
 
 ## The agent
@@ -69,6 +75,7 @@ code of its time; [docs/](../README.md#documentation) describes today's.
 - [host-scheduler](host-scheduler.md): scheduling thousands of nodes in one process
 - [crypto-budget](crypto-budget.md): the CPU budget that preceded the scheduler
 - [update-share](update-share.md): the CPU share of updates
+- [order-of-work](order-of-work.md): acks, late packets and a hub's reads on a busy host
 - [multi-core-hub](multi-core-hub.md): one node on several cores
 - [throughput](throughput.md): the throughput of one agent
 - [agent-memory](agent-memory.md): the resident size of an idle agent

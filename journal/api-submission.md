@@ -77,3 +77,20 @@ compute the flow diff and apply the action on separate threads.
 Without the read index, a client at the leader saves its next change before a follower has applied the last one, so each attempt of
 the follower is outdated. With three clients in closed loops, one request was refused after 64 attempts, and the worst of 1,245
 others took 42. A rule change within 50 ms of that controller's last write now waits for the read index: the worst of 1,524 took 5.
+
+That helped only a follower that was as fast as the leader. Against one loop of small changes at the leader, a policy of 10,000
+grants at a follower was refused three times out of three, each after 64 attempts and 4 to 5 s. The interval is gone.
+
+| option | result |
+|---|---|
+| Forward conflicting requests to the leader | Every route would need a second transport, and a fallback for 0.2.0. Not built. |
+| Send the whole policy on a retry | `apply` would compute the difference (R23), and a rollback still conflicts. Not built. |
+| A queue from the first refusal | The loser of a race between two operators is refused for good, and would need another entry to leave the queue. Not built. |
+| Precedence after the second refusal (chosen) | Each replica reads it from the log, so it needs no message and no stored state. A request without a conflict checks an empty table. |
+
+The policy of 10,000 grants is now saved in 265 to 344 ms. Three closed loops, one at each controller, ran three times for 15 s at
+a load average of about 55. They saved 2,374, 2,659 and 3,339 changes, of which the followers' shares were 27% or 28% each. The
+worst took 119 ms, and none took more than 5 attempts after its early one.
+
+A controller that fails just after the second refusal delays other rule changes by up to 1 s. A policy that takes longer than that
+to prepare gets no precedence, and neither do controllers of 0.2.0 give it.

@@ -81,3 +81,11 @@ Seed 576865 was the one failure among seeds 500,000 to 600,007. After a restore,
 `Welcome` followed, and the node was cut off at 40.2 s without a fault. The first guess, that R18 charged the node for a
 proposal whose outcome its replica never learned, was wrong. A crashed replica kept its sockets and numbered new ones
 from 1 again, so the outcome of the commit went to a dead socket with the same ID.
+
+## A backoff that looked like a stuck change
+
+In seed 1038528 a change stayed `enforced` with the hold `LostHistory` for the whole timeout of 60 s. A clone was switched off
+with its resync in flight, and counted as connected until 45.3 s, so the metered original was refused as a duplicate. Prompts
+after an outage of the controllers made it dial eight times in 7.5 s. Each refusal doubled its backoff, so it then stayed
+silent, without a lease, for over 60 s. The gates and the operator were right. Treating `Duplicate` as a transient refusal would
+let a real duplicate dial every 2 s indefinitely. The delay after a rejection is now at most the time since the first one.

@@ -193,3 +193,40 @@ Its backoff can reach 60 s, which equals the simulation's timeout for convergenc
 
 Four of about 25,000 seeds failed after this review, and four more of 100,000 after their fixes. One of those eight still fails.
 `hostile-proxies.md` has each cause.
+
+## Second review of 0.3.0
+
+Another model read the changes that the first had skipped: the relay, the command line, the web page and the lab. The code agrees with
+the docs of rustls's `Acceptor` and tokio's `Interval`, with the kernel's port filter for `sock_diag`, and with the columns of
+`/proc/net/dev`; the rest was compared from memory. It also ran the new commands with wrong input, and compared the documented defaults
+with `--help` and `settings get`.
+
+| fault | fix | test |
+|---|---|---|
+| `node confirm-down` of several nodes exited with status 1, which promises that nothing changed, when a later one was refused. It also cancelled the requests in flight | it prints those that it confirmed, and exits with 3 | `confirm_down_names_the_nodes_that_it_confirmed_before_a_refusal` |
+| `node confirm-down` dropped its `--message` | it reaches the audit log | `confirm_down_keeps_its_message_in_the_audit_log` |
+| `change advance` and `revert` printed no change after `--wait-timeout` | they print it | `an_advance_that_times_out_prints_the_change` |
+
+The policy, both CSV files, the operator's file, `controller.toml` and a scenario were each written again in 23 to 46 ways, as
+spreadsheets and editors save them. None was misread, and each refusal named its cause. UTF-16 is refused.
+
+| loosened check | as strict as the promises? | now |
+|---|---|---|
+| A disk may be behind an acknowledgement | No. A snapshot cleared the acknowledgements, so a node could resync to an older generation and forward on it. A lost epoch passed too | Acknowledgements last for their epoch, which has to be on the disk |
+| A lost tail can hold any generation reached before forwarding resumes | No: also one that was requested after the restart | Only earlier ones |
+| Rotations after a resync are hidden if the scenario has a node fault | No: any number of them, without any resync | One for each resync after a rotation |
+| An explicit deadline may cut off the ends of an earlier removal | In what it allows. But nothing required the cut-off | It is required |
+| Black box: a replaced node's address for 5 s, and an address that was retired and assigned again | Yes: both are bounded, and the responder is still checked | |
+| Black box: a faulty proxy excuses a slow refusal | No: without a limit, where R30 has one | See `promise-check.md` |
+
+The 42 fault scenarios pass with these. `history-checker.md` has the one allowance that this review added.
+
+Left as it is:
+
+- The binary contains the egress bypass, because the demo's hostile flows need it. Clippy refuses any caller but the lab and the
+  simulation, and CI fails if `ceview-agent` enables the feature by itself.
+- A `Heartbeat` that answers nothing still asks a node for a keepalive. A message of its own would leave this one in place for 0.2.0.
+- Three import cycles: `Draft` with `Peerings`, the lateness of state version 3, and the simulation's machines with their servers.
+- CI checks no advisory. The build machine could reach neither the RustSec database nor npm's audit endpoint.
+- An explicit deadline also cuts off the ends of an earlier removal that the change allows again, because they delay its completion.
+- The history checker requires only the removing change to list an open flow. The black-box check requires it of each later one.

@@ -71,4 +71,58 @@ Three controllers of the third row also had `page_full_retain` 0, with no visibl
 renumber, the function that gathers freed blocks took 1.5% of a controller's CPU, ordinary allocations included. The machine was too busy
 to compare latencies. The target is still missed: the objects and the executable alone reach 275-300 at the peak.
 
-Not built: rustls's unbuffered API would free the read buffers, but needs a stream of our own in place of `tokio-rustls`, and a channel binding that works with it.
+## With proxies
+
+Proxies raised the peak to 426-468 MB on one machine. We used mimalloc's own sampling profiler, with a dump at each new maximum of the RSS.
+It undercounts small objects: it showed 25,000 to 28,000 of the 40,000 identities. The load was `freight.toml` with a twelfth of the probes and
+fewer rule changes, at low priority on a machine with a load average of 70 to 130. Every such run lost probes, before and after.
+
+To compare under that noise, the controllers of one run got different binaries or settings. Their session counts differ, so they are listed.
+
+| run | controller | sessions | RSS before the first flow | peak, MB |
+|---|---|---|---|---|
+| 1 | before | 9,835 | 286 | 452 |
+| 1 | TLS keeps only its ciphers; one write buffer for frames | 8,267 | 210 | 402 |
+| 1 | also idle threads abandon their pages, and are marked as a pool | 6,052 | 193 | 346 |
+| 2 | TLS; mailboxes are dropped; queues keep no capacity | 8,520 | | 356 |
+| 2 | also marked as a pool | 7,814 | | 355 |
+| 2 | also abandon, and not marked | 7,516 | | 313 |
+| 3 | the same | 6,851; 8,731 (leader) | | 285; 303 |
+| 3 | and `page_reclaim_on_free` -1 | 8,736 | | 358 |
+| 3 | and `page_full_retain` 0 with 16 candidates | 9,027 | | 311 |
+| 3 | and a purge after 20 ms and not 200 | 6,718 | | 279 |
+
+The pool mark and the last three settings gained nothing that shows, and were dropped.
+
+- **TLS: 8,083 to 1,480 bytes for each session** (`proxies.md`). rustls's unbuffered API has no exporter, which the channel binding needs, and
+  keeps the key schedule. So the ordinary connection runs the handshake, exports the binding and hands over its keys, and its own ciphers
+  protect the records. Only the unbuffered API hands over key updates too, so a connection ends at the key's limit of 2^24 records.
+- **A leak of about 12 MB.** The profile had 11,600 tasks of direct connections, and a controller has about 2,000. Each node connects directly
+  before it moves to a proxy. The first controller kept its mailbox, whose waker kept the finished task, and went on building its deltas.
+- **Queues kept room for four elements**, about 12 MB in the profile. This and the leak were not measured apart in RSS.
+- **Abandoned pages: about 30 MB.** Collecting releases only empty pages. Each of 25 to 40 threads also kept a partly used one of each size.
+- **A list of all nodes** took 28 MB in the profile besides its JSON. Each node is now encoded as it is converted.
+
+In run 1 the sessions' threads used 2.8 ms of user time for each session before, and 2.6 to 2.9 after. The allocator had 14% of their samples
+before and after, in separate runs. A short message is encoded once; the double encoding in the test for chunks did not show among the samples.
+
+With all of these, in three runs, the last with three controllers:
+
+| sessions | 4,944 | 6,435 | 6,906 | 7,499 | 8,023 | 8,368 | 8,694 | 8,702 | 8,739 | 10,618 | 11,948 | 13,937 | 15,591 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| peak, MB | 258 | 257 | 317 | 292 | 282 | 299 | 288 | 309 | 297 | 309 | 331 | 335 | 368 |
+
+That is about 215 MB and 9 KB for each session. An even share of five controllers is at the target, and a busier one misses it.
+
+| at the peak, in a rotation while a snapshot is written; 7,499 sessions | MB |
+|---|---|
+| tables of nodes and keys, which the snapshot's clone nearly doubles | 45 |
+| the index of keys, twice | 18 |
+| peerings | 18 |
+| the log and redb's cache | 16 |
+| sessions: 1,280 bytes of task, 768 of state, 1,280 of ciphers and smaller parts, by their sizes | about 33 |
+| other objects that the profile showed: deltas, backlogs, names, endpoints | about 40 |
+| the executable | 27 |
+| partly used pages, and what the profile undercounts | about 95 |
+
+Not built: an index of node IDs by the hash of their keys would take 2.4 MB for each copy and not 9.2, but the index is part of the stored format.

@@ -152,7 +152,7 @@ expired long ago. A real hub with 2.5% of a core stopped at 950 to 2,000 of 4,50
 | admit initiations up to an age of 2 s | 1,024 |
 | shrink the buffer to 256 KiB for 10 s once a standing backlog is 1 s old | 2,546 after 55 s, and still 50 more a second |
 
-The second stays: only an overrun hub loses its large buffer. The stream's backlog still has no age limit.
+The second stays: only an overrun hub loses its large buffer. `relay-stream-age.md` limits the stream's backlog.
 
 A smaller window of jobs was not built. On a shared host that window is the hub's share of the queue.
 

@@ -152,3 +152,28 @@ at load time adds an offset to what follows it and inserts a rule change back to
 **Two false alarms.** A node that missed a renumber and its reversal never changed its address; addresses
 are now compared with the reference plan, which also verifies shuffled ones. A disk from before a completed
 rotation needs a replacement token; the lab now requires the refusal and then issues one.
+
+## A backlog at the receiver
+
+A 40,000-node run on an overloaded machine had 108,219 gaps, and 20 violations of P5: datagrams that arrived while their sender's
+rules denied them. The checker assumes that a packet passed its sender's filter at most 2 s before its delivery. Either a sender had
+emptied a queue without filtering it, or that assumption was wrong. The other deliveries of the two receivers decided it.
+
+| receiver | the datagrams in question | the rest of their burst |
+|---|---|---|
+| `central-9` | 3, aged 2.8 s, sent 0.5 s before the sender applied the removal | 68 datagrams from 64 senders within 60 ms, none younger than 2.7 s |
+| `central-3` | 17, aged 24 s, sent 5 s before the sender's first removal | one burst every 5 to 6 s; this one had 495 datagrams from 248 senders, none younger than 18 s |
+
+So the queue was the receiver's, and both filters had allowed each datagram when they saw it. Inferred from the code: the datagrams
+waited as batches for a decryption job, which comes after the limit on a datagram's age.
+
+Trusting the time of sending would accept any sender that leaks a queue. The checker instead takes the age of the newest datagram in the
+burst, if that has at least 8 senders, and moves only the earliest time of the sender's filter back by it. A sender that empties a queue
+also sends its newest packets, so it gains nothing. The receiver's filter, revocations, retirements and completed changes are judged as
+before. The same history then has no violation of P5, and the same gaps.
+
+A second model, which wrote neither the checker nor this allowance, read it. It cannot hide a violation of P2: the rules in force, the
+receiver's filter at the moment of delivery and the lists of open pairs are all still judged without it. The sender's time never moves
+before the application's send, so a datagram sent after the sender's acknowledgement still fails. What it can hide is narrow: a sender
+that empties a queue without filtering it again, into a receiver that allows the flow, within 20 ms of at least seven other senders
+whose datagrams are all old too. That is a violation of P5 at the sender only. The allowance stays.

@@ -74,7 +74,7 @@ sound node behind a faulty proxy. Each fix has a regression test. Seeds 1,100,00
 | 1079050 | A proxy delayed a handshake past the retirement of its key, and past a restore. The restored controller accepted the key, and its snapshot made the node erase the only key that it had. | A dial ends when its key is erased. The simulation checks that at each connection. |
 | 1073328 | A heartbeat's answer waited out an outage of 5 s, and counted as a round trip. The node then left an unreachable controller too late to renew a lease of 6 s. | A sample counts for at most 1.5 s plus four round trips. |
 | 1053240 | A fault of 7 s had used up most of a metered node's `grace`. It then lost the path to its controller, and a rotation cut it off before the prompt at 4 s. | A metered node with under 5 s of `grace` left is prompted after 1 s. With almost none left, it can still be cut off (R18). |
-| 1033954 | A duplicate of an enrollment committed 3.4 s late, after the node had rotated its key and been removed. It enrolled the retired key again, with a reusable token. A clone of the node's first disk was then taken for that new node, and refused the `Welcome`. | None: it still fails. The error now names a removal too. A fix needs the enrollment to say which state its replica saw, which changes the log's format. |
+| 1033954 | A duplicate of an enrollment committed 3.4 s late, after the node had rotated its key and been removed. It enrolled the retired key again, with a reusable token. A clone of the node's first disk was then taken for that new node, and refused the `Welcome`. | An enrollment says which state its replica saw (`late-proposals.md`). |
 
 The 5 s for a removal hold for a hostile proxy and one unreachable controller in these seeds, but not by construction: a node
 that loses its new path after the prompt at 3 s waits for its own timeout.

@@ -258,3 +258,70 @@ Each seed had 60 s of random changes and faults, four at a time, at load average
 The 44 runs had 3,665 changes, 77 reverts, 297 removals behind a faulty proxy, 8.0 million deliveries, and 2.6 million forbidden
 probes with none delivered. The longest gap of a run had a median of 0.49 s, and the worst was 1.33 s. Only one run gave an address
 to another node, so these seeds say little about R24.
+
+## Reassigned addresses, relays and `enforced`
+
+A fourth model, which had written none of the product, compared the check with the promises again.
+
+| promise | every run now | it fails if |
+|---|---|---|
+| R24, R16 | renumbers away and back, so that each of the nine nodes gets another's first address. In three runs of four a node misses both renumbers | the second plan is accepted while kernel connections hold the addresses, or refused for 30 s after they have closed; a userspace flow changes its peer or has a gap |
+| P3 | has a metered node without a direct path, over UDP behind a NAT in odd seeds and over TLS in even ones. Its relay's controller loses power within 0.3 s of a rotation's start | it has a gap over 2 s while at most one controller is down |
+| P5, R5 | compares each rule change's `enforced` time with the nodes' statuses | a node without a fault of its own forwards on older rules afterwards. No fault of a controller or proxy excuses that |
+
+Random shuffles had been refused because a kernel's UDP flow holds its addresses for 3 minutes, longer than a run, and every
+node has such flows. Restarting the applications more often would not have helped. The sequence therefore runs first, and UDP
+with a `--tun` end starts after it. A power loss drops whatever the controller sends, so that no reset announces its end.
+
+The relayed node's traffic is excused while two or three controllers are down, because its home and standby relay may both be
+among them, and for 7 s after the nodes have rejoined a restored cluster.
+
+| | symptom | cause | fix and test |
+|---|---|---|---|
+| 7 | R27, seeds 41002 and 41011: a `--tun` node sent overlay packets to its gateway in clear text, for up to 10 s | It had started on an old disk, and deleted the routes and firewall entries of every range that the disk lacked | An agent keeps what an earlier run routed until a controller has sent the ranges. `an_old_disk_does_not_release_a_range_that_it_lacks` |
+| 8 | R24, seeds 51022, 52012 and 52013: for up to 0.4 s after a lookup, a `--tun` node's datagrams for a peer reached its own services | It had been cut off through both renumbers, and dead flows held its old address. Only a periodic refresh compared held addresses with new peers | Each new peer does. `a_held_address_leaves_the_interface_before_its_new_owner_is_resolved` |
+| 9 | P5, seed 52007: a rule change was `enforced` 0.6 s before a healthy node had it | All controllers had been paused for 12 s. On resuming they ran the expired timers of their connections before anything noticed the pause, and reported the nodes offline | A pause restarts those timers. `a_pause_of_every_controller_counts_against_no_node` |
+
+A second reader of the last allowances found two too wide. A faulty proxy now excuses a slow refusal for 5 s and no longer,
+and only a rotation's deadline excuses the cut-off of a node whose disk is full.
+
+These are not fixed:
+
+- **Finding 8 without a lookup** (read, not run). A program that dials the address itself causes no peering, so it reaches its own
+  machine until the dead flows expire.
+- **51006, P3.** A node that had missed an abort connected to the aborted address, which the receiver translates. A second connection
+  from the same port to the address in use then reset it. The receiver cannot keep both, and prefers the valid address. The
+  check has no allowance for this.
+- **44117, P3.** The relayed node had a gap of 2.9 s when its home was paused, 5 s after the other two controllers had restarted, at
+  a load average of 139. Two lab scenarios with that timing had gaps of 0.5 and 0.7 s, so the cause is unknown.
+- **53013, P3 and R27.** The relayed node's flow to the agent of 0.2.0 had a gap of 3.5 s when its relay lost power; its other flows had
+  none. And one packet for a new range reached the gateway 0.4 s after its sender, just back from a partition, had the range. It may
+  have waited for ARP since before that. Neither was traced.
+
+These reports were not the product's:
+
+- **42116:** a node resynced 0.5 s before all controllers were killed, and a peer that had not yet reconnected kept refusing it. That
+  is now allowed while the peer lists the cut-off and the majority is down.
+- **52007 too, and 52021:** a node moved behind a delaying proxy during a dial, and its refusal took about 3 s. Any proxy that it uses meanwhile now counts.
+- **51001 to 51003:** gaps of up to 2.8 s in the same seconds, in which the check itself stalled repeatedly for up to 1.5 s, at a load
+  average of over 100. They count as failed. So do 53003, whose client sent a probe 1.5 s late, and the repetition of 52012, with a
+  refusal after 2.2 s of which the check stalled for 0.9 s.
+- **54008:** an address was retired, and rightly refused 10 ms after the request that assigned it again. The check allows only for a
+  request that follows the dial. That is not corrected.
+
+Still not checked here: listener holds (R25), the exact time of a cut-off (R18), the lists of revocations and rotations (R9,
+R12), controllers of two releases, and overload (R31, R32). Nine nodes also cannot show a defect that needs a hub.
+
+Each seed had 60 s of random changes and faults, with one agent of 0.2.0, at load averages of 9 to 240 on 32 cores.
+
+| build | runs | failed |
+|---|---|---|
+| 4cf726d | 8, three of them with the earlier check | 41002, 41011 |
+| e687fcb, with fix 7, and 564fbb7 | 48 | |
+| ca1873d | 24 | 42116, 44117 |
+| 59f5b9e | 27 | 51001 to 51003, 51006, 51022 |
+| 562f821 | 30 | 52007, 52012, 52013, 52021 |
+| f8dfd4e, with fixes 8 and 9 | 24, four of them repetitions | 52012, 53003, 53013 |
+| 7cea5d5 | 9 | 54008 |
+
+Every run with the new sequence gave each of the nine addresses to another node.

@@ -141,6 +141,27 @@ after a short outage and failed two tests. What mattered was the first sample: i
 forgetting the longer timeout then started the probes again. The limit of 1 s stays, and 3,000 outages had no gap over 2 s.
 With both queues of a link full, that limit still doubles its load.
 
+## One repair for each probe
+
+`leader-partitioned-outbound.toml` failed once: a gateway returned after 35 s, its UDP flows resumed, and its TCP connection stayed silent
+for 30 s. We first suspected the filter, because both addresses were retired meanwhile. Two stacks alone, with a round trip of 400 ms and no
+loss outside the outage, stalled in about 4% of the seeds.
+
+RACK ignores the acknowledgement of a retransmission that comes sooner than the shortest round trip, because it may be for an earlier copy.
+If the path has become a millisecond shorter, that is every one. No segment was then marked as lost, and each probe repaired only the last
+missing one, once a second. Such an acknowledgement now counts for the segment's first transmission, which is right for either copy.
+30,000 seeds of that experiment then had no gap over 3.5 s. The seeded outages had missed it; their path has jitter and a fifth of the delay.
+
+That was not all: the same flow failed again in `leader-paused.toml`. It now delivered at once, but one 64-byte segment in each round trip, so the
+first new probe arrived after 22 s. Each delivery allowed one retransmission, and after an outage only one is in flight. The experiment had measured
+gaps, and not the time to catch up. With 6,000 seeds in which the two directions return separately:
+
+| until the backlog is echoed, s | median | p90 | p99 | worst |
+|---|---|---|---|---|
+| before | 4.3 | 11.6 | 31.6 | 42.9 |
+| a repaired short segment allows two retransmissions | 4.2 | 5.5 | 30.9 | 42.9 |
+| and a round trip may be a quarter shorter than the shortest so far | 4.1 | 5.2 | 6.1 | 8.3 |
+
 ## Faults in smoltcp 0.14
 
 The seeded transfer test (loss up to 25%, reordering, duplicates, slow readers) and a reading of the

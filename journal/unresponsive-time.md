@@ -56,6 +56,14 @@ The empty generations near a rotation's deadline stay. Without them a silent end
 The cost: a superseded key that a resynced node keeps for an offline peer now lasts until that peer returns or its lease ends. The
 rotation that superseded it names the node meanwhile ([remaining-access.md](remaining-access.md)).
 
+## Slow proxies
+
+Seeds 1002579, 1004876 and 1057281 cut off a healthy node. Its proxy delayed everything by about a second, which is under the 2 s after which
+a node leaves, and over the seeds' `step_timeout`. Changes followed each other, so the node always owed one, and the delays added up to `grace`.
+Making nodes leave a slow proxy was rejected: an overloaded controller looks the same, and the moves would add to its load
+(`ten-times-the-fleet.md`). A node behind a proxy is now judged only after the 5 s that a proxy may take, or after `grace` if that is shorter.
+A real silence still counts from its start, so no cut-off of a silent node comes later.
+
 ## Checks
 
 The oracle now fails a cut-off by an automatic change, during an approval, or of a node that was live and owed nothing. Its first

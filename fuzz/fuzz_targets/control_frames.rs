@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 
 use ceview_model::control::{ControllerMessage, NodeMessage};
-use ceview_proto::{EnrollmentToken, Frame, MessageStream};
+use ceview_proto::{EnrollmentToken, MessageStream, encode_frame};
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,7 +19,9 @@ fn decode_messages<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
 /// Whatever decodes must survive a round trip.
 fn check_messages<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) {
     for message in decode_messages::<T>(bytes) {
-        assert_eq!(decode_messages::<T>(Frame::encode(&message).as_bytes()), [message]);
+        let mut frame = Vec::new();
+        encode_frame(&message, &mut frame);
+        assert_eq!(decode_messages::<T>(&frame), [message]);
     }
 }
 

@@ -9,6 +9,7 @@ use std::cell::RefCell;
 
 use ceview_model::TCP;
 use ceview_tunnel::{Context, Output};
+use etherparse::Ipv4HeaderSlice;
 use support::{Network, build_echo_rule, build_rule, get_old_address, millis};
 
 /// The bytes of an IPv4 header that hold its source and destination.
@@ -26,6 +27,20 @@ fn create_network() -> Network {
     // With both ends switched, every packet on an old address is translated.
     (0..2).for_each(|index| network.broadcast(Network::plan_renumber(index)[1].clone()));
     network
+}
+
+/// A first fragment releases the later ones that earlier inputs have left in the filter.
+fn is_later_fragment_of(later: &[u8], first: &[u8]) -> bool {
+    let (Ok(later), Ok(first)) =
+        (Ipv4HeaderSlice::from_slice(later), Ipv4HeaderSlice::from_slice(first))
+    else {
+        return false;
+    };
+    let get_key = |header: &Ipv4HeaderSlice| (header.identification(), header.protocol());
+    first.more_fragments()
+        && first.fragments_offset().value() == 0
+        && later.fragments_offset().value() > 0
+        && get_key(&later) == get_key(&first)
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -46,6 +61,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         for datagram in sent.iter_transmits().flat_map(|transmit| transmit.iter_datagrams()) {
             receiver.data_plane.handle_datagram(context, sender.socket_address, datagram);
         }
-        assert!(received.iter_packets().all(|delivered| delivered.len() <= packet.len()));
+        for delivered in received.iter_packets() {
+            assert!(delivered.len() <= packet.len() || is_later_fragment_of(delivered, &packet));
+        }
     });
 });

@@ -9,6 +9,7 @@ from .fleet import FLOWS, TUN_NODES
 from .history import Dial, Violation
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS, list_proxy_faults
 from .timeline import Timeline
+from .traffic import SOCKET_TIMEOUT_SECONDS
 from .traffic_checks import MAX_GAP_SECONDS, is_required
 
 
@@ -54,18 +55,23 @@ def check_dials(timeline: Timeline) -> Iterator[Violation]:
             continue
         elif dial.responder != dial.destination and _is_address_valid(timeline, dial):
             yield Violation("P4", f"{description}: valid, but got {dial.responder or dial.error}")
+        elif dial.end - dial.start > SOCKET_TIMEOUT_SECONDS and _is_address_valid(timeline, dial):
+            yield Violation("P4", f"{description}: valid, but answered at {dial.end:.2f} s")
         elif dial.responder == dial.source and dial.source in TUN_NODES:
             continue  # A retired address stays on its interface while a flow uses it.
         elif dial.responder not in (None, *owners):
             yield Violation("R16", f"{description}: {dial.responder} answers a retired address")
-        elif (
-            not owners
-            and dial.end - dial.start > MAX_GAP_SECONDS
-            # A node asks a controller about an address that it does not remember.
-            and not timeline.has_outage(dial.start, dial.end)
-            and not list_proxy_faults(timeline, dial.source, dial.start, dial.end)
-        ):
+        elif not owners and _is_refusal_late(timeline, dial):
             yield Violation("R16", f"{description}: slow refusal of a retired address")
+
+
+def _is_refusal_late(timeline: Timeline, dial: Dial) -> bool:
+    """A node asks a controller about an address that it does not remember."""
+    duration = dial.end - dial.start
+    if duration <= MAX_GAP_SECONDS or timeline.has_outage(dial.start, dial.end):
+        return False
+    is_proxy_faulty = list_proxy_faults(timeline, dial.source, dial.start, dial.end)
+    return duration > PROPAGATION_TIMEOUT_SECONDS or not is_proxy_faulty
 
 
 def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
@@ -80,6 +86,11 @@ def _is_address_valid(timeline: Timeline, dial: Dial) -> bool:
             v for v in views if v["name"] == dial.destination and dial.address in v["addresses"]
         ]
         if not views:
+            return False
+        # Only a controller can tell the source that the destination has resynced.
+        if any(view.get("is_cut_off") for view in views) and any(
+            start < dial.end and dial.start < end for start, end in timeline.list_majority_losses()
+        ):
             return False
         known_keys.append({key for view in views for key in view["public_keys"]})
     # A replacement keeps the name and the address, but is another node, which the source must know.

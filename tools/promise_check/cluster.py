@@ -14,7 +14,15 @@ from pathlib import Path
 from typing import Any
 
 from .clients import DNS_PORT, SOCKS5_PORT
-from .fleet import METERED_NODES, NODES, PORTS, PREVIOUS_RELEASE_NODE, TUN_NODES, get_fixed_tags
+from .fleet import (
+    FLOWS,
+    METERED_NODES,
+    NODES,
+    PORTS,
+    PREVIOUS_RELEASE_NODE,
+    TUN_NODES,
+    get_fixed_tags,
+)
 from .history import Call, History, Observation, get_time
 from .middlebox import Middlebox
 from .network import CONTROLLER_HOSTS, GATEWAY_INDEX, Machine
@@ -128,7 +136,7 @@ class Cluster:
         self.gateway = Machine(GATEWAY_INDEX)
         self.middlebox = Middlebox(self.machines)
         # Clients close the sockets that are older, and look their destinations up again.
-        self.applications_restarted_at = 0.0
+        self.applications_restarted_at = dict.fromkeys(FLOWS, 0.0)
         # The newest value of each subject of an Observation.
         self.latest: dict[str, Any] = {}
         self._config_path = directory / "operator.toml"
@@ -169,6 +177,11 @@ class Cluster:
         self.agents[node].start("--token", token["token"])
         if not await self.wait_until_forwarding(node):
             raise RunError(f"agent {node} exited during its enrollment")
+
+    def restart_applications(self, keeps_userspace_flows: bool = False) -> None:
+        for flow in FLOWS:
+            if flow.has_kernel_end() or not keeps_userspace_flows:
+                self.applications_restarted_at[flow] = get_time()
 
     async def wait_until_forwarding(self, node: str) -> bool:
         """Returns False if the agent exits first."""

@@ -130,15 +130,21 @@ def check_cut_offs(timeline: Timeline) -> Iterator[Violation]:
         for (before, old), (after, new) in pairwise(timeline.iterate_rows(node)):
             if old["state"] == "cut_off" or new["state"] != "cut_off":
                 continue
-            has_deadline = any(
-                deadline < after.end and timeline.ended.get(change_id, after.end) > before.start
+            overdue_kinds = {
+                timeline.changes[change_id]["kind"]
                 for deadline, change_id in deadlines
-            )
+                if deadline < after.end and timeline.ended.get(change_id, after.end) > before.start
+            }
             if not any(
                 fault.start < after.end
                 and before.start < fault.end
                 and (
-                    has_deadline
+                    # Only a rotation needs the disk (R4).
+                    (
+                        overdue_kinds & {"key_rotation"}
+                        if fault.kind == "full_disk"
+                        else overdue_kinds
+                    )
                     or node == SHORT_LEASE_NODE
                     or fault.kind in ("old_disk", "confirm_down")
                 )

@@ -3,8 +3,8 @@
 import asyncio
 import shutil
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from random import Random
 
 from .cluster import Cluster, Process, RunError
@@ -14,10 +14,12 @@ from .fleet import (
     PREVIOUS_RELEASE_NODE,
     PROXIED_NODES,
     PROXY_NODES,
+    RELAYED_NODE,
     SHORT_LEASE_NODE,
 )
 from .history import Fault, get_time
 from .middlebox import BEHAVIORS
+from .network import set_controller_silent
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
 from .workload import submit_change
 
@@ -28,6 +30,7 @@ AGENT_DURATIONS_SECONDS = (*DURATIONS_SECONDS, 24)
 HEARTBEAT_TIMEOUT_SECONDS = 10
 CLONE_SECONDS = 6
 PAIR_ISOLATION_SECONDS = 16
+RELAY_OUTAGE_SECONDS = 8
 AGENT_FAULTS = (
     *("pause", "kill", "old_disk", "control_partition") * 2,
     *("terminate", "empty_disk", "confirm_down", "revoke", "partition"),
@@ -36,6 +39,7 @@ PROXY_FAULTS = ("pause", "kill", "revoke", "control_partition", *["middlebox"] *
 # The kind, and how many of the three controllers it affects. At most one disk is old or empty.
 CONTROLLER_FAULTS = (
     *((kind, count) for kind in ("pause", "kill", "old_disk") for count in (1, 1, 2, 3)),
+    *[("power_loss", 1)] * 3,
     ("empty_disk", 1),
     ("terminate", 1),
 )
@@ -82,6 +86,8 @@ class Faults:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._faulty_nodes: set[str] = set()
+        # As of the start of the latest random fault of a controller.
+        self._controller_ids: dict[Process, int] = {}
 
     async def run_clone(self, random: Random) -> None:
         """Runs a copy of a connected node on another machine. The first copy has to stay (R28), so
@@ -100,6 +106,17 @@ class Faults:
             await clone.stop()
         cluster.history.faults.append(Fault("clone", node, start, get_time()))
         self._faulty_nodes.remove(node)
+
+    @asynccontextmanager
+    async def keep_absent(self, node: str, kind: str | None) -> AsyncIterator[None]:
+        """Pauses or partitions `node` during the block, unless `kind` is None."""
+        start = get_time()
+        if kind is not None:
+            await self._begin_agent_fault(node, kind)
+        yield
+        if kind is not None:
+            self._cluster.history.faults.append(Fault(node, kind, start, get_time()))
+            await self._resume_agent(node, kind)
 
     async def isolate_pair(self, random: Random) -> None:
         """Two peers keep their old rules, for long enough that changes become `enforced` (R9)."""
@@ -123,19 +140,48 @@ class Faults:
         status = await self._cluster.require_call("controller", "status", "--wait")
         ids_by_host = {row["api_address"].split(":")[0]: row["id"] for row in status["controllers"]}
         ids = {target: ids_by_host[self._cluster.get_host(target)] for target in targets}
+        self._controller_ids = ids
         if prefers_leader:
             targets.sort(key=lambda target: ids[target] != status["leader"])
-        targets = targets[:count]
+        saves_copy = kind not in ("pause", "old_disk", "empty_disk") and prefers_leader
+        await self._interrupt_controllers(targets[:count], kind, duration, saves_copy)
 
-        start = get_time()
+    async def fail_relay_in_rotation(self, random: Random) -> None:
+        """The controller that relays for RELAYED_NODE loses power just before or in a rotation."""
+        cluster = self._cluster
+        await cluster.require_call("controller", "status", "--wait")
+        await cluster.wait_until("a relay", lambda: cluster.latest[RELAYED_NODE]["relay"])
+        host = cluster.latest[RELAYED_NODE]["relay"]["address"].split(":")[0]
+        target = next(it for it in cluster.controllers if cluster.get_host(it) == host)
+        delay = random.uniform(-0.3, 0.3)
+        async with asyncio.TaskGroup() as tasks:
+            rotation = tasks.create_task(self._rotate_keys_after(-delay))
+            await asyncio.sleep(delay)
+            await self._interrupt_controllers([target], "power_loss", RELAY_OUTAGE_SECONDS)
+        await cluster.wait_until_applied(rotation.result())
+
+    async def _rotate_keys_after(self, delay: float) -> int | None:
+        await asyncio.sleep(delay)
+        return await submit_change(self._cluster, "key_rotation", ["key", "rotate", "--all"])
+
+    async def _interrupt_controllers(
+        self, targets: list[Process], kind: str, duration: float, saves_copy: bool = False
+    ) -> None:
+        """Only the first of `targets` gets an old or empty disk, or loses power."""
+        start, host = get_time(), self._cluster.get_host(targets[0])
+        if kind == "power_loss":
+            set_controller_silent(host, is_silent=True)
         await asyncio.gather(*(interrupt_process(target, kind) for target in targets))
         await asyncio.sleep(duration)
         if kind == "old_disk":
             targets[0].restore_copy()
         elif kind == "empty_disk":
-            await self._replace_controller(targets[0], ids[targets[0]])
-        elif kind != "pause" and prefers_leader:
+            await self._replace_controller(targets[0])
+        elif kind == "power_loss":
+            set_controller_silent(host, is_silent=False)
+        if saves_copy:
             targets[0].save_copy()
+        count = len(targets)
         scope = "controllers" if count == 3 else "controller"
         self._cluster.history.faults.append(Fault(scope, f"{kind} {count}", start, get_time()))
         for target in targets:
@@ -145,7 +191,8 @@ class Faults:
                 target.start()
                 target.is_expected_to_run = True
 
-    async def _replace_controller(self, controller: Process, controller_id: int) -> None:
+    async def _replace_controller(self, controller: Process) -> None:
+        controller_id = self._controller_ids[controller]
         shutil.rmtree(controller.data_directory)
         await self._cluster.set_up_controller(controller, "join", f"--replace={controller_id}")
         controller.save_copy()
@@ -197,14 +244,7 @@ class Faults:
             return
         self._faulty_nodes.add(node)
         agent, start = self._cluster.agents[node], get_time()
-        if kind == "revoke":
-            # The agent keeps running, and sends for as long as it can.
-            agent.is_expected_to_run = False
-            await submit_change(self._cluster, "revocation", ["node", "revoke", node])
-        elif kind.endswith("partition"):
-            self._set_partition(node, kind, is_active=True)
-        else:
-            await interrupt_process(agent, kind)
+        await self._begin_agent_fault(node, kind)
         if kind == "confirm_down":
             # The command is refused until the node's heartbeat timeout has passed.
             await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS + 1)
@@ -217,6 +257,17 @@ class Faults:
         self._cluster.history.faults.append(Fault(node, kind, start, get_time()))
         await self._resume_agent(node, kind)
         self._faulty_nodes.remove(node)
+
+    async def _begin_agent_fault(self, node: str, kind: str) -> None:
+        agent = self._cluster.agents[node]
+        if kind == "revoke":
+            # The agent keeps running, and sends for as long as it can.
+            agent.is_expected_to_run = False
+            await submit_change(self._cluster, "revocation", ["node", "revoke", node])
+        elif kind.endswith("partition"):
+            self._set_partition(node, kind, is_active=True)
+        else:
+            await interrupt_process(agent, kind)
 
     def _set_partition(self, node: str, kind: str, is_active: bool) -> None:
         if kind == "partition":

@@ -4,14 +4,16 @@ from collections.abc import Mapping, Sequence
 from itertools import permutations
 from typing import NamedTuple
 
-NODES = tuple(f"n{index}" for index in range(8))
+NODES = tuple(f"n{index}" for index in range(9))
 CORE_NODES = NODES[:3]
 # The first two nodes get no faults, so that some flows must survive the whole run.
 FAULT_TARGETS = NODES[2:]
-SHORT_LEASE_NODE = NODES[-1]
+SHORT_LEASE_NODE = "n7"
+# It has no direct path to any peer.
+RELAYED_NODE = "n8"
 # The others run the userspace stack.
 TUN_NODES = ("n0", "n1", "n3", "n5", "n7")
-METERED_NODES = ("n3", "n4")
+METERED_NODES = ("n3", "n4", RELAYED_NODE)
 PREVIOUS_RELEASE_NODE = "n6"
 PROXY_NODES = ("n2", "n5")
 # A proxy uses itself, the previous release uses none, and so does a node with a lease under 8 s.
@@ -38,6 +40,9 @@ class Flow(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.source} -> {self.destination} {self.protocol}:{self.port}"
+
+    def has_kernel_end(self) -> bool:
+        return self.source in TUN_NODES or self.destination in TUN_NODES
 
 
 # Source selector, destination selector and port. A selector is `*`, a tag or a node name.

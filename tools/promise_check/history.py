@@ -3,12 +3,13 @@
 import json
 import time
 from dataclasses import dataclass, field, fields, replace
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple, get_args, get_type_hints
 
 from .fleet import Rule
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _ORIGIN = time.monotonic()
 
 
@@ -152,6 +153,8 @@ class History:
     # Violations that need no analysis, such as a corrupt payload or a process that exits.
     violations: list[Violation] = field(default_factory=list)
     forbidden_sent_count: int = 0
+    # Until then, no UDP flow with a `--tun` end sends.
+    kernel_datagrams_start: float = inf
     # The end of the random changes and faults, and of their convergence. The restore follows it.
     end: float = 0.0
 
@@ -171,10 +174,10 @@ class History:
     @classmethod
     def load(cls, path: Path) -> "History":
         document = json.loads(path.read_text())
-        if document.pop("version") not in (1, FORMAT_VERSION):
-            raise ValueError(f"{path} is not a history of format version 1 or {FORMAT_VERSION}")
+        if document.pop("version") != FORMAT_VERSION:
+            raise ValueError(f"{path} is not a history of format version {FORMAT_VERSION}")
         annotations = get_type_hints(cls)
         for name in (member.name for member in fields(cls)):
             for row_type in get_args(annotations[name]):
-                document[name] = [row_type(*row) for row in document.get(name, [])]
+                document[name] = [row_type(*row) for row in document[name]]
         return cls(**document)

@@ -12,6 +12,7 @@ from .fleet import NODES, PROXY_NODES
 
 CLONE_NEWNET, CLONE_NEWUSER = 0x40000000, 0x10000000
 CONTROLLER_HOSTS = ("192.0.2.1", "192.0.2.2", "192.0.2.3")
+NAT_HOST = "192.0.2.50"
 GATEWAY_INDEX = 99
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
@@ -30,6 +31,10 @@ def _run_ip(*commands: str) -> None:
     subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
+def _run_nft(ruleset: str) -> None:
+    subprocess.run(["nft", "--file", "-"], input=ruleset, text=True, check=True)
+
+
 def enter_private_network() -> None:
     """Leaves the machine's network for good. The process must have only one thread."""
     user_id, group_id = os.geteuid(), os.getegid()
@@ -44,6 +49,13 @@ def enter_private_network() -> None:
         "link add bridge0 address 02:00:00:00:00:01 up type bridge",
         *(f"address add {host}/24 dev bridge0" for host in CONTROLLER_HOSTS),
     )
+
+
+def set_controller_silent(host: str, is_silent: bool) -> None:
+    """Drops whatever `host` sends, also the resets that would announce the end of its process."""
+    table = f"table ip silence_{CONTROLLER_HOSTS.index(host)}"
+    chain = f"chain output {{ type filter hook output priority filter; ip saddr {host} drop; }}"
+    _run_nft(f"{table} {{ {chain}; }}" if is_silent else f"delete {table}")
 
 
 def get_machine_host(index: int) -> str:
@@ -109,4 +121,27 @@ class Machine:
             }}
         }}"""
         with self.enter():
-            subprocess.run(["nft", "--file", "-"], input=ruleset, text=True, check=True)
+            _run_nft(ruleset)
+
+    def block_direct_paths(self, has_udp: bool) -> None:
+        """Drops all UDP or, if `has_udp`, lets it reach only the controllers, through a NAT."""
+        hosts, verdict = ", ".join(CONTROLLER_HOSTS), "accept" if has_udp else "drop"
+        ruleset = f"""table ip uplink {{
+            chain input {{
+                type filter hook input priority filter
+                ip protocol udp ip saddr {{ {hosts} }} {verdict}
+                iifname eth0 ip protocol udp drop
+            }}
+            chain postrouting {{
+                type nat hook postrouting priority srcnat
+                ip protocol udp ip daddr {{ {hosts} }} snat to {NAT_HOST}
+            }}
+            chain egress {{
+                type filter hook postrouting priority srcnat + 1
+                ip protocol udp ip daddr {{ {hosts} }} {verdict}
+                oifname eth0 ip protocol udp drop
+            }}
+        }}"""
+        _run_ip(f"neighbour add {NAT_HOST} lladdr {self.mac_address} dev bridge0")
+        with self.enter():
+            _run_nft(ruleset)

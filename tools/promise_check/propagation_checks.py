@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import inf
 from typing import NamedTuple
 
-from .fleet import FLOWS, NODES, get_fixed_tags
+from .fleet import FLOWS, NODES, RELAYED_NODE, STABLE_PAIRS, get_fixed_tags
 from .history import Fault, Observation, Violation
 from .network import get_node_host
 from .timeline import Timeline, has_overlap
@@ -62,6 +62,30 @@ def check_removals(timeline: Timeline) -> Iterator[Violation]:
             yield Violation("R30", f"{node}: {message}, proxy={_get_proxy_host(stale[0]) or None}")
 
 
+def check_enforcement(timeline: Timeline) -> Iterator[Violation]:
+    """P5 and R5: once a rule change is reported as enforced, only a node's own fault excuses its
+    lack. No fault of a controller, a proxy or a disk does."""
+    enforced_at: dict[int, float] = {}
+    for listing in timeline.observations["changes"]:
+        for change in listing.value:
+            if change["enforced_unix_ms"] is not None:
+                enforced_at.setdefault(change["id"], listing.end)
+    for before, after in pairwise(timeline.versions):
+        verdicts = zip(FLOWS, before.verdicts, after.verdicts, strict=True)
+        # The ends of another pair may not be peered, and then a retag affects only one of them.
+        pairs = {flow[:2] for flow, old, new in verdicts if old != new} & set(STABLE_PAIRS)
+        for node in sorted({node for pair in pairs for node in pair}):
+            start = enforced_at.get(after.change_id, inf)
+            for _, time, end, status in _list_statuses(timeline, node, start, inf):
+                if status["generation"] >= after.generation:
+                    break
+                if status["stop_reason"] is None and not timeline.is_impaired(
+                    (node,), after.earliest_start, end
+                ):
+                    message = f"lacks change {after.change_id} at {time:.2f} s"
+                    yield Violation("P5", f"{node}: {message}, enforced at {start:.2f} s")
+
+
 def check_revoked_proxies(timeline: Timeline) -> Iterator[Violation]:
     """R30: a node does not stay behind a revoked proxy."""
     for proxy, start, end in timeline.list_revocations():
@@ -103,11 +127,12 @@ def list_staged_intervals(timeline: Timeline) -> Iterator[tuple[str, int, float,
 
 
 def list_proxy_faults(timeline: Timeline, node: str, start: float, end: float) -> list[Fault]:
-    """Returns the faults, from `start` to `end`, of the proxy that `node` used at the time."""
+    """Returns the faults, from `start` to `end`, of the proxies that `node` used at the time."""
     faults = []
     for fault in timeline.history.faults:
         if has_overlap([fault], start, end):
             statuses = _list_statuses(timeline, node, 0, max(fault.start, start))[-1:]
+            statuses += _list_statuses(timeline, node, max(fault.start, start), min(fault.end, end))
             for host in filter(None, map(_get_proxy_host, statuses)):
                 is_hostile = fault.target == "middlebox" and fault.kind.endswith(node)
                 if is_hostile or (fault.target in NODES and host == get_node_host(fault.target)):
@@ -122,7 +147,10 @@ def count_proxy_fault_removals(timeline: Timeline) -> int:
 
 
 def check_fault_coverage(timeline: Timeline) -> Iterator[Violation]:
-    """A run in which no node used a proxy, or no write failed, does not pass."""
+    """A run in which no node used a proxy or a relay, or no write failed, does not pass."""
+    peers = [peer for read in timeline.observations[RELAYED_NODE] for peer in read.value["peers"]]
+    if not any(peer["has_session"] and peer["is_relayed"] for peer in peers):
+        yield Violation("run", "the history lacks a relayed tunnel")
     if count_proxy_fault_removals(timeline) == 0:
         yield Violation("run", "the history lacks a removal for a node behind a faulty proxy")
     if not any(

@@ -8,13 +8,14 @@ from .fleet import (
     FLOWS,
     FORBIDDEN_PORT,
     LOST_KEY_NODES,
+    RELAYED_NODE,
     SHORT_LEASE_NODE,
     STABLE_PAIRS,
     STABLE_PORTS,
 )
 from .history import Violation
 from .timeline import Timeline
-from .traffic_checks import MAX_GAP_SECONDS, list_success_times
+from .traffic_checks import MAX_GAP_SECONDS, START_TIMEOUT_SECONDS, list_success_times
 
 
 def check_restores(timeline: Timeline) -> Iterator[Violation]:
@@ -47,6 +48,9 @@ def check_restores(timeline: Timeline) -> Iterator[Violation]:
                     # The restored cluster learns a newer key only when its owner rejoins.
                     if previous > start and any(end in LOST_KEY_NODES for end in ends):
                         previous = max(previous, rejoined)
+                    # Without any controller there is no relay.
+                    if RELAYED_NODE in ends:
+                        previous = max(previous, rejoined + START_TIMEOUT_SECONDS - MAX_GAP_SECONDS)
                     if following - previous > MAX_GAP_SECONDS:
                         gap = f"from {previous:.2f} s to {following:.2f} s"
                         yield Violation("P3", f"{flow}: silent {gap}, around the restore")

@@ -8,12 +8,21 @@ from random import Random
 
 from .cluster import FINAL_STATES, Cluster, RunError
 from .faults import Faults, count_proxied_nodes, save_copies
-from .fleet import GRACE_SECONDS, NODES, PROXY_NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS
+from .fleet import (
+    GRACE_SECONDS,
+    NODES,
+    PROXY_NODES,
+    RELAYED_NODE,
+    SHORT_LEASE_NODE,
+    SHORT_LEASE_SECONDS,
+)
 from .gateway import record_leaks, release_range
 from .history import History, Stall, Violation, get_time
 from .propagation_checks import PROPAGATION_TIMEOUT_SECONDS
+from .reassignment import reassign_addresses
 from .restore import restore_backup
 from .script import Script, scan_disks
+from .timeline import FAILOVER_SECONDS
 from .traffic import Traffic
 from .workload import FIRST_RANGE, Workload, submit_change
 
@@ -29,11 +38,13 @@ async def record_run(
     try:
         async with asyncio.TaskGroup() as tasks:
             middlebox = tasks.create_task(cluster.middlebox.run())
+            cluster.machines[RELAYED_NODE].block_direct_paths(has_udp=seed % 2 == 1)
             await _start_cluster(cluster)
             workload = Workload(cluster, seed)
             script = Script(cluster, workload)
             await script.read_keys()
             background = tasks.create_task(_run_background_jobs(cluster, seed))
+            await reassign_addresses(cluster, workload, Random(f"{seed} reassignment"))
             await script.play(Random(f"{seed} script"))
             await _apply_changes_and_faults(cluster, workload, seed, duration)
             await _wait_until_converged(cluster)
@@ -120,6 +131,9 @@ async def _apply_changes_and_faults(
         tasks.create_task(faults.run_clone(Random(f"{seed} clone")))
         await workload.change_rules()
         await cluster.wait_until_applied(await workload.allow_port_once())
+    await faults.fail_relay_in_rotation(Random(f"{seed} relay"))
+    # A fault of the controllers would excuse a late removal.
+    await asyncio.sleep(FAILOVER_SECONDS)
     await cluster.wait_until(
         "a node to use a proxy", lambda: any(count_proxied_nodes(cluster, it) for it in PROXY_NODES)
     )

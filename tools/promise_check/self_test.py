@@ -87,8 +87,8 @@ def _falsify_traffic(history: History) -> Iterator[tuple[Check, str, History]]:
     yield checks.check_resets, "P3", replace(history, resets=[Reset(STABLE_FLOW, end - 1, end)])
     faults = [Fault("controllers", "kill 3", 0, end)]
     yield checks.check_stopped_nodes, "R17", replace(history, faults=faults)
-    # The script's fourth policy removes this flow. The read lists no pair, and predates its end.
-    removal = Timeline(history).versions[4]
+    # The script's fifth policy removes this flow. The read lists no pair, and predates its end.
+    removal = Timeline(history).versions[5]
     start = removal.earliest_start
     read = Observation("open_flows", start, start, {"id": removal.change_id, "open_flows": []})
     flow_index = FLOWS.index(Flow(*ROLLED_BACK_NODES, VARIABLE_PORTS[0], "udp"))
@@ -106,8 +106,18 @@ def _falsify_addresses(history: History) -> Iterator[tuple[Check, str, History]]
     yield checks.check_leaks, "R27", replace(history, leaks=[Leak("n0", current, end - 0.001)])
     assignments = checks.list_assignments(timeline)
     owned = (address for address, rows in assignments.items() for it in rows if it.node == "n1")
-    dial = dial._replace(address=next(it for it in owned if it != current), responder="n1")
+    dial = dial._replace(
+        address=next(
+            it for it in owned if not checks.list_owners(assignments, dial._replace(address=it))
+        ),
+        responder="n1",
+    )
     yield checks.check_dials, "R16", replace(history, dials=[dial])
+    # The address is retired, and the proxy of n0 delays its refusal beyond the limit.
+    late = dial._replace(start=end - 7, end=end - 1, responder=None)
+    delayed = _edit_statuses(history, proxy=f"{get_node_host(PROXY_NODES[0])}:1")
+    faults = [Fault("middlebox", "delay n0", late.start, end)]
+    yield checks.check_dials, "R16", replace(delayed, dials=[late], faults=faults)
     stray = Misdelivery(STABLE_FLOW, end - 3, end - 2, end - 2, False, "n2")
     yield checks.check_misdeliveries, "R24", replace(history, misdeliveries=[stray])
     stray = stray._replace(flow_index=FORBIDDEN_FLOW)
@@ -170,16 +180,21 @@ def _edit_statuses(history: History, **values: object) -> History:
 
 def _falsify_propagation(history: History) -> Iterator[tuple[Check, str, History]]:
     checks, timeline = propagation_checks, Timeline(history)
-    # The script's first removal meets each behavior of the middlebox, and a full disk.
-    generation, start = timeline.versions[2].generation, timeline.started[timeline.versions[2][0]]
+    # The script's third policy meets each behavior of the middlebox, and a full disk.
+    generation, start = timeline.versions[3].generation, timeline.started[timeline.versions[3][0]]
     for fault in [fault for fault in history.faults if fault.target == "middlebox"][:1]:
         statuses = timeline.observations[fault.kind.split()[-1]]
         read = next(it for it in statuses if it.start > start + checks.PROPAGATION_TIMEOUT_SECONDS)
         yield checks.check_removals, "R30", _edit_read(history, read, generation=generation - 1)
+    yield checks.check_enforcement, "P5", _edit_statuses(history, generation=generation - 1)
+    yield checks.check_fault_coverage, "run", _edit_statuses(history, peers=[])
     yield checks.check_fault_coverage, "run", _edit_statuses(history, proxy=None)
     yield checks.check_fault_coverage, "run", _edit_statuses(history, error=None)
     # Every node takes its new address at once, and then only after a revert that nothing undoes.
-    plan = timeline.observations["address_map"][0].value
+    staged_ids = [it.change_id for it in history.submissions if "--staged" in it.arguments]
+    plan = next(
+        it.value for it in timeline.observations["address_map"] if it.value["id"] in staged_ids
+    )
     switched = _edit_statuses(history, addresses=[plan["addresses"]["n0"]])
     for verbs in [], ["advance", "revert"]:
         steps = [*((verb, 0.0) for verb in verbs), ("advance", history.end)]

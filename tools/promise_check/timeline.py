@@ -8,7 +8,15 @@ from math import inf
 from typing import Any, NamedTuple
 
 from .cluster import FINAL_STATES
-from .fleet import FLOWS, NODES, SHORT_LEASE_NODE, SHORT_LEASE_SECONDS, get_fixed_tags, is_allowed
+from .fleet import (
+    FLOWS,
+    NODES,
+    RELAYED_NODE,
+    SHORT_LEASE_NODE,
+    SHORT_LEASE_SECONDS,
+    get_fixed_tags,
+    is_allowed,
+)
 from .history import Fault, History, Observation
 
 # Until this long after a controller fault, first contact and lease renewals may still fail.
@@ -137,6 +145,9 @@ class Timeline:
         faults += self._iterate_full_disk_cut_offs(node)
         if node == SHORT_LEASE_NODE:
             faults += self.outages
+        if node == RELAYED_NODE:
+            # Its home and its standby relay may both be among the failed controllers.
+            faults += [fault for fault in self.outages if not fault.kind.endswith(" 1")]
         return [fault._replace(end=self.find_recovery(node, fault.end)) for fault in faults]
 
     def _iterate_full_disk_cut_offs(self, node: str) -> Iterator[Fault]:

@@ -37,6 +37,8 @@ from .history import Delivery, Dial, Misdelivery, Reset, Violation, get_time
 PROBE_INTERVAL_SECONDS = 0.1
 # A client gives a socket up after this time, which is twice the longest gap that P3 allows.
 SOCKET_TIMEOUT_SECONDS = 4
+# It exceeds the longest delay that a faulty proxy may add to a refusal.
+DIAL_TIMEOUT_SECONDS = 6
 # A payload is a flow index, which names the intended receiver, the time at which the sender looked
 # that receiver up, the time of sending and the payload's size, then bytes derived from those.
 HEADER = struct.Struct("!HddH")
@@ -117,8 +119,12 @@ class Traffic:
         self._history.violations.append(Violation("P3", message))
         return b""
 
-    def _must_reconnect(self, resolved: float) -> bool:
-        return resolved < self._cluster.applications_restarted_at
+    def _must_reconnect(self, flow: Flow, resolved: float) -> bool:
+        return resolved < self._cluster.applications_restarted_at[flow]
+
+    def _has_started(self, datagram_flow: Flow) -> bool:
+        start = self._history.kernel_datagrams_start
+        return not datagram_flow.has_kernel_end() or get_time() > start
 
     async def _serve_echoes(self, node: str, port: int) -> None:
         acceptor, listener = map(
@@ -153,7 +159,8 @@ class Traffic:
     async def _maintain_datagram_socket(self, flow_index: int) -> None:
         while True:
             with suppress(*CONNECTION_ERRORS):
-                await self._send_on_kernel_socket(flow_index)
+                if self._has_started(FLOWS[flow_index]):
+                    await self._send_on_kernel_socket(flow_index)
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def _send_on_kernel_socket(self, flow_index: int) -> None:
@@ -170,7 +177,7 @@ class Traffic:
         with client, read_in_background(client, receive_reply):
             client.connect((address, flow.port))
             deadline = get_time() + SOCKET_TIMEOUT_SECONDS / 2
-            while get_time() < deadline and not self._must_reconnect(resolved):
+            while get_time() < deadline and not self._must_reconnect(flow, resolved):
                 with suppress(OSError):
                     client.send(self._build_probe(flow_index, resolved))
                 await asyncio.sleep(PROBE_INTERVAL_SECONDS)
@@ -201,15 +208,22 @@ class Traffic:
                     for flow_index in flow_indexes:
                         flow = FLOWS[flow_index]
                         prefix = bytes(3) + encode_target(flow.destination, flow.port)
-                        client.send(prefix + self._build_probe(flow_index, get_time()))
+                        if self._has_started(flow):
+                            client.send(prefix + self._build_probe(flow_index, get_time()))
                     await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     async def _connect(
-        self, stack: AsyncExitStack, node: str, host: str, port: int, source_port: int = 0
+        self,
+        stack: AsyncExitStack,
+        node: str,
+        host: str,
+        port: int,
+        timeout: float,
+        source_port: int = 0,
     ) -> tuple[Stream, str]:
         """Returns a connection from `node` to `host`, and the name of the node that answered."""
         machine = self._cluster.machines[node]
-        async with asyncio.timeout(SOCKET_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout):
             if node in TUN_NODES:
                 address = await resolve_host(machine, host)
                 connection = open_stream(machine, address, port, source_port)
@@ -226,12 +240,14 @@ class Traffic:
             resolved, last_sent = get_time(), None
             try:
                 async with AsyncExitStack() as stack:
-                    (reader, writer), _ = await self._connect(stack, *flow[:3])
+                    (reader, writer), _ = await self._connect(
+                        stack, *flow[:3], SOCKET_TIMEOUT_SECONDS
+                    )
                     if flow.source in TUN_NODES:
                         local, remote = map(writer.get_extra_info, ("sockname", "peername"))
                         self._connections[flow] = local[1], remote[0]
                         stack.callback(self._connections.pop, flow)
-                    while not self._must_reconnect(resolved):
+                    while not self._must_reconnect(flow, resolved):
                         sent, size = get_time(), self._random.randrange(HEADER.size, 6000)
                         writer.write(build_payload(flow_index, resolved, sent, size))
                         async with asyncio.timeout(SOCKET_TIMEOUT_SECONDS):
@@ -265,7 +281,7 @@ class Traffic:
             try:
                 async with AsyncExitStack() as stack:
                     _, responder = await self._connect(
-                        stack, source, address, STABLE_PORT, source_port
+                        stack, source, address, STABLE_PORT, DIAL_TIMEOUT_SECONDS, source_port
                     )
             except CONNECTION_ERRORS as exception:
                 error = repr(exception)

@@ -81,11 +81,14 @@ def check_continuity(timeline: Timeline) -> Iterator[Violation]:
     """P3: a working flow has no long gap, whatever the controllers do, and any other one starts."""
     success_times, end = list_success_times(timeline), timeline.history.end
     for flow_index, flow in enumerate(FLOWS):
-        for previous, following in pairwise([0, *success_times[flow_index], end]):
+        is_late = flow.protocol == "udp" and flow.has_kernel_end()
+        first_sent = timeline.history.kernel_datagrams_start if is_late else 0
+        for previous, following in pairwise([first_sent, *success_times[flow_index], end]):
             if following - previous <= MAX_GAP_SECONDS:
                 continue
             gap = f"{flow}: silent from {previous:.2f} s to {following:.2f} s"
-            if previous and is_required(timeline, flow_index, previous, previous + MAX_GAP_SECONDS):
+            limit = previous + MAX_GAP_SECONDS
+            if previous > first_sent and is_required(timeline, flow_index, previous, limit):
                 yield Violation("P3", gap)
                 continue
             for start in range(int(previous) + 1, int(following) - START_TIMEOUT_SECONDS + 1):

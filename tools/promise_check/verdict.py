@@ -32,6 +32,7 @@ CHECKS = (
     traffic_checks.check_resets,
     traffic_checks.check_open_flows,
     propagation_checks.check_removals,
+    propagation_checks.check_enforcement,
     propagation_checks.check_revoked_proxies,
     propagation_checks.check_stages,
     propagation_checks.check_fault_coverage,

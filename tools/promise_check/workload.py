@@ -50,6 +50,7 @@ class Workload:
         self._stage_random = Random(f"{seed} stages")
         self._rules: list[Rule] = []
         self._policy_count = 0
+        self._has_staged = False
         # The ranges that saved renumbers have named, the newest last.
         self._ranges = [FIRST_RANGE]
 
@@ -136,19 +137,40 @@ class Workload:
         if len(self._ranges) > 1 and random.random() < 0.6:
             network = random.choice(self._ranges[-3:-1])
         is_manual = random.random() < 0.25
-        arguments = ["renumber", network, *draw_deadline(random, 0.5)]
-        # The first renumber is always staged, so that every run has a revert.
-        is_staged = self._stage_random.random() < 0.3 or len(self._ranges) == 1
-        arguments += ["--staged"] if is_staged else ["--manual-retire"] * is_manual
+        options = draw_deadline(random, 0.5)
+        # The first one is always staged, so that every run has a revert.
+        is_staged = self._stage_random.random() < 0.3 or not self._has_staged
+        options += ["--staged"] if is_staged else ["--manual-retire"] * is_manual
+        addresses = {}
         if random.random() < 0.5:
-            hosts = islice(ip_network(network).hosts(), len(NODES))
-            rows = zip(random.sample(NODES, len(NODES)), hosts, strict=True)
-            path = cluster.directory / "addresses.csv"
-            path.write_text("name,new_address\n" + "".join(f"{n},{host}\n" for n, host in rows))
-            arguments.append(f"--map={path}")
+            hosts = map(str, islice(ip_network(network).hosts(), len(NODES)))
+            addresses = dict(zip(random.sample(NODES, len(NODES)), hosts, strict=True))
         # An open flow keeps a retired address from its next owner (R24).
         if random.random() < 0.2:
-            cluster.applications_restarted_at = get_time()
+            cluster.restart_applications()
+        change_id = await self.submit_renumber(network, addresses, options)
+        if change_id is not None and is_staged:
+            self._has_staged = True
+            await self._move_stages(change_id)
+        await asyncio.sleep(random.choice([0, 0.5, 2]))
+        if change_id is not None and random.random() < 0.3:
+            await self._abort_change(change_id)
+        elif change_id is not None and (is_manual or is_staged):
+            await self._cluster.require_call(
+                "change", "approve-retire", str(change_id), "--wait=saved"
+            )
+        await asyncio.sleep(random.choice([1, 3, 5]))
+
+    async def submit_renumber(
+        self, network: str, addresses: dict[str, str], options: list[str]
+    ) -> int | None:
+        """Without `addresses`, the cluster chooses them."""
+        cluster, arguments = self._cluster, ["renumber", network, *options]
+        if addresses:
+            path = cluster.directory / "addresses.csv"
+            rows = [f"{node},{address}\n" for node, address in addresses.items()]
+            path.write_text("".join(["name,new_address\n", *rows]))
+            arguments.append(f"--map={path}")
         change_id = await submit_change(cluster, "renumber", arguments)
         if change_id is not None:
             self._ranges.append(network)
@@ -158,16 +180,7 @@ class Workload:
             cluster.history.observations.append(
                 Observation("address_map", start, get_time(), value)
             )
-            if is_staged:
-                await self._move_stages(change_id)
-        await asyncio.sleep(random.choice([0, 0.5, 2]))
-        if change_id is not None and random.random() < 0.3:
-            await self._abort_change(change_id)
-        elif change_id is not None and (is_manual or is_staged):
-            await self._cluster.require_call(
-                "change", "approve-retire", str(change_id), "--wait=saved"
-            )
-        await asyncio.sleep(random.choice([1, 3, 5]))
+        return change_id
 
     async def _move_stages(self, change_id: int) -> None:
         """Advances some nodes, reverts some, and then advances all."""

@@ -23,7 +23,7 @@ use self::connection::Connection;
 use self::dial::Dialed;
 pub use self::dial::{DialError, Dialer, NodeDialer};
 use self::proxy::ProxyService;
-use self::relay_streams::RelayStreams;
+use self::relay_streams::{InboundFrame, RelayStreams};
 use crate::platform::Platform;
 use crate::{ControlCounters, NodeConfig};
 
@@ -198,8 +198,7 @@ impl ControlSockets {
         commands.filter(|&command| !streams.run_command(command, &dialer)).count()
     }
 
-    /// Returns a frame and the relay that sent it over TLS.
-    pub fn poll_relay_frame(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+    pub fn poll_relay_frame(&mut self, context: &mut Context<'_>) -> Poll<InboundFrame> {
         self.relay_streams.as_mut().map_or(Poll::Pending, |streams| streams.poll_frame(context))
     }
 

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use ceview_model::control::PeerTarget;
-use ceview_model::{Addresses, NodeId, NodeView};
+use ceview_model::{Addresses, NodeId};
 use ceview_node::{Node, Refusal, StopReason};
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -71,14 +71,6 @@ impl NodeHandle {
     pub async fn resolve(&self, target: PeerTarget) -> Result<Ipv4Addr, Refusal> {
         let reply = self.request(|reply| Command::Resolve(target, reply)).await;
         reply.unwrap_or(Err(StopReason::ShutDown.into()))
-    }
-
-    /// Runs `read` on the node's task. Returns `None` if the node has no view or has stopped.
-    pub async fn read_view<T: Send + 'static>(
-        &self,
-        read: impl FnOnce(&NodeView) -> T + Send + 'static,
-    ) -> Option<T> {
-        self.read_node(|node| node.client().view().map(read)).await.flatten()
     }
 
     /// Runs `read` on the node's task. Returns `None` if the node has stopped.

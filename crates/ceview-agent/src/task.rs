@@ -116,6 +116,8 @@ pub struct NodeTask {
     handshake_jobs: HandshakeJobs,
     drops: DriverDrops,
     is_connected: bool,
+    /// The ack and the write of an update wait for a turn of `Source::Acks`.
+    is_ack_deferred: bool,
     /// A peer said that this node is cut off, and no controller has answered since.
     has_cut_off_notice: bool,
     shutdown_deadline: Option<Instant>,
@@ -157,6 +159,7 @@ impl NodeTask {
             handshake_jobs: HandshakeJobs::default(),
             drops: DriverDrops::default(),
             is_connected: false,
+            is_ack_deferred: false,
             has_cut_off_notice: false,
             shutdown_deadline: None,
             exit: None,
@@ -189,6 +192,7 @@ impl NodeTask {
             if Source::Socket.is_in(events) || Source::Commands.is_in(events) || is_timer_due {
                 self.node.set_scheduling_delay(turn.now.instant - queued_at);
             }
+            self.is_ack_deferred &= !Source::Acks.is_in(events);
             if Source::Store.is_in(events) {
                 self.poll_write_result(turn.now);
             }
@@ -218,9 +222,13 @@ impl NodeTask {
     fn finish_turn(&mut self, turn: &mut TurnContext<'_>) {
         // Packets leave before any ack does, because they were filtered under earlier rules (R4).
         self.flush_output(turn);
-        self.start_write(turn.now);
         self.run_link_actions();
-        self.send_messages(turn.now);
+        // The answer to a heartbeat has a timeout, and a shutdown may end in this turn.
+        let is_urgent = self.node.client().is_heartbeat_due() || self.shutdown_deadline.is_some();
+        if !self.is_ack_deferred || is_urgent {
+            self.start_write(turn.now);
+            self.send_messages(turn.now);
+        }
         self.schedule_crypto();
         if let Some(deadline) = self.shutdown_deadline {
             let is_complete = self.node.client().is_shutdown_complete() && self.write.is_none();

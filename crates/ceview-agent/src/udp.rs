@@ -24,7 +24,7 @@ pub trait DatagramSocket: Send + Sync {
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize;
 
     /// Switches between a small receive buffer and the usual one. Queued datagrams remain.
-    fn limit_backlog(&self, _is_limited: bool) {}
+    fn limit_backlog(&self, is_limited: bool);
 }
 
 const RECEIVE_BATCH_SIZE: usize = 16;

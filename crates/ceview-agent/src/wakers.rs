@@ -17,6 +17,7 @@ pub enum Source {
     Timer,
     /// The results of the node's jobs.
     Jobs,
+    Acks,
     Renewals,
     Responses,
     Connections,
@@ -37,7 +38,7 @@ impl Source {
         match self {
             Self::Control => WorkClass::Updates,
             Self::Socket | Self::Commands | Self::Timer | Self::Jobs => WorkClass::Packets,
-            Self::Store => WorkClass::Acks,
+            Self::Store | Self::Acks => WorkClass::Acks,
             Self::Renewals => WorkClass::Renewals,
             Self::Responses => WorkClass::Responses,
             Self::Connections => WorkClass::Connections,

@@ -88,6 +88,9 @@ pub enum Event {
     Staged { request: RequestId },
     /// The API says that the live ones of `nodes` have switched, as requested at `requested_at`.
     Advanced { change: ChangeId, requested_at: Timestamp, nodes: Box<[NodeIndex]> },
+    /// The last full list omits this many rotations, which the cluster started for nodes that
+    /// resynced with a superseded key.
+    ResyncRotations { count: u64 },
 }
 
 /// The settings that bound how long a change can take.

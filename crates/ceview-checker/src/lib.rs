@@ -12,6 +12,7 @@ mod event;
 mod faults;
 mod file;
 mod history;
+mod liveness;
 mod node;
 mod policy;
 mod reference;

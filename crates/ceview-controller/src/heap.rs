@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ffi::c_long;
 use std::time::{Duration, Instant};
 
+use mimalloc::sys;
 use tokio::task::JoinHandle;
 
 /// By default freed memory stays resident for 4 s, so the steps of a transition add up.
@@ -11,20 +12,22 @@ const PURGE_DELAY_MS: c_long = 50;
 const COLLECT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) fn configure_allocator() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
 }
 
-/// Releases the empty pages of this thread's heap, at most once in [`COLLECT_INTERVAL`]. Call it
-/// before the thread waits for work.
+/// Releases the empty pages of this thread's heap, and lets any thread allocate from the others, at
+/// most once in [`COLLECT_INTERVAL`]. Call it before the thread waits for work.
 ///
-/// Only the thread that owns a page can release it, and mimalloc looks for such pages after a number
-/// of allocations. A thread that is quiet after a burst would keep what other threads have freed.
+/// Only the thread that owns a page can fill or release it. A thread that is quiet after a burst
+/// would keep what other threads have freed, and a partly used page of each size.
 pub(crate) fn collect_thread_heap() {
     thread_local!(static COLLECTED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
     let now = Instant::now();
     if COLLECTED_AT.get().is_none_or(|time| now >= time + COLLECT_INTERVAL) {
         COLLECTED_AT.set(Some(now));
         mimalloc::collect(false);
+        // SAFETY: the heap is that of the current thread, which is outside the allocator.
+        unsafe { sys::mi_theap_quiescent_abandon(sys::mi_theap_get_default()) };
     }
 }
 

@@ -10,6 +10,7 @@ mod fan_out;
 mod heap;
 mod live_count;
 mod nodes;
+mod precedence;
 mod process;
 pub mod provision;
 pub mod raft;

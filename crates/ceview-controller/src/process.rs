@@ -18,7 +18,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::ControllerConfig;
 use crate::credentials::Credentials;
-use crate::raft::migration::{migrate_directory, needs_migration};
+use crate::raft::migration::migrate_directory;
+use crate::raft::snapshot_migration::needs_migration;
 use crate::raft::storage::{Storage, remove_temporary_files};
 use crate::raft::{Replica, ReplicaOptions};
 use crate::relay::RelayListener;

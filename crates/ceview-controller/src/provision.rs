@@ -14,8 +14,8 @@ use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
 
 use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
-use crate::raft::migration::{migrate_snapshot, needs_migration};
 use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
+use crate::raft::snapshot_migration::{migrate_snapshot, needs_migration};
 use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
 use crate::raft::types::{LogId, Member, Membership, StoredMembership};
 use crate::raft::{ControllerId, describe_cluster, to_unix_ms};

@@ -1,10 +1,11 @@
 //! This replica's applied state, shared by Raft, the node connections and the API.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ceview_model::{Head, NodeId, UsageQuery};
 use ceview_rollout::{
-    Admission, AdmissionRequest, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId, Reply,
+    Admission, AdmissionRequest, Command, Entry, FormatVersion, Mesh, Notice, Observer, ReplicaId,
+    Reply,
 };
 use ceview_session::{Mailbox, MailboxClosed, UsageSupport};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -12,14 +13,32 @@ use tokio::sync::{Notify, watch};
 
 use crate::fan_out::SharedFanOut;
 use crate::live_count::LiveCount;
+use crate::precedence::Precedence;
 use crate::usage_queries::{UsageQueries, UsageRequest, UsageResponse};
 
-/// The mailboxes of deleted nodes are dropped once in this many node IDs.
+/// The allocations of dropped mailboxes are freed once in this many node IDs.
 const PRUNE_INTERVAL: usize = 1024;
 
-/// The mailbox of the newest connection of each node, by node ID.
+/// The mailbox of the newest connection of each node, by node ID. The connection's task owns it,
+/// so no delta is built for a node that has moved to another controller.
 #[derive(Default)]
-struct Mailboxes(Vec<Option<Arc<Mailbox>>>);
+struct Mailboxes(Vec<Weak<Mailbox>>);
+
+impl Mailboxes {
+    fn get_mailbox(&self, node_id: NodeId) -> Option<Arc<Mailbox>> {
+        self.0.get(node_id.0 as usize)?.upgrade()
+    }
+
+    /// Returns the node's previous mailbox.
+    fn insert_mailbox(&mut self, node_id: NodeId, mailbox: &Arc<Mailbox>) -> Option<Arc<Mailbox>> {
+        let index = node_id.0 as usize;
+        if (index + 1) / PRUNE_INTERVAL > self.0.len() / PRUNE_INTERVAL {
+            self.0.iter_mut().filter(|it| it.strong_count() == 0).for_each(|it| *it = Weak::new());
+        }
+        self.0.resize(self.0.len().max(index + 1), Weak::new());
+        std::mem::replace(&mut self.0[index], Arc::downgrade(mailbox)).upgrade()
+    }
+}
 
 struct NoticeRouter<'a> {
     mailboxes: &'a Mailboxes,
@@ -28,12 +47,12 @@ struct NoticeRouter<'a> {
 
 impl Observer for NoticeRouter<'_> {
     fn is_watching(&self, node_id: NodeId) -> bool {
-        matches!(self.mailboxes.0.get(node_id.0 as usize), Some(Some(_)))
+        self.mailboxes.0.get(node_id.0 as usize).is_some_and(|it| it.strong_count() > 0)
     }
 
     fn notify(&mut self, node_id: NodeId, notice: Notice) {
-        if let Some(Some(mailbox)) = self.mailboxes.0.get(node_id.0 as usize) {
-            self.fan_out.edit(|fan_out| fan_out.deliver_notice(mailbox, notice));
+        if let Some(mailbox) = self.mailboxes.get_mailbox(node_id) {
+            self.fan_out.edit(|fan_out| fan_out.deliver_notice(&mailbox, notice));
         }
     }
 }
@@ -49,6 +68,7 @@ pub struct SharedState {
     last_event_sequence: watch::Sender<u64>,
     pub(crate) usage_queries: UsageQueries,
     pub(crate) fan_out: SharedFanOut,
+    pub(crate) precedence: Precedence,
     /// Signals that a step of a transition waits for the next entry.
     pub(crate) unfinished_step: Notify,
     pub(crate) uplink_count: LiveCount,
@@ -59,13 +79,17 @@ pub struct SharedState {
 impl SharedState {
     /// Applies a committed entry, and wakes the connections that it affects.
     ///
-    /// An entry that touches every peering takes hundreds of milliseconds at 40,000 nodes.
+    /// An entry that touches every peering takes about 20 ms at 40,000 nodes, and a retag of all 100 ms.
     pub fn apply(&self, entry: &Entry) -> Reply {
         let mut mesh = self.mesh.write();
         let reply = mesh.apply(
             entry,
             &mut NoticeRouter { mailboxes: &self.mailboxes.lock(), fan_out: &self.fan_out },
         );
+        if let (Command::Operate(request), Reply::Operated(outcome)) = (&entry.command, &reply) {
+            let is_outdated = outcome.is_err() && mesh.is_outdated(request);
+            self.precedence.record_outcome(request.idempotency_key, is_outdated);
+        }
         let has_unfinished_step = mesh.has_unfinished_step();
         self.fan_out.edit(|fan_out| fan_out.finish_entry(has_unfinished_step));
         if has_unfinished_step {
@@ -81,7 +105,7 @@ impl SharedState {
     /// Installs a snapshot. Connections have missed notices, so their nodes have to reconnect.
     pub fn replace(&self, mesh: Mesh) {
         let mut current = self.mesh.write();
-        for mailbox in self.mailboxes.lock().0.drain(..).flatten() {
+        for mailbox in self.mailboxes.lock().0.drain(..).filter_map(|it| it.upgrade()) {
             mailbox.close(MailboxClosed::StateReplaced);
         }
         self.publish_summary(&mesh);
@@ -116,12 +140,8 @@ impl SharedState {
         let (state, nodes) = (self.clone(), std::mem::take(&mut request.nodes));
         // The mailboxes are locked while an entry is applied.
         let mailboxes = tokio::task::spawn_blocking(move || {
-            let mailboxes = &state.mailboxes.lock().0;
-            Vec::from_iter(
-                nodes
-                    .iter()
-                    .filter_map(|id| Some((NodeId(id), mailboxes.get(id as usize)?.clone()?))),
-            )
+            let (mailboxes, node_ids) = (state.mailboxes.lock(), nodes.iter().map(NodeId));
+            Vec::from_iter(node_ids.filter_map(|id| Some((id, mailboxes.get_mailbox(id)?))))
         });
         let (mut mailboxes, mut response) =
             (mailboxes.await.unwrap_or_default(), UsageResponse::default());
@@ -185,19 +205,31 @@ impl SharedState {
         mailbox: &Arc<Mailbox>,
     ) -> Admission {
         let admission = request.admit(mesh, replica);
-        if let Admission::Accept(session, _) = &admission {
-            let index = session.node_id().0 as usize;
-            let mailboxes = &mut self.mailboxes.lock().0;
-            if (index + 1) / PRUNE_INTERVAL > mailboxes.len() / PRUNE_INTERVAL {
-                for (mailbox, node_id) in mailboxes.iter_mut().zip((0..).map(NodeId)) {
-                    mailbox.take_if(|_| mesh.get_node(node_id).is_none());
-                }
-            }
-            mailboxes.resize(mailboxes.len().max(index + 1), None);
-            if let Some(previous) = mailboxes[index].replace(mailbox.clone()) {
-                previous.close(MailboxClosed::Superseded);
-            }
+        if let Admission::Accept(session, _) = &admission
+            && let Some(previous) = self.mailboxes.lock().insert_mailbox(session.node_id(), mailbox)
+        {
+            previous.close(MailboxClosed::Superseded);
         }
         admission
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_session::Route;
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_watched_only_while_its_newest_connection_holds_the_mailbox() {
+        let (mut mailboxes, fan_out) = (Mailboxes::default(), SharedFanOut::default());
+        let route = Route { remote_address: [192, 0, 2, 1].into(), proxy: None };
+        let [first, second] = [route; 2].map(|route| Arc::new(Mailbox::new(route)));
+        assert!(mailboxes.insert_mailbox(NodeId(3), &first).is_none());
+        assert!(Arc::ptr_eq(&mailboxes.insert_mailbox(NodeId(3), &second).unwrap(), &first));
+        let router = NoticeRouter { mailboxes: &mailboxes, fan_out: &fan_out };
+        assert_eq!([2, 3, 4].map(|id| router.is_watching(NodeId(id))), [false, true, false]);
+        drop(second);
+        assert!(!router.is_watching(NodeId(3)));
     }
 }

@@ -15,6 +15,7 @@ pub mod plan;
 mod process;
 mod rpc;
 mod run;
+mod run_options;
 pub mod scenario;
 mod standing;
 
@@ -26,7 +27,7 @@ use futures::future::LocalBoxFuture;
 
 pub use network::DEFAULT_BASE_PORT;
 pub use plan::{Plan, PlanOptions};
-pub use run::{ClusterOptions, RunOptions};
+pub use run_options::{ClusterOptions, RunOptions};
 pub use scenario::Scenario;
 pub use standing::StandingLab;
 

@@ -162,8 +162,8 @@ pub enum ControllerMessage {
     Ping,
     /// Replaces the last offer (R30).
     Proxies(Arc<ProxyOffer>),
-    /// Ends the answer to a `Hello` or a `Heartbeat` that came through a proxy: the node has every
-    /// generation that the controller had by then.
+    /// Ends the answer to a `Hello` or a `Heartbeat` that came through a proxy: the proxy withholds
+    /// nothing that the controller had sent by then.
     Current {
         /// The time until the proxy's other nodes send their heartbeats.
         heartbeat_delay: Duration,

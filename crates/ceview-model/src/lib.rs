@@ -24,7 +24,7 @@ pub use ids::{
 };
 pub use prompt::{Prompt, PromptCause};
 pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
-pub use record::{Addresses, Endpoints, Identity, Keys, NodeRecord};
+pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};
 pub use release::{Capabilities, Capability, Release};
 pub use rules::{
     ICMP, Rule, RuleDelta, RuleSet, Selector, Service, Subject, TCP, UDP, subtract_services,

@@ -137,6 +137,36 @@ impl Keys {
     pub fn contains(&self, key: WireguardKey) -> bool {
         self.iter().any(|valid| valid == key)
     }
+
+    /// Returns the step of a rotation that leads to these keys.
+    pub fn to_step(&self) -> KeyStep {
+        match *self {
+            Self::Accepting { new, .. } => KeyStep::Accept(Arc::new(new)),
+            Self::Switched { .. } => KeyStep::Switch,
+            Self::Single(_) => KeyStep::Retire,
+        }
+    }
+
+    /// Returns `None` unless `step` is the next one of a rotation.
+    pub fn apply_step(self, step: &KeyStep) -> Option<Self> {
+        match (self, step) {
+            (Self::Single(old), KeyStep::Accept(new)) => Some(Self::Accepting { old, new: **new }),
+            (Self::Accepting { old, new }, KeyStep::Switch) => Some(Self::Switched { old, new }),
+            // A peering from after the switch has never had the old key (R11).
+            (Self::Switched { new, .. } | Self::Single(new), KeyStep::Retire) => {
+                Some(Self::Single(new))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A step of a rotation, without the keys that its receiver already has.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeyStep {
+    Accept(Arc<WireguardKey>),
+    Switch,
+    Retire,
 }
 
 /// The part of a node's state that generations distribute to the node and its peers.

@@ -19,6 +19,8 @@ pub enum Capability {
     EarlyAcks = 16,
     /// Since 0.3.0: reads `Rejection::LostEnrollment`.
     LostEnrollments = 17,
+    /// Since 0.3.0: applies `Operation::AdvanceKeys`.
+    KeySteps = 18,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -34,8 +36,10 @@ impl Capabilities {
         .with(Capability::Chunks)
         .with(Capability::Prompts);
     /// The capabilities of this program.
-    pub const SUPPORTED: Self =
-        Self::REQUIRED.with(Capability::EarlyAcks).with(Capability::LostEnrollments);
+    pub const SUPPORTED: Self = Self::REQUIRED
+        .with(Capability::EarlyAcks)
+        .with(Capability::LostEnrollments)
+        .with(Capability::KeySteps);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

@@ -3,7 +3,7 @@
 //! Controllers that were restored from a backup know only an earlier key of a node that has rotated
 //! since. The chain shows them that the node's current key descends from that one.
 
-use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::IdentityKey;

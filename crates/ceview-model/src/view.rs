@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Addresses, Endpoints, Generation, Head, Identity, Keys, NodeId, NodeRecord, RuleDelta, RuleSet,
-    Service,
+    Addresses, Endpoints, Generation, Head, Identity, KeyStep, Keys, NodeId, NodeRecord, RuleDelta,
+    RuleSet, Service,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub enum Operation {
     SetKeys(NodeId, Arc<Keys>),
     SetCutOff(NodeId, bool),
     SetKeyRequest(Option<Generation>),
+    /// The short form of a `SetKeys`. Only sessions produce it, for [`crate::Capability::KeySteps`].
+    AdvanceKeys(NodeId, KeyStep),
 }
 
 /// What one generation changes on one node. Like nodes share the allocation.
@@ -49,6 +51,8 @@ pub enum UpdateError {
     OutOfOrder { generation: Generation, from: Generation, to: Generation },
     #[error("generation={generation} edits node_id={node_id}, which is not a peer")]
     UnknownPeer { generation: Generation, node_id: NodeId },
+    #[error("generation={generation} has a step that the keys of node_id={node_id} cannot take")]
+    InvalidKeyStep { generation: Generation, node_id: NodeId },
 }
 
 /// What an update touched, so that derived state is refreshed in proportion to the update.
@@ -176,7 +180,8 @@ impl NodeView {
             return Err(UpdateError::OutOfOrder { generation: to, from, to });
         }
         let mut previous = from;
-        let mut staged_peers = BTreeMap::new();
+        // `None` marks a peer that the update has removed.
+        let mut staged_keys = BTreeMap::new();
         for &(generation, ref delta) in &update.deltas {
             if generation <= previous || generation > to {
                 return Err(UpdateError::OutOfOrder { generation, from, to });
@@ -184,14 +189,20 @@ impl NodeView {
             previous = generation;
             for operation in delta.iter() {
                 let Some(node_id) = operation.get_node_id() else { continue };
-                if let Operation::AddPeer(_) | Operation::RemovePeer(_) = operation {
-                    staged_peers.insert(node_id, matches!(operation, Operation::AddPeer(_)));
-                    continue;
-                }
-                let is_staged = staged_peers.get(&node_id).copied();
-                if !is_staged.unwrap_or_else(|| self.get_record(node_id).is_some()) {
-                    return Err(UpdateError::UnknownPeer { generation, node_id });
-                }
+                let staged = staged_keys.get(&node_id).copied();
+                let keys = staged.unwrap_or_else(|| self.get_record(node_id).map(|it| it.keys));
+                let next_keys = match (operation, keys) {
+                    (Operation::AddPeer(peer), _) => Some(peer.record.keys),
+                    (Operation::RemovePeer(_), _) => None,
+                    (_, None) => return Err(UpdateError::UnknownPeer { generation, node_id }),
+                    (Operation::SetKeys(_, keys), _) => Some(**keys),
+                    (Operation::AdvanceKeys(_, step), Some(keys)) => Some(
+                        keys.apply_step(step)
+                            .ok_or(UpdateError::InvalidKeyStep { generation, node_id })?,
+                    ),
+                    _ => continue,
+                };
+                staged_keys.insert(node_id, next_keys);
             }
         }
         Ok(())
@@ -216,6 +227,7 @@ impl NodeView {
             Operation::SetIdentity(node_id, _)
             | Operation::SetAddresses(node_id, _)
             | Operation::SetKeys(node_id, _)
+            | Operation::AdvanceKeys(node_id, _)
             | Operation::SetCutOff(node_id, _) => {
                 let peer = self.peers.get_mut(node_id);
                 operation.edit_record(peer.map_or(&mut self.local, |peer| &mut peer.record));
@@ -234,13 +246,29 @@ impl Operation {
             | Self::SetIdentity(node_id, _)
             | Self::SetAddresses(node_id, _)
             | Self::SetKeys(node_id, _)
+            | Self::AdvanceKeys(node_id, _)
             | Self::SetCutOff(node_id, _) => Some(*node_id),
         }
     }
 
     /// Returns whether this is a step of a rotation or of a renumber, for which nobody waits (R32).
     pub fn is_transition_step(&self) -> bool {
-        matches!(self, Self::SetAddresses(..) | Self::SetKeys(..) | Self::SetKeyRequest(_))
+        matches!(
+            self,
+            Self::SetAddresses(..)
+                | Self::SetKeys(..)
+                | Self::AdvanceKeys(..)
+                | Self::SetKeyRequest(_)
+        )
+    }
+
+    /// Returns the short form of a `SetKeys`, which is right only if the receiver has the keys of the
+    /// step before. Any other operation stays as it is.
+    pub fn abbreviate(&self) -> Self {
+        match self {
+            Self::SetKeys(node_id, keys) => Self::AdvanceKeys(*node_id, keys.to_step()),
+            operation => operation.clone(),
+        }
     }
 
     /// Writes the field that this operation sets, if any, into `record`.
@@ -249,6 +277,9 @@ impl Operation {
             Self::SetIdentity(_, identity) => record.identity = identity.clone(),
             Self::SetAddresses(_, addresses) => record.addresses = *addresses,
             Self::SetKeys(_, keys) => record.keys = **keys,
+            Self::AdvanceKeys(_, step) => {
+                record.keys = record.keys.apply_step(step).expect("the update was validated")
+            }
             Self::SetCutOff(_, is_cut_off) => record.is_cut_off = *is_cut_off,
             Self::EditRules(_)
             | Self::AddPeer(_)

@@ -43,6 +43,32 @@ fn build_update(from: u64, operations: &[Operation]) -> Update {
     Update { from: build_head(from), to: build_head(from + operations.len() as u64), deltas }
 }
 
+/// Builds the accept, switch and retire steps of a rotation of node `id`.
+fn build_key_steps(id: u32) -> [Operation; 3] {
+    let (old, new) = (build_peer(id).record.keys.active(), WireguardKey([0xff; 32]));
+    [Keys::Accepting { old, new }, Keys::Switched { old, new }, Keys::Single(new)]
+        .map(|keys| Operation::SetKeys(NodeId(id), keys.into()))
+}
+
+#[test]
+fn short_key_steps_give_the_same_view_as_full_ones_and_only_in_order() {
+    let steps = build_key_steps(1);
+    let short_steps = steps.each_ref().map(Operation::abbreviate);
+    for count in 1..=steps.len() {
+        let [mut full_view, mut short_view] = [build_view(), build_view()];
+        let expected = full_view.apply_update(&build_update(10, &steps[..count])).unwrap();
+        assert_eq!(short_view.apply_update(&build_update(10, &short_steps[..count])), Ok(expected));
+        assert_eq!(short_view, full_view);
+    }
+    let [accept, switch, retire] = short_steps;
+    for operations in [vec![switch], vec![accept.clone(), retire], vec![accept.clone(), accept]] {
+        let mut view = build_view();
+        let result = view.apply_update(&build_update(10, &operations));
+        assert!(matches!(result, Err(UpdateError::InvalidKeyStep { .. })), "result={result:?}");
+        assert_eq!(view, build_view());
+    }
+}
+
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let build_rule_edit = |port| {
         let service = Service { protocol: TCP, first_port: port, last_port: port };
@@ -57,6 +83,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             NodeId(id),
             Addresses::Single(bits.into())
         )),
+        (0..4u32, 0..3usize).prop_map(|(id, step)| build_key_steps(id)[step].abbreviate()),
         any::<u16>().prop_map(build_rule_edit),
     ]
 }

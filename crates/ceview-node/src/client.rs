@@ -380,6 +380,10 @@ impl ControlClient {
         self.is_heartbeat_due = true;
     }
 
+    pub fn is_heartbeat_due(&self) -> bool {
+        self.is_heartbeat_due
+    }
+
     pub fn handle_disconnect(&mut self) {
         (self.phase, self.is_heartbeat_due) = (Phase::Disconnected, false);
         self.lease.handle_disconnect();

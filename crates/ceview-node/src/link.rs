@@ -513,7 +513,7 @@ impl ControlLink {
         delay_start: Instant,
         now: Instant,
     ) {
-        let max_delay = self.backoff.record_failure(kind, self.config.is_metered);
+        let max_delay = self.backoff.record_failure(kind, self.config.is_metered, now);
         let delay = max_delay.mul_f64(self.random.random_range(0.25..1.0));
         self.dials_at = self.dials_at.map(|_| delay_start + delay);
         if self.backoff.poll_warning(kind, now) {

@@ -158,6 +158,11 @@ impl Node {
         });
     }
 
+    /// See [`DataPlane::handle_stream_end`].
+    pub fn handle_stream_end(&mut self, relay: SocketAddr, now: Now, output: &mut Output) {
+        self.run_data_plane(now, output, |plane, context| plane.handle_stream_end(context, relay));
+    }
+
     /// See [`DataPlane::handle_stream_frame`].
     pub fn handle_stream_frame(
         &mut self,

@@ -2,14 +2,12 @@
 //!
 //! The receiver drops a message that its release does not have.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
 use ceview_model::encoding::{self, Encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,8 +16,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 const HEADER_BYTES: usize = 4;
 /// The read buffer capacity of an idle connection.
 const IDLE_BUFFER_BYTES: usize = 128;
-/// The most frames that one write combines into a TLS record.
-const MAX_FRAMES_PER_WRITE: usize = 16;
+/// Fits most messages without a reallocation.
+const MIN_WRITE_BUFFER_BYTES: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -33,34 +31,16 @@ pub enum FrameError {
     Truncated,
 }
 
-/// An encoded `T`. Clones share the bytes, so one frame serves all connections.
-#[derive(Debug)]
-pub struct Frame<T>(Bytes, PhantomData<fn(T)>);
-
-impl<T: Serialize> Frame<T> {
-    /// # Panics
-    /// If `message` needs 4 GiB or more.
-    pub fn encode(message: &T) -> Self {
-        let mut bytes = Vec::with_capacity(64);
-        bytes.extend([0; HEADER_BYTES]);
-        Encoding::V2.encode_into(message, &mut bytes);
-        let size = u32::try_from(bytes.len() - HEADER_BYTES).expect("messages are under 4 GiB");
-        bytes[..HEADER_BYTES].copy_from_slice(&size.to_be_bytes());
-        Self(bytes.into(), PhantomData)
-    }
-}
-
-impl<T> Frame<T> {
-    /// Returns the bytes on the stream, header included.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl<T> Clone for Frame<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone(), PhantomData)
-    }
+/// Appends the frame of `message` to `bytes`.
+///
+/// # Panics
+/// If `message` needs 4 GiB or more.
+pub fn encode_frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend([0; HEADER_BYTES]);
+    Encoding::V2.encode_into(message, bytes);
+    let size = u32::try_from(bytes.len() - start - HEADER_BYTES).expect("messages are under 4 GiB");
+    bytes[start..][..HEADER_BYTES].copy_from_slice(&size.to_be_bytes());
 }
 
 /// The result of [`MessageStream::next_event`].
@@ -84,8 +64,9 @@ pub struct MessageStream<S, In, Out> {
     read_buffer: Vec<u8>,
     /// The start of the first undecoded frame in `read_buffer`.
     read_offset: usize,
-    write_queue: VecDeque<Bytes>,
-    queued_bytes: usize,
+    write_buffer: Vec<u8>,
+    /// The start of the unwritten bytes in `write_buffer`.
+    write_offset: usize,
     needs_flush: bool,
     message_types: PhantomData<fn(Out) -> In>,
 }
@@ -98,8 +79,8 @@ impl<S, In, Out> MessageStream<S, In, Out> {
             max_frame_bytes,
             read_buffer: Vec::new(),
             read_offset: 0,
-            write_queue: VecDeque::new(),
-            queued_bytes: 0,
+            write_buffer: Vec::new(),
+            write_offset: 0,
             needs_flush: false,
             message_types: PhantomData,
         }
@@ -115,7 +96,7 @@ impl<S, In, Out> MessageStream<S, In, Out> {
 
     /// Returns the bytes that are queued and not yet accepted by `S`.
     pub fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.write_buffer.len() - self.write_offset
     }
 
     /// Returns whether everything that was queued has reached the operating system.
@@ -123,19 +104,18 @@ impl<S, In, Out> MessageStream<S, In, Out> {
         !self.needs_flush
     }
 
-    /// Queues `frame` without writing it.
-    pub fn queue_frame(&mut self, frame: Frame<Out>) {
-        self.queued_bytes += frame.0.len();
-        self.write_queue.push_back(frame.0);
-        self.needs_flush = true;
-    }
-
     /// Queues `message` without writing it.
     pub fn queue(&mut self, message: &Out)
     where
         Out: Serialize,
     {
-        self.queue_frame(Frame::encode(message));
+        // This moves no more bytes than were written, and bounds a buffer that never empties.
+        if self.write_offset >= self.get_queued_bytes() {
+            self.write_buffer.drain(..std::mem::take(&mut self.write_offset));
+        }
+        self.write_buffer.reserve(MIN_WRITE_BUFFER_BYTES);
+        encode_frame(message, &mut self.write_buffer);
+        self.needs_flush = true;
     }
 }
 
@@ -217,32 +197,17 @@ impl<S: AsyncWrite + Unpin, In, Out> MessageStream<S, In, Out> {
         if !self.needs_flush {
             return Poll::Ready(Ok(()));
         }
-        while !self.write_queue.is_empty() {
-            let mut slices = [IoSlice::new(&[]); MAX_FRAMES_PER_WRITE];
-            for (slice, frame) in slices.iter_mut().zip(&self.write_queue) {
-                *slice = IoSlice::new(frame);
-            }
-            let slices = &slices[..self.write_queue.len().min(MAX_FRAMES_PER_WRITE)];
-            match ready!(Pin::new(&mut self.io).poll_write_vectored(context, slices))? {
+        while self.get_queued_bytes() > 0 {
+            let bytes = &self.write_buffer[self.write_offset..];
+            match ready!(Pin::new(&mut self.io).poll_write(context, bytes))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written_bytes => self.advance_write_queue(written_bytes),
+                written_bytes => self.write_offset += written_bytes,
             }
         }
+        (self.write_buffer, self.write_offset) = (Vec::new(), 0);
         ready!(Pin::new(&mut self.io).poll_flush(context))?;
-        self.write_queue.shrink_to(4);
         self.needs_flush = false;
         Poll::Ready(Ok(()))
-    }
-
-    fn advance_write_queue(&mut self, mut written_bytes: usize) {
-        self.queued_bytes -= written_bytes;
-        while let Some(frame) = self.write_queue.front_mut() {
-            if written_bytes < frame.len() {
-                return frame.advance(written_bytes);
-            }
-            written_bytes -= frame.len();
-            self.write_queue.pop_front();
-        }
     }
 }
 
@@ -287,11 +252,27 @@ mod tests {
                 }
             }
             assert_eq!(received, expected);
-            assert_eq!(stream.get_queued_bytes(), 0);
+            assert_eq!(stream.write_buffer.capacity(), 0);
             assert!(stream.read_buffer.capacity() <= IDLE_BUFFER_BYTES);
         }
         let (left, right) = tokio::io::duplex(1000);
         tokio::join!(exchange(left), exchange(right));
+    }
+
+    #[tokio::test]
+    async fn write_buffer_that_never_empties_stays_bounded() {
+        let (left, right) = tokio::io::duplex(100);
+        let mut writer = MessageStream::<_, (), _>::new(left, 0);
+        let mut reader = MessageStream::<_, Vec<u8>, ()>::new(right, 1000);
+        let context = &mut Context::from_waker(std::task::Waker::noop());
+        (0..10).for_each(|index| writer.queue(&vec![index; 90]));
+        for index in 10..=u8::MAX {
+            writer.queue(&vec![index; 90]);
+            tokio::task::yield_now().await;
+            assert!(writer.poll_flush(context).is_pending());
+            assert_eq!(reader.receive().await.unwrap(), Some(vec![index - 10; 90]));
+        }
+        assert!(writer.write_buffer.len() < 3000);
     }
 
     #[tokio::test]
@@ -333,8 +314,9 @@ mod tests {
                     Reader::<T>::new(bytes, 1000).poll_receive(&mut context).map(Result::ok)
                 };
                 if let Poll::Ready(Some(Some(message))) = decode(bytes) {
-                    let frame = Frame::encode(&message);
-                    assert_eq!(decode(frame.as_bytes()), Poll::Ready(Some(Some(message))));
+                    let mut frame = Vec::new();
+                    encode_frame(&message, &mut frame);
+                    assert_eq!(decode(&frame), Poll::Ready(Some(Some(message))));
                 }
             }
             for size in 0..=body.len() {

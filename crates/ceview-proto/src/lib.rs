@@ -9,22 +9,25 @@ mod file_lock;
 mod frame;
 mod identity;
 mod node_tls;
+mod record_stream;
 mod relay_tls;
 mod secret_file;
 mod socket;
+mod stream_age;
 pub mod tls;
 mod token;
 
 pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
 pub use client_kind::ClientKind;
 pub use file_lock::retry_while_locked;
-pub use frame::{Frame, FrameError, MessageStream, StreamEvent};
+pub use frame::{FrameError, MessageStream, StreamEvent, encode_frame};
 pub use identity::{ChannelBinding, IdentityKeyPair};
 pub use node_tls::{
     AcceptedNode, ConnectedController, ControllerSideStream, MAX_CONTROLLER_FRAME_BYTES,
     MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
     NodeSideStream,
 };
+pub use record_stream::RecordStream;
 pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, create_frame_queue,
 };

@@ -15,11 +15,12 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use tokio_rustls::{TlsConnector, client};
 
 use crate::identity::parse_spki;
+use crate::record_stream::CompletedHandshake;
 use crate::tls::{self, ReplaceableCertificate};
-use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream};
+use crate::{ChannelBinding, HandshakeError, IdentityKeyPair, MessageStream, RecordStream};
 
 /// Carries the messages in [`ceview_model::control`].
 pub const NODE_PROTOCOL: &str = "ceview-node/2";
@@ -36,7 +37,7 @@ pub const MAX_CONTROLLER_FRAME_BYTES: usize = ControllerMessage::MAX_BYTES;
 
 /// The controller's end of a control connection.
 pub type ControllerSideStream<S = TcpStream> =
-    MessageStream<server::TlsStream<S>, NodeMessage, ControllerMessage>;
+    MessageStream<RecordStream<S>, NodeMessage, ControllerMessage>;
 /// The node's end of a control connection.
 pub type NodeSideStream<S = TcpStream> =
     MessageStream<client::TlsStream<S>, ControllerMessage, NodeMessage>;
@@ -56,14 +57,15 @@ pub struct ConnectedController<S = TcpStream> {
 
 /// Runs the controller's side of the handshake. Clones share the configuration.
 #[derive(Clone)]
-pub struct NodeAcceptor(TlsAcceptor);
+pub struct NodeAcceptor(Arc<rustls::ServerConfig>);
 
 impl NodeAcceptor {
     pub fn new(certificate: Arc<ReplaceableCertificate>) -> Self {
         let mut config =
             tls::build_server_config(certificate, Arc::new(AnyIdentityKey), NODE_PROTOCOL);
         config.alpn_protocols.extend([PROXY_PROTOCOL.into(), OBSOLETE_NODE_PROTOCOL.into()]);
-        Self(Arc::new(config).into())
+        config.enable_secret_extraction = true;
+        Self(config.into())
     }
 
     /// The caller sets `TCP_NODELAY` on `io`, and applies a timeout.
@@ -71,14 +73,15 @@ impl NodeAcceptor {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        // Boxed, so that the handshake's state is not a permanent part of the connection's task.
-        let tls_stream = Box::pin(self.0.accept(io)).await.map_err(classify_error)?;
-        let connection = tls_stream.get_ref().1;
+        let handshake = self.run_handshake(io).await?;
+        let connection = &handshake.connection;
         if tls::check_protocol(connection, OBSOLETE_NODE_PROTOCOL).is_ok() {
+            let tls_stream = handshake.into_stream().map_err(classify_error)?;
             return Err(Box::pin(reject_obsolete_agent(tls_stream)).await);
         }
         let identity_key = get_client_key(connection, NODE_PROTOCOL)?;
         let binding = export_binding(connection)?;
+        let tls_stream = handshake.into_stream().map_err(classify_error)?;
         let stream = MessageStream::new(tls_stream, MAX_HELLO_FRAME_BYTES);
         Ok(AcceptedNode { stream, identity_key, binding })
     }
@@ -87,10 +90,18 @@ impl NodeAcceptor {
     pub async fn accept_proxy(
         &self,
         socket: TcpStream,
-    ) -> Result<(server::TlsStream<TcpStream>, IdentityKey), HandshakeError> {
-        let tls_stream = Box::pin(self.0.accept(socket)).await.map_err(classify_error)?;
-        let identity_key = get_client_key(tls_stream.get_ref().1, PROXY_PROTOCOL)?;
-        Ok((tls_stream, identity_key))
+    ) -> Result<(RecordStream<TcpStream>, IdentityKey), HandshakeError> {
+        let handshake = self.run_handshake(socket).await?;
+        let identity_key = get_client_key(&handshake.connection, PROXY_PROTOCOL)?;
+        Ok((handshake.into_stream().map_err(classify_error)?, identity_key))
+    }
+
+    async fn run_handshake<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        io: S,
+    ) -> Result<CompletedHandshake<S>, HandshakeError> {
+        // Boxed, so that the handshake's state is not a permanent part of the connection's task.
+        Box::pin(CompletedHandshake::accept(self.0.clone(), io)).await.map_err(classify_error)
     }
 }
 

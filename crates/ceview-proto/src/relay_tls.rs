@@ -3,11 +3,17 @@
 //! It goes to the same port as the control connection, and only its ALPN name differs. The
 //! controller first sends its clock, as 64 bits of milliseconds since the Unix epoch. Then each end
 //! sends frames with a 16-bit length. The node presents no certificate: its frames authenticate it.
+//!
+//! A frame of 4 bytes is a timestamp for the frames that follow, in milliseconds from any origin.
+//! The controller sends timestamps only once the node has, because a node of 0.2.0 counts them as
+//! invalid datagrams.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use nix::time::{ClockId, clock_gettime};
 use rustls::server::WebPkiClientVerifier;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -15,14 +21,16 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::HandshakeError;
+use crate::stream_age::AgeFilter;
 use crate::tls::{self, ReplaceableCertificate};
 
 pub(crate) const RELAY_PROTOCOL: &str = "ceview-relay/1";
 
 /// Holds a full-size packet with its WireGuard and relay headers.
 const MAX_FRAME_SIZE: usize = 2048;
-/// The `TCP_NOTSENT_LOWAT` of a relay connection, and the size of a write. Frames that the kernel or
-/// the TLS library holds can no longer be dropped for their age.
+const TIMESTAMP_SIZE: usize = size_of::<u32>();
+/// The `TCP_NOTSENT_LOWAT` of a relay connection, and the size of a write. Only the receiver can drop
+/// the frames that the kernel or the TLS library holds.
 pub const MAX_UNSENT_BYTES: u32 = 8 << 10;
 
 /// A frame that has waited this long is dropped, so that the flows inside a slow connection see loss.
@@ -71,25 +79,34 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
         Ok((Self(stream), Duration::from_millis(unix_ms)))
     }
 
-    /// Sends the frames of `queue`, and passes received ones through `wrap_frame` to `inbound`.
-    /// Returns when the connection fails, or either channel is closed.
+    /// Sends the frames of `queue`, and passes received ones through `wrap_frame` to `inbound`, unless
+    /// they are stale. Returns when the connection fails, or either channel is closed.
     pub async fn exchange_frames<T>(
         mut self,
         queue: &mut FrameQueue,
         inbound: &mpsc::Sender<T>,
         wrap_frame: impl Fn(Vec<u8>) -> T,
     ) -> io::Result<()> {
+        let sends_timestamps = AtomicBool::new(matches!(*self.0, TlsStream::Client(_)));
         let (mut reader, mut writer) = tokio::io::split(&mut self.0);
         let receive_frames = async {
+            let mut filter = AgeFilter::default();
             loop {
                 let size = usize::from(reader.read_u16().await?);
                 if size > MAX_FRAME_SIZE {
                     let message = format!("frame of size={size} exceeds max_size={MAX_FRAME_SIZE}");
                     return Err(io::Error::new(io::ErrorKind::InvalidData, message));
                 }
+                if size == TIMESTAMP_SIZE {
+                    filter.record_timestamp(reader.read_u32().await?, read_boot_time());
+                    sends_timestamps.store(true, Ordering::Relaxed);
+                    continue;
+                }
                 let mut frame = vec![0; size];
                 reader.read_exact(&mut frame).await?;
-                if inbound.send(wrap_frame(frame)).await.is_err() {
+                if filter.admit_frame(read_boot_time())
+                    && inbound.send(wrap_frame(frame)).await.is_err()
+                {
                     return Ok(());
                 }
             }
@@ -97,7 +114,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
         let send_frames = async {
             let connected_at = Instant::now();
             while queue.wait_for_frame().await {
-                writer.write_all(&queue.take_batch(connected_at)).await?;
+                let has_timestamp = sends_timestamps.load(Ordering::Relaxed);
+                writer.write_all(&queue.take_batch(connected_at, has_timestamp)).await?;
                 writer.flush().await?;
             }
             Ok(())
@@ -107,6 +125,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
             result = send_frames => result,
         }
     }
+}
+
+/// Includes suspend, which the other end would otherwise take for a stall.
+fn read_boot_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has CLOCK_BOOTTIME").into()
 }
 
 struct QueuedFrame {
@@ -130,13 +153,18 @@ pub fn create_frame_queue() -> (FrameSender, FrameQueue) {
 }
 
 impl FrameSender {
+    /// Returns whether the [`FrameQueue`] has been dropped.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
     /// Queues `frame` without waiting. Returns false if it was dropped.
     pub fn send_frame(&self, frame: &[u8]) -> bool {
         let needs_permit = MAX_QUEUE_LENGTH - self.0.capacity() >= RESERVED_QUEUE_LENGTH;
         let Ok(_permit) = needs_permit.then(|| SHARED_CAPACITY.try_acquire()).transpose() else {
             return false;
         };
-        frame.len() <= MAX_FRAME_SIZE
+        (TIMESTAMP_SIZE + 1..=MAX_FRAME_SIZE).contains(&frame.len())
             && (self.0)
                 .try_send(QueuedFrame { bytes: frame.into(), queued_at: Instant::now(), _permit })
                 .is_ok()
@@ -159,16 +187,18 @@ impl FrameQueue {
     }
 
     /// Encodes the next frames. The time before `connected_at` does not count as delay.
-    fn take_batch(&mut self, connected_at: Instant) -> Vec<u8> {
+    fn take_batch(&mut self, connected_at: Instant, has_timestamp: bool) -> Vec<u8> {
         if connected_at.elapsed() >= MAX_QUEUE_DELAY {
             self.remove_expired();
         }
         let mut batch = Vec::new();
+        if has_timestamp {
+            append_frame(&mut batch, &(read_boot_time().as_millis() as u32).to_be_bytes());
+        }
         while batch.len() < MAX_UNSENT_BYTES as usize
             && let Some(frame) = self.pop_frame()
         {
-            batch.extend((frame.bytes.len() as u16).to_be_bytes());
-            batch.extend_from_slice(&frame.bytes);
+            append_frame(&mut batch, &frame.bytes);
         }
         batch
     }
@@ -176,4 +206,9 @@ impl FrameQueue {
     fn pop_frame(&mut self) -> Option<QueuedFrame> {
         self.first.take().or_else(|| self.rest.try_recv().ok())
     }
+}
+
+fn append_frame(batch: &mut Vec<u8>, frame: &[u8]) {
+    batch.extend((frame.len() as u16).to_be_bytes());
+    batch.extend_from_slice(frame);
 }

@@ -5,10 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use ceview_proto::tls::{self, ReplaceableCertificate};
 use ceview_proto::*;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 const LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -22,6 +23,15 @@ async fn connect_sockets() -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     (client, listener.accept().await.unwrap().0)
+}
+
+async fn connect_raw_client() -> (TlsStream<TcpStream>, RelayStream<TcpStream>) {
+    let ((acceptor, anchors), (client, server)) =
+        (build_acceptor(SystemTime::now()), connect_sockets().await);
+    let config = tls::build_client_config(&anchors, "ceview-relay/1").unwrap();
+    let connect =
+        TlsConnector::from(std::sync::Arc::new(config)).connect(tls::get_controller_name(), client);
+    tokio::try_join!(connect, acceptor.accept(server)).unwrap()
 }
 
 #[tokio::test]
@@ -53,13 +63,60 @@ async fn a_full_queue_drops_new_frames_and_the_others_arrive_in_order() {
 }
 
 #[tokio::test]
+async fn frames_that_a_stalled_connection_held_are_discarded_in_both_directions() {
+    let ((acceptor, anchors), (client, mut client_side), (mut server_side, server)) =
+        (build_acceptor(SystemTime::now()), connect_sockets().await, connect_sockets().await);
+    let [(client_frames, mut client_queue), (server_frames, mut server_queue)] =
+        [(); 2].map(|()| create_frame_queue());
+    let (inbound, mut received) = mpsc::channel(4);
+    let run_ends = async {
+        let (client, server) =
+            tokio::join!(RelayStream::connect(client, &anchors), acceptor.accept(server));
+        tokio::try_join!(
+            client.unwrap().0.exchange_frames(&mut client_queue, &inbound, |it| it),
+            server.unwrap().exchange_frames(&mut server_queue, &inbound, |it| it),
+        )
+    };
+    // The connection carries bytes only while `transfer_frame` runs.
+    let mut transfer_frame = async |sender: &FrameSender, frame: &[u8]| {
+        assert!(sender.send_frame(frame));
+        tokio::select! {
+            result = tokio::io::copy_bidirectional(&mut client_side, &mut server_side) => panic!("{result:?}"),
+            next = received.recv() => assert_eq!(next.unwrap(), frame),
+        }
+    };
+    let run_stalls = async {
+        transfer_frame(&client_frames, b"query").await;
+        transfer_frame(&server_frames, b"binding").await;
+        for sender in [&client_frames, &server_frames] {
+            assert!(sender.send_frame(b"stale"));
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            transfer_frame(sender, b"fresh").await;
+        }
+    };
+    tokio::select! {
+        result = run_ends => panic!("{result:?}"),
+        () = run_stalls => {}
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_sends_no_timestamp_gets_none() {
+    let (mut client, server) = connect_raw_client().await;
+    let ((frames, mut queue), (inbound, _received)) = (create_frame_queue(), mpsc::channel(1));
+    assert!(frames.send_frame(b"binding"));
+    // The controller's clock comes first.
+    let mut bytes = [0; 17];
+    tokio::select! {
+        result = server.exchange_frames(&mut queue, &inbound, drop) => panic!("{result:?}"),
+        result = client.read_exact(&mut bytes) => result.unwrap(),
+    };
+    assert_eq!(&bytes[8..], b"\0\x07binding");
+}
+
+#[tokio::test]
 async fn an_oversized_frame_ends_the_connection() {
-    let ((acceptor, anchors), (client, server)) =
-        (build_acceptor(SystemTime::now()), connect_sockets().await);
-    let config = tls::build_client_config(&anchors, "ceview-relay/1").unwrap();
-    let connect =
-        TlsConnector::from(std::sync::Arc::new(config)).connect(tls::get_controller_name(), client);
-    let (mut client, server) = tokio::try_join!(connect, acceptor.accept(server)).unwrap();
+    let (mut client, server) = connect_raw_client().await;
     client.write_u16(u16::MAX).await.unwrap();
     let ((_frames, mut queue), (inbound, _received)) = (create_frame_queue(), mpsc::channel(1));
     let error = server.exchange_frames(&mut queue, &inbound, drop).await.unwrap_err();

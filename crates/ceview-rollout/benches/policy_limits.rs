@@ -43,7 +43,7 @@ impl Bench {
             let token = Token { scope, expires_unix_ms: None, is_revoked: false };
             bench.submit(Action::CreateToken { hash, token }).unwrap();
             let keys = PublicKeys { wireguard: WireguardKey(bytes), identity: IdentityKey(bytes) };
-            enrollments.push(Enrollment { token_hash: hash, name, keys });
+            enrollments.push(Enrollment::new(hash, name, keys));
         }
         bench.apply(Command::Enroll(enrollments));
         bench.report(|_| Some(Report::Online));

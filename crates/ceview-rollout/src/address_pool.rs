@@ -9,6 +9,7 @@ use ceview_model::{ChangeId, NodeId};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+use crate::address_plan::overlaps;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::{AddressPlan, ClusterTime, InvariantError, Refusal};
@@ -111,11 +112,34 @@ impl AddressPool {
         self.owners.get(&address).copied()
     }
 
+    /// Iterates over the addresses that have an owner, in ascending order.
+    pub fn iter_owned(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.owners.keys().copied()
+    }
+
     pub fn assign(&mut self, address: Ipv4Addr, node_id: NodeId) {
         Arc::make_mut(&mut self.owners).insert(address, node_id);
         if self.quarantine.contains_key(&address) {
             Arc::make_mut(&mut self.quarantine).remove(&address);
         }
+    }
+
+    /// Iterates over the new addresses of `plan`, each with the owner of the old one.
+    fn iter_new_owners(&self, plan: &AddressPlan) -> impl Iterator<Item = (Ipv4Addr, NodeId)> {
+        let mut owners = self.owners.iter();
+        plan.iter_moves().map(move |(old, new)| {
+            let owner = owners.find(|&(&address, _)| address == old);
+            (new, *owner.expect("a plan moves owned addresses").1)
+        })
+    }
+
+    /// Assigns the new addresses of `plan`, and returns them with their owners, in ID order.
+    pub fn assign_plan(&mut self, plan: &AddressPlan) -> Vec<(Ipv4Addr, NodeId)> {
+        let mut assigned = Vec::from_iter(self.iter_new_owners(plan));
+        Arc::make_mut(&mut self.owners).append(&mut assigned.iter().copied().collect());
+        Arc::make_mut(&mut self.quarantine).retain(|&address, _| plan.get_old(address).is_none());
+        assigned.sort_by_key(|&(_, node_id)| node_id);
+        assigned
     }
 
     pub fn release(&mut self, address: Ipv4Addr, now: ClusterTime) {
@@ -156,10 +180,24 @@ impl AddressPool {
         Ok(address)
     }
 
-    /// Records that the old addresses of `plan` are retired, once they have been released.
-    pub fn retire_plan(&mut self, id: ChangeId, plan: Arc<AddressPlan>) {
+    /// Retires the old addresses of `plan`. `released` has those that a node still has.
+    pub fn retire_plan(
+        &mut self,
+        id: ChangeId,
+        plan: Arc<AddressPlan>,
+        mut released: Vec<Ipv4Addr>,
+        now: ClusterTime,
+    ) {
+        released.sort();
+        let mut remaining = released.iter().peekable();
+        let owners =
+            self.owners.iter().filter(|(address, _)| remaining.next_if_eq(address).is_none());
+        self.owners = Arc::new(owners.map(|(&address, &owner)| (address, owner)).collect());
         self.cursors.retain(|range, _| *range == plan.new_range);
-        Arc::make_mut(&mut self.quarantine).retain(|address, _| plan.new_range.contains(address));
+        let quarantine = Arc::make_mut(&mut self.quarantine);
+        quarantine.retain(|address, _| plan.new_range.contains(address));
+        released.retain(|address| plan.new_range.contains(address));
+        quarantine.extend(released.into_iter().map(|address| (address, now)));
         self.retired_plans.push_back((id, plan));
         if self.retired_plans.len() > MAX_RETIRED_PLAN_COUNT {
             self.retired_plans.pop_front();
@@ -205,10 +243,6 @@ impl AddressPool {
         ensure!(self.owners.len() == address_count, "an owned address is in no record");
         Ok(())
     }
-}
-
-pub(crate) fn overlaps(first: Ipv4Net, second: Ipv4Net) -> bool {
-    first.contains(&second) || second.contains(&first)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Groups nodes that a list of rules cannot tell apart, so that rules are evaluated once for each
 //! class and not once for each node (R3).
 
+mod partition;
 mod relations;
 
 use ceview_model::{NodeId, Rule, Selector, Subject};
@@ -9,6 +10,7 @@ use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+pub(crate) use self::partition::Partition;
 pub(crate) use self::relations::{MAX_LISTED_COUNT, Relations, ServiceSets, SetIds};
 use crate::membership::Members;
 use crate::node_map::iter_ids;
@@ -70,39 +72,22 @@ impl<'a> Classifier<'a> {
         })
     }
 
-    /// Lists those of the active `nodes` in each class, for a classifier that has no class yet.
-    pub fn group_by_class(&mut self, nodes: RoaringBitmap, members: &Members) -> Vec<Vec<NodeId>> {
-        let parts = self.partition_by_selectors(&nodes, members);
-        let mut groups: Vec<Vec<NodeId>> = Vec::new();
-        let mut add_part = |part: &[NodeId]| {
-            let class = self.classify(members[part[0]].record.as_subject()) as usize;
-            groups.resize_with(groups.len().max(class + 1), Vec::new);
-            groups[class].extend(part);
-        };
-        match parts {
-            Some(parts) => parts.iter().for_each(|part| add_part(&Vec::from_iter(iter_ids(part)))),
-            None => iter_ids(&nodes).for_each(|node_id| add_part(&[node_id])),
-        }
-        groups
+    pub fn partition_nodes(&self, members: &Members) -> Partition {
+        Partition::new(self.selectors.iter().copied(), members)
     }
 
-    /// Splits `nodes` into classes with set operations, in order of their first nodes. Returns
-    /// `None` where classifying each node costs less.
-    fn partition_by_selectors(
-        &self,
-        nodes: &RoaringBitmap,
-        members: &Members,
-    ) -> Option<Vec<RoaringBitmap>> {
-        if self.selectors.len() > Self::MAX_LINEAR_SELECTOR_COUNT || self.compares_users {
-            return None;
-        }
-        let mut parts = Vec::from_iter(Some(nodes.clone()).filter(|nodes| !nodes.is_empty()));
-        for selected in self.selectors.iter().map(|selector| members.select_active(selector)) {
-            let halves = parts.iter().flat_map(|part| [part & &selected, part - &selected]);
-            parts = halves.filter(|half| !half.is_empty()).collect();
-        }
-        parts.sort_by_key(RoaringBitmap::min);
-        Some(parts)
+    /// Returns [`Self::classify`] for the nodes of `members`.
+    pub fn build_node_classifier(&mut self, members: &Members) -> impl FnMut(NodeId) -> u32 {
+        self.partition_nodes(members).memoize(|id| self.classify(members[id].record.as_subject()))
+    }
+
+    /// Lists those of `nodes` in each class, for a classifier that has no class yet.
+    pub fn group_by_class(&mut self, nodes: RoaringBitmap, members: &Members) -> Vec<Vec<NodeId>> {
+        group_nodes(iter_ids(&nodes), self.build_node_classifier(members))
+    }
+
+    pub fn count_classes(&self) -> usize {
+        self.signatures.len()
     }
 
     /// Lists those of `nodes`, each given with its class, that each selector matches.
@@ -120,4 +105,17 @@ impl<'a> Classifier<'a> {
     pub fn iter_selectors(&self, class: u32) -> impl Iterator<Item = &'a Selector> {
         self.signatures[class as usize].0.iter().map(|&index| self.selectors[index as usize])
     }
+}
+
+/// Lists `nodes` by their results of `get_index`, which counts from 0 in order of first appearance.
+pub(crate) fn group_nodes(
+    nodes: impl Iterator<Item = NodeId>,
+    mut get_index: impl FnMut(NodeId) -> u32,
+) -> Vec<Vec<NodeId>> {
+    let mut groups: Vec<Vec<NodeId>> = Vec::new();
+    nodes.for_each(|node_id| match groups.get_mut(get_index(node_id) as usize) {
+        Some(group) => group.push(node_id),
+        None => groups.push(vec![node_id]),
+    });
+    groups
 }

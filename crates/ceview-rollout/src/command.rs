@@ -114,6 +114,20 @@ impl Report {
     pub const MAX_LIST_LENGTH: usize = 256;
     /// Bounds the encoding of a node ID and a report from a session, whatever the node sent.
     pub const MAX_ENCODED_BYTES: usize = 4096;
+
+    /// Estimates the time for which the report occupies the log and `apply`, in that of an `Ack` (R23).
+    pub fn estimate_cost(&self) -> usize {
+        match self {
+            Self::ConfirmKeys { owners, .. } => 1 + owners.len() / 2,
+            Self::OldAddressUses(uses) => 1 + uses.len(),
+            Self::Idle(peers) => 1 + 4 * peers.len(),
+            Self::Addresses(_) => 2,
+            // By its size: the leader copies it to every follower, ahead of the next rule change.
+            Self::OfferKeys { .. } => 16,
+            Self::RequestPeering(_) | Self::Resync(_) => 8,
+            _ => 1,
+        }
+    }
 }
 
 /// A node's answer to `ResyncRequired`.
@@ -144,6 +158,16 @@ pub struct Enrollment {
     pub token_hash: TokenHash,
     pub name: SmolStr,
     pub keys: PublicKeys,
+    /// The generation of the state in which `keys` were unknown. The entry is refused as stale if
+    /// they may have been retired since, or if `name` was removed.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub validated_in: Option<Generation>,
+}
+
+impl Enrollment {
+    pub fn new(token_hash: TokenHash, name: SmolStr, keys: PublicKeys) -> Self {
+        Self { token_hash, name, keys, validated_in: None }
+    }
 }
 
 /// An operator's request. A repeated `idempotency_key` returns the first outcome (R1).
@@ -163,6 +187,9 @@ pub struct Request {
     /// that can change either logs an event, so the request is refused after a later one.
     #[serde(with = "ceview_model::encoding::added")]
     pub expected_event_sequence: Option<u64>,
+    /// The token that authorized the request, which must still be valid when the entry is applied.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub token_hash: Option<TokenHash>,
 }
 
 impl Request {
@@ -174,6 +201,7 @@ impl Request {
             message: None,
             translation: None,
             expected_event_sequence: None,
+            token_hash: None,
         }
     }
 }

@@ -31,6 +31,7 @@ impl Common {
 
     /// Applies the record edits of `draft`, and appends it as the next generation.
     pub fn publish(&mut self, draft: Draft, observer: &mut dyn Observer) -> Generation {
+        let has_key_steps = draft.has_only_key_steps(&self.members);
         for operation in draft.iter_record_edits() {
             if let Operation::SetIdentity(node_id, identity) = operation
                 && let terms = self.settings.get_lease_terms(identity)
@@ -46,7 +47,7 @@ impl Common {
             }
             self.members.edit_record(operation);
         }
-        self.generations.append(draft, &self.members, self.clock.now(), observer)
+        self.generations.append(draft, has_key_steps, &self.members, self.clock.now(), observer)
     }
 
     pub fn publish_unless_empty(&mut self, draft: Draft, observer: &mut dyn Observer) {
@@ -88,6 +89,13 @@ impl Common {
         self.peerings.delete_node(node_id);
         self.generations.delete_node(node_id);
         self.members.delete(node_id);
+    }
+
+    /// Records that the next generation enrolls or removes `node_id`.
+    pub fn record_membership_change(&mut self, node_id: NodeId) {
+        if !self.version.accepts_stale_enrollments() {
+            self.members.set_membership_generation(node_id, self.generations.get_next_generation());
+        }
     }
 
     /// Requires `node_id` to load a snapshot of the next generation or a later one. Its backlog

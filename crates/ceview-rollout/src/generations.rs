@@ -3,13 +3,16 @@
 mod delta_table;
 mod draft;
 mod shared_edits;
+mod step;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use ceview_model::{Delta, Generation, Head, HistoryHash, NodeId, RuleDelta, Update};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use triomphe::Arc;
 
 use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
@@ -19,7 +22,16 @@ use crate::node_map::{NodeMap, iter_ids};
 use crate::{ClusterTime, InvariantError, Node, Notice, Observer, PendingResponse, ResponseKind};
 
 /// The generations that affect a node and may not be on its disk, each with the index of its delta.
-pub(crate) type Backlog = VecDeque<(Generation, u32)>;
+/// That of a node which keeps up needs no allocation.
+pub(crate) type Backlog = SmallVec<[(Generation, u32); 3]>;
+
+fn list_entries_after(backlog: &Backlog, generation: Generation) -> &[(Generation, u32)] {
+    match backlog.first() {
+        // A long backlog is rarely acknowledged in part, so this usually reads one cache line.
+        Some(&(first, _)) if first > generation => backlog,
+        _ => &backlog[backlog.partition_point(|entry| entry.0 <= generation)..],
+    }
+}
 
 /// The index of a delta that is in the generation's table.
 const TABLE_INDEX: u32 = u32::MAX;
@@ -103,7 +115,7 @@ impl GenerationLog {
     /// Iterates over the generations that affect `node` and that it has not acknowledged.
     pub fn iter_unacked(&self, node: &Node) -> impl Iterator<Item = Generation> {
         let backlog = &self.backlogs[node.id()];
-        backlog.range(backlog.partition_point(|it| it.0 <= node.acked)..).map(|entry| entry.0)
+        list_entries_after(backlog, node.acked).iter().map(|entry| entry.0)
     }
 
     pub fn insert_node(&mut self, node_id: NodeId) {
@@ -155,7 +167,10 @@ impl GenerationLog {
         let operations = self.history.iter_unacked().flat_map(|it| it.table.operations());
         let edits = edits.chain(operations.filter_map(shared_edits::to_edit));
         let mut addresses = foldhash::HashSet::default();
-        edits.filter(|edit| addresses.insert(Arc::as_ptr(edit))).map(Arc::as_ref).collect()
+        edits
+            .map(AsRef::as_ref)
+            .filter(|&edit| addresses.insert(std::ptr::from_ref(edit)))
+            .collect()
     }
 
     pub fn forget_hashes_before(&mut self, generation: Generation) {
@@ -193,6 +208,7 @@ impl GenerationLog {
     pub fn append(
         &mut self,
         draft: Draft,
+        has_key_steps: bool,
         members: &Members,
         now: ClusterTime,
         observer: &mut dyn Observer,
@@ -206,7 +222,10 @@ impl GenerationLog {
             let start = audience.len();
             for node_id in node_ids.into_iter().filter(is_active) {
                 if observer.is_watching(node_id) {
-                    observer.notify(node_id, Notice::Delta { head, delta: delta.clone() });
+                    observer.notify(
+                        node_id,
+                        Notice::Delta { head, delta: delta.clone(), has_key_steps },
+                    );
                 }
                 audience.push((node_id, deltas.len() as u32));
             }
@@ -217,16 +236,16 @@ impl GenerationLog {
             if observer.is_watching(node_id)
                 && let Some(delta) = table.build_delta(node_id)
             {
-                observer.notify(node_id, Notice::Delta { head, delta });
+                observer.notify(node_id, Notice::Delta { head, delta, has_key_steps });
             }
             audience.push((node_id, TABLE_INDEX));
         }
+        // This sort merges the presorted groups in linear time.
+        audience.sort_by_key(|&(node_id, _)| node_id);
         for &(node_id, index) in &audience {
-            self.backlogs[node_id].push_back((head.generation, index));
+            self.backlogs[node_id].push((head.generation, index));
         }
         if !audience.is_empty() {
-            // This sort merges the presorted groups in linear time.
-            audience.sort_by_key(|&(node_id, _)| node_id);
             let nodes =
                 RoaringBitmap::from_sorted_iter(audience.iter().map(|(node_id, _)| node_id.0));
             let nodes = nodes.expect("recipients are distinct");
@@ -251,8 +270,7 @@ impl GenerationLog {
         stored: Generation,
     ) {
         self.trim_backlog(node_id, stored);
-        let backlog = &self.backlogs[node_id];
-        let unacked = backlog.range(backlog.partition_point(|entry| entry.0 <= previous)..);
+        let unacked = list_entries_after(&self.backlogs[node_id], previous).iter();
         for &(generation, _) in unacked.take_while(|entry| entry.0 <= acked) {
             let pending = self.history.get_pending_mut(generation);
             pending.nodes.remove(node_id.0);
@@ -263,11 +281,11 @@ impl GenerationLog {
     /// Removes the generations up to `last` from the backlog of `node_id`.
     pub fn trim_backlog(&mut self, node_id: NodeId, last: Generation) {
         let backlog = &mut self.backlogs[node_id];
-        while let Some((generation, index)) = backlog.pop_front_if(|entry| entry.0 <= last) {
+        for (generation, index) in backlog.drain(..backlog.partition_point(|it| it.0 <= last)) {
             self.history.release_delta(generation, index, node_id);
         }
-        if backlog.is_empty() {
-            backlog.shrink_to(4);
+        if backlog.len() <= backlog.inline_size() {
+            backlog.shrink_to_fit();
         }
     }
 

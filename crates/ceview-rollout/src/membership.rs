@@ -5,16 +5,17 @@ mod instances;
 mod leases;
 mod node;
 mod presence;
+mod stale_enrollments;
 mod tag_index;
 
 use std::collections::BTreeMap;
 use std::ops::Index;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use ceview_model::control::NodeStatus;
 use ceview_model::{
-    Addresses, ControlPath, Endpoints, Generation, Keys, NodeId, NodeRecord, Operation,
-    ProxyListener, Selector, WireguardKey,
+    Addresses, ControlPath, Endpoints, Generation, Keys, NodeId, Operation, ProxyListener,
+    WireguardKey,
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use self::instances::Recovery;
 pub(crate) use self::node::Membership;
 pub use self::node::{CutOffReason, Lease, Node, NodeState};
 use self::presence::ReplicaPresence;
+pub(crate) use self::stale_enrollments::StalenessCheck;
 use self::tag_index::TagIndex;
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
@@ -53,6 +55,9 @@ pub(crate) struct Members {
     #[serde(skip)]
     min_lease_expiry: ClusterTime,
     recovery: Recovery,
+    /// An enrollment that was validated before this generation is stale.
+    #[serde(with = "ceview_model::encoding::added")]
+    min_enrollment_generation: Generation,
 }
 
 impl Members {
@@ -111,6 +116,19 @@ impl Members {
         self.nodes.values()
     }
 
+    /// Iterates over the IDs of [`Self::iter`], and reads only the nodes that are not active.
+    pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.get_next_id().0).map(NodeId).filter(|&id| {
+            self.active.contains(id.0)
+                || self.get(id).is_some_and(|node| node.membership != Membership::Removed)
+        })
+    }
+
+    /// Like [`Node::is_member`], without reading an active node.
+    pub fn is_member(&self, node_id: NodeId) -> bool {
+        self.active.contains(node_id.0) || self.get(node_id).is_some_and(Node::is_member)
+    }
+
     pub fn list_ids(&self, predicate: impl Fn(&Node) -> bool) -> Vec<NodeId> {
         self.iter().filter(|node| predicate(node)).map(Node::id).collect()
     }
@@ -123,19 +141,10 @@ impl Members {
         &self.active
     }
 
-    /// Returns the active nodes that `selector` matches.
-    pub fn select_active(&self, selector: &Selector) -> RoaringBitmap {
-        match selector {
-            Selector::Any => self.active.clone(),
-            Selector::Tag(tag) => {
-                self.by_tag.get(tag).map(|it| it & &self.active).unwrap_or_default()
-            }
-            _ => {
-                let is_selected =
-                    |node: &Node| node.is_active() && selector.matches(node.record.as_subject());
-                self.list_ids(is_selected).into_iter().map(|node_id| node_id.0).collect()
-            }
-        }
+    /// Returns the nodes with `tag`, removed ones included.
+    pub fn get_tagged(&self, tag: &str) -> &RoaringBitmap {
+        static EMPTY: LazyLock<RoaringBitmap> = LazyLock::new(RoaringBitmap::new);
+        self.by_tag.get(tag).unwrap_or(&EMPTY)
     }
 
     pub fn reachable(&self) -> &RoaringBitmap {
@@ -161,6 +170,7 @@ impl Members {
 
     pub fn delete(&mut self, node_id: NodeId) {
         assert!(self.is_deletable(node_id), "node_id={node_id} must not be deleted");
+        self.expire_enrollments_before(self.nodes[node_id].membership_generation);
         self.by_tag.remove(&self.nodes[node_id].record);
         self.nodes.remove(node_id);
     }
@@ -173,8 +183,7 @@ impl Members {
                 self.by_name.remove(&record.identity.name);
                 self.by_name.insert(identity.name.clone(), node_id);
             }
-            self.by_tag.remove(record);
-            self.by_tag.insert(&NodeRecord { identity: identity.clone(), ..*record });
+            self.by_tag.replace_tags(node_id, &record.identity.tags, &identity.tags);
         }
         operation.edit_record(record);
     }
@@ -256,6 +265,7 @@ impl Members {
 
     pub fn record_dropped_key(&mut self, node_id: NodeId, generation: Generation) {
         self.nodes[node_id].key_dropped_in = generation;
+        self.expire_enrollments_before(self.nodes[node_id].membership_generation);
     }
 
     pub fn set_acked(&mut self, node_id: NodeId, acked: Generation, stored: Generation) {

@@ -192,7 +192,7 @@ impl Mesh {
         selection: &'a NodeSelection,
     ) -> Result<(Vec<NodeId>, &'a str), Refusal> {
         Ok(match selection {
-            NodeSelection::All => (self.common.members.list_ids(|_| true), "all nodes"),
+            NodeSelection::All => (self.common.members.iter_ids().collect(), "all nodes"),
             NodeSelection::Tag(tag) => {
                 (self.common.members.list_ids(|it| it.record.identity.tags.contains(tag)), &**tag)
             }
@@ -243,13 +243,12 @@ impl Mesh {
     /// Returns the view that `node_id` has once it has applied the head (R2).
     pub fn build_view(&self, node_id: NodeId) -> NodeView {
         let record = &self.common.members[node_id].record;
-        let rules = self.policies.current().rules.as_slice().iter();
         let peerings = self.common.peerings.get(node_id).iter().filter(|(_, it)| !it.is_dropped);
         NodeView {
             head: self.head(),
             local: self.rotations.to_local_record(record),
             key_request: self.rotations.keys().get_phase(node_id).get_request(),
-            rules: rules.filter(|rule| rule.involves(record.as_subject())).cloned().collect(),
+            rules: self.policies.select_rules(record.as_subject()),
             peers: peerings.map(|(&id, end)| (id, self.build_peer(id, end.created))).collect(),
         }
     }

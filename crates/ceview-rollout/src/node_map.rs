@@ -1,11 +1,11 @@
 //! A table that is indexed by node ID, and whose clones share what neither has written to.
 
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use ceview_model::NodeId;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::Arc;
 
 /// A clone costs one reference count for each chunk, and a scan reads consecutive memory.
 const CHUNK_LENGTH: usize = 64;

@@ -15,6 +15,8 @@ pub enum Notice {
     Delta {
         head: Head,
         delta: Delta,
+        /// Each `SetKeys` in `delta` is the next step for the keys in the node's view.
+        has_key_steps: bool,
     },
     Endpoints {
         peer: NodeId,

@@ -3,11 +3,11 @@
 mod prepeering;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use ceview_model::{Generation, NodeId, Operation};
 use litemap::LiteMap;
 use serde::{Deserialize, Serialize};
+use triomphe::Arc;
 
 pub(crate) use self::prepeering::Prepeering;
 use crate::generations::Draft;
@@ -54,6 +54,15 @@ impl Peerings {
         &self.by_node[node_id]
     }
 
+    pub fn contains_node(&self, node_id: NodeId) -> bool {
+        self.by_node.get(node_id).is_some()
+    }
+
+    /// Returns a number that is above every node ID.
+    pub fn get_id_limit(&self) -> u32 {
+        self.by_node.get_next_id().0
+    }
+
     pub fn dropped(&self) -> &DroppedPeerings {
         &self.dropped
     }
@@ -66,9 +75,29 @@ impl Peerings {
     /// Iterates over the peerings in the views at the head, in order and with the lower ID first.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.by_node.iter().flat_map(|(node_id, peerings)| {
-            let ends =
-                peerings.iter().filter(move |&(&peer, end)| peer > node_id && !end.is_dropped);
-            ends.map(move |(&peer, _)| (node_id, peer))
+            let ends = peerings.as_slice().iter().skip_while(move |(peer, _)| *peer < node_id);
+            ends.filter(|(_, end)| !end.is_dropped).map(move |&(peer, _)| (node_id, peer))
+        })
+    }
+
+    /// Iterates over those of the sorted `candidates` that are neither `node_id` nor its peers.
+    pub fn iter_unpeered(
+        &self,
+        node_id: NodeId,
+        candidates: &[NodeId],
+    ) -> impl Iterator<Item = NodeId> {
+        let mut ends = self.get(node_id).as_slice();
+        candidates.iter().copied().filter(move |&candidate| {
+            // The next candidate is usually the next peer, or the one after it.
+            let probe = ends.iter().take(4).position(|&(peer, _)| peer >= candidate);
+            ends = &ends[probe.unwrap_or_else(|| ends.partition_point(|it| it.0 < candidate))..];
+            match ends {
+                [(peer, end), rest @ ..] if *peer == candidate => {
+                    ends = rest;
+                    end.is_dropped
+                }
+                _ => candidate != node_id,
+            }
         })
     }
 

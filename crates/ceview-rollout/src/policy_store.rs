@@ -2,17 +2,19 @@
 //! differences, and nothing here parses a policy (R23, `journal/policy-store.md`).
 
 mod history;
+mod holder_index;
 mod texts;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta};
+use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleDelta, RuleSet, Subject};
 use ceview_policy::TextPatch;
 use serde::{Deserialize, Serialize};
 
 use self::history::Retag;
 pub use self::history::{PolicyVersion, VersionEntry, VersionState};
+use self::holder_index::HolderIndex;
 pub(crate) use self::texts::{TextId, TextLog};
 use crate::invariant::ensure;
 use crate::membership::Members;
@@ -51,6 +53,9 @@ pub(crate) struct PolicyStore {
     version_bytes: usize,
     /// For each node that replaced another, the first node of that line.
     origins: imbl::OrdMap<NodeId, NodeId>,
+    /// That of the current rules. The first view that needs it builds it, outside `apply`.
+    #[serde(skip)]
+    holder_index: Arc<OnceLock<HolderIndex>>,
 }
 
 impl Default for PolicyStore {
@@ -82,6 +87,7 @@ impl PolicyStore {
             first_position,
             version_bytes: 0,
             origins: imbl::OrdMap::new(),
+            holder_index: Arc::default(),
         };
         store.version_bytes = store.count_version_bytes();
         store
@@ -89,6 +95,16 @@ impl PolicyStore {
 
     pub fn current(&self) -> &CompiledPolicy {
         &self.current
+    }
+
+    /// Returns the current rules that involve `subject`.
+    pub fn select_rules(&self, subject: Subject<'_>) -> RuleSet {
+        let rules = &self.current.rules;
+        self.holder_index.get_or_init(|| HolderIndex::new(rules)).select_rules(rules, subject)
+    }
+
+    fn set_current(&mut self, policy: CompiledPolicy) {
+        (self.current, self.holder_index) = (policy, Arc::default());
     }
 
     /// Makes the queued changes wait for earlier ones, whatever the settings say.
@@ -198,9 +214,10 @@ impl PolicyStore {
         (self.current_id, self.current_text) = (queued.id, queued.version.text);
         if let Some(delta) = &queued.rules {
             let is_last = self.iter_queued_deltas().next().is_none();
-            self.current = self.saved.take_if(|_| is_last).unwrap_or_else(|| {
+            let policy = self.saved.take_if(|_| is_last).unwrap_or_else(|| {
                 self.current.apply_edit(self.texts.build_text(self.current_text), delta)
             });
+            self.set_current(policy);
             self.revision += 1;
         }
         self.append_version(self.to_version(&queued, members));
@@ -213,7 +230,7 @@ impl PolicyStore {
         let mut store = self.clone();
         if let [first, others @ ..] = edits {
             store.current_text = append_text(&mut store.texts, first)?;
-            store.current = self.current.apply_edit(store.texts.newest().clone(), &first.rules);
+            store.set_current(self.current.apply_edit(store.texts.newest().clone(), &first.rules));
             let mut saved = store.current.clone();
             let queue = store.queue.iter_mut().filter(|queued| queued.rules.is_some());
             for (queued, edit) in queue.zip(others) {
@@ -258,6 +275,8 @@ impl PolicyStore {
         ensure!(self.version_bytes == self.count_version_bytes(), "version_bytes is wrong");
         let text = self.texts.build_text(self.current_text);
         ensure!(text == self.current.text, "{:?} is not the text in force", self.current_text);
+        let is_current = |index: &HolderIndex| *index == HolderIndex::new(&self.current.rules);
+        ensure!(self.holder_index.get().is_none_or(is_current), "holder_index is outdated");
         let mut expected = None;
         for ((_, text), delta) in self.iter_saved_texts().skip(1).zip(self.iter_queued_deltas()) {
             expected = Some(expected.as_ref().unwrap_or(&self.current).apply_edit(text, delta));

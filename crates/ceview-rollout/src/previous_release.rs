@@ -79,6 +79,11 @@ impl FormatVersion {
         self <= Self::V3
     }
 
+    /// An enrollment that commits late can bring back a retired key or a removed name.
+    pub(crate) fn accepts_stale_enrollments(self) -> bool {
+        self <= Self::V3
+    }
+
     /// One entry plans and makes up to 50,000 edits of peerings, and the next pass plans again.
     pub(crate) fn edits_peerings_at_once(self) -> bool {
         self <= Self::V3
@@ -120,6 +125,7 @@ impl Mesh {
     /// Derives what version 4 adds from nothing but what version 3 stores.
     fn convert_to_version_4(&mut self, observer: &mut dyn Observer) {
         self.hold_listening_nodes();
+        self.common.members.expire_enrollments_before(self.head().generation);
         let members = &self.common.members;
         self.tokens.revoke_replace_tokens(|name| members.find(name).is_err());
         // Only a new `Welcome` lets a node acknowledge early.

@@ -18,6 +18,8 @@ pub enum RefusalKind {
     NotFound,
     /// Valid in itself, but not in the current state.
     Conflict,
+    /// Validated on a state that has changed since. Only its origin can tell if it still applies.
+    Stale,
 }
 
 impl Refusal {
@@ -31,6 +33,10 @@ impl Refusal {
 
     pub fn conflict(message: impl Into<String>) -> Self {
         Self { kind: RefusalKind::Conflict, ..Self::invalid(message) }
+    }
+
+    pub fn stale(message: impl Into<String>) -> Self {
+        Self { kind: RefusalKind::Stale, ..Self::invalid(message) }
     }
 
     /// Returns a bounded copy for the log. The help can be as long as a policy.

@@ -66,28 +66,31 @@ pub(crate) struct Renumber {
 }
 
 impl Renumber {
-    /// Takes the new addresses of `plan` from `pool`. The next generation is the accept step.
+    /// Takes the new addresses of `plan` from `pool`. Also returns the accept step, which has to be
+    /// the next generation.
     pub fn new(
         id: ChangeId,
-        plan: AddressPlan,
+        plan: Arc<AddressPlan>,
         request: &RenumberRequest,
         pool: &mut AddressPool,
         common: &Common,
-    ) -> Self {
-        let mut participants = RoaringBitmap::new();
-        for (old, new) in plan.iter_moves() {
-            let node_id = pool.get_owner(old).expect("a plan moves owned addresses");
-            pool.assign(new, node_id);
-            participants.insert(node_id.0);
-            if plan.is_within_range() {
-                let peers = common.peerings.get(node_id).keys();
-                let members = peers.filter(|&&id| common.members[id].is_member());
-                participants.extend(members.map(|id| id.0));
-            }
+    ) -> (Self, Draft) {
+        let moves = pool.assign_plan(&plan);
+        let mut participants = RoaringBitmap::from_iter(moves.iter().map(|(_, node_id)| node_id.0));
+        for &(_, node_id) in moves.iter().take_while(|_| plan.is_within_range()) {
+            let peers = common.peerings.get(node_id).keys();
+            let members = peers.filter(|&&id| common.members[id].is_member());
+            participants.extend(members.map(|id| id.0));
         }
-        Self {
+        let mut moves = moves.into_iter().peekable();
+        let draft = draft_addresses(&participants, common, |record| {
+            let old = record.addresses.active();
+            let new = moves.next_if(|&(_, node_id)| node_id == record.id).map_or(old, |it| it.0);
+            Addresses::Accepting { old, new }
+        });
+        let renumber = Self {
             id,
-            plan: Arc::new(plan),
+            plan,
             users: participants.clone(),
             unswitched: participants.clone(),
             holds: Holds::new(match request.is_staged {
@@ -107,7 +110,8 @@ impl Renumber {
             old_address_uses: OldAddressUses::new(),
             drain_ends_at: None,
             retire: None,
-        }
+        };
+        (renumber, draft)
     }
 
     pub fn id(&self) -> ChangeId {
@@ -186,28 +190,10 @@ impl Renumber {
         addresses
     }
 
-    /// Returns the addresses of `record` after the generation that starts or aborts the renumber.
-    pub fn get_retargeted_addresses(&self, record: &NodeRecord) -> Addresses {
-        let addresses = record.addresses;
-        if !self.participants.contains(record.id.0) {
-            addresses
-        } else if self.is_reverting {
-            Addresses::Reverting { old: addresses.original(), new: addresses.target() }
-        } else {
-            let old = addresses.active();
-            Addresses::Accepting { old, new: self.plan.get_new(old).unwrap_or(old) }
-        }
-    }
-
-    /// Drafts the addresses of the generation that starts or aborts the renumber.
-    pub fn draft_target_addresses(&self, common: &Common) -> Draft {
-        draft_addresses(&self.participants, common, |record| self.get_retargeted_addresses(record))
-    }
-
-    /// Switches every node back along `reversed_plan` in the next generation. No accept step is
-    /// needed, since all accept the old addresses already.
-    pub fn start_reverting(&mut self, reversed_plan: AddressPlan, common: &Common) {
-        self.plan = Arc::new(reversed_plan);
+    /// Returns the generation that switches every node back along `reversed_plan`, which has to be
+    /// the next one. No accept step is needed, since all accept the old addresses already.
+    pub fn start_reverting(&mut self, reversed_plan: Arc<AddressPlan>, common: &Common) -> Draft {
+        self.plan = reversed_plan;
         self.holds = Holds::default();
         // A node that was never switched still sends from its old address, and a peer accepts its
         // packets whichever of the peer's addresses they name.
@@ -218,6 +204,9 @@ impl Renumber {
         self.users -= never_switched;
         self.waves = vec![common.generations.get_next_generation()];
         (self.is_reverting, self.awaits_approval, self.drain_ends_at) = (true, false, None);
+        draft_addresses(&self.participants, common, |NodeRecord { addresses, .. }| {
+            Addresses::Reverting { old: addresses.original(), new: addresses.target() }
+        })
     }
 
     pub fn is_reverting(&self) -> bool {
@@ -307,12 +296,13 @@ impl Renumber {
         {
             return None;
         }
-        let has_accepted = |&index: &u32| {
-            let node = &common.members[NodeId(index)];
-            node.is_active() && Gate::AddressAccepted.is_open(node.acked >= self.accept)
-        };
-        let mut ready: RoaringBitmap =
-            self.holds.exclude_held(&self.unswitched).iter().filter(has_accepted).collect();
+        let mut ready = self.holds.exclude_held(&self.unswitched) & common.members.active();
+        if !Gate::AddressAccepted.is_removed() {
+            ready -= common.generations.get_pending(self.accept);
+            // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
+            let is_behind = |&index: &u32| common.members[NodeId(index)].acked < self.accept;
+            ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
+        }
         if ready.is_empty() {
             return None;
         }
@@ -354,17 +344,15 @@ impl Renumber {
         {
             return None;
         }
-        for node in iter_ids(&self.participants).map(|node_id| &common.members[node_id]) {
-            let addresses = node.record.addresses;
-            let retired = addresses.iter().find(|&address| address != addresses.target());
-            if let Some(address) = retired.filter(|_| node.membership != Membership::Removed) {
-                pool.release(address, now);
-            }
-        }
-        pool.retire_plan(self.id, self.plan.clone());
+        let mut released = Vec::new();
+        let draft = draft_addresses(&self.participants, common, |record| {
+            let is_removed = common.members[record.id].membership == Membership::Removed;
+            released.extend(record.addresses.retiring().filter(|_| !is_removed));
+            Addresses::Single(record.addresses.target())
+        });
+        pool.retire_plan(self.id, self.plan.clone(), released, now);
         self.retire = Some(common.generations.get_next_generation());
-        let get_next = |record: &NodeRecord| Addresses::Single(record.addresses.target());
-        Some(draft_addresses(&self.participants, common, get_next))
+        Some(draft)
     }
 
     pub fn is_finished(&self, deadline: ClusterTime, common: &Common) -> bool {
@@ -425,12 +413,9 @@ impl Renumber {
 fn draft_addresses(
     node_ids: &RoaringBitmap,
     common: &Common,
-    get_next: impl Fn(&NodeRecord) -> Addresses,
+    mut get_next: impl FnMut(&NodeRecord) -> Addresses,
 ) -> Draft {
-    let mut draft = Draft::default();
-    for node_id in iter_ids(node_ids) {
-        let addresses = get_next(&common.members[node_id].record);
-        draft.edit_record(&common.peerings, Operation::SetAddresses(node_id, addresses));
-    }
-    draft
+    Draft::from_step(&common.peerings, node_ids, |node_id| {
+        [Operation::SetAddresses(node_id, get_next(&common.members[node_id].record))]
+    })
 }

@@ -182,7 +182,7 @@ impl Rotations {
         self.open.insert(id, rotation);
         for &node_id in &node_ids {
             let is_stable = matches!(self.keys.get_phase(node_id), KeyPhase::Stable);
-            match (common.members[node_id].is_active(), is_stable) {
+            match (common.members.active().contains(node_id.0), is_stable) {
                 (true, true) => {
                     self.set_phase(node_id, KeyPhase::Generating { rotation: id, request })
                 }
@@ -190,7 +190,8 @@ impl Rotations {
                 (false, _) => self.mark_missed(node_id, request, true),
             }
         }
-        node_ids.retain(|node_id| !self.open[&id].queued.contains(node_id.0));
+        let queued = &self.open[&id].queued;
+        node_ids.retain(|node_id| !queued.contains(node_id.0));
         if Gate::QueuedRotation.is_removed() {
             self.get_rotation_mut(id).queued.clear();
         }
@@ -304,8 +305,11 @@ impl Rotations {
 
     /// Brings the record of `node_id` in line with its phase.
     fn draft_record_keys(&self, draft: &mut Draft, node_id: NodeId, common: &Common) {
-        let keys = Arc::new(self.get_node_keys(node_id).to_record_keys());
-        draft.edit_record(&common.peerings, Operation::SetKeys(node_id, keys));
+        draft.edit_record(&common.peerings, self.build_key_edit(node_id));
+    }
+
+    fn build_key_edit(&self, node_id: NodeId) -> Operation {
+        Operation::SetKeys(node_id, Arc::new(self.get_node_keys(node_id).to_record_keys()))
     }
 
     fn set_phase(&mut self, node_id: NodeId, phase: KeyPhase) {

@@ -104,7 +104,7 @@ impl RuleChanges {
         if !identities.is_empty() {
             let subjects = identities.iter().map(|(&node_id, &identity)| {
                 let previous = common.members[node_id].record.as_subject();
-                (node_id, previous, Subject { identity, ..previous })
+                ([node_id], previous, Subject { identity, ..previous })
             });
             draft_reclassified_rules(&mut draft, [&previous_rules, rules], &delta, subjects);
         }

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{ANSWER_TIMEOUT, ControllerMessage, Hello, NodeMessage, PeerTarget};
-use ceview_model::{Capabilities, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Update};
+use ceview_model::{
+    Capabilities, Capability, Delta, Endpoints, Generation, Head, IdentityKey, NodeId, Operation,
+    Update,
+};
 use smol_str::SmolStr;
 
 use crate::{Node, Notice, PublicKeys, ReplicaId, Report};
@@ -102,6 +105,10 @@ impl Session {
         self.node_id
     }
 
+    pub fn sent_head(&self) -> Head {
+        self.sent
+    }
+
     pub fn is_ack_pending(&self) -> bool {
         self.acked < self.required_ack
     }
@@ -123,7 +130,10 @@ impl Session {
         output: &mut SessionOutput,
     ) -> Result<(), SessionEnd> {
         match notice {
-            Notice::Delta { head, delta } => {
+            Notice::Delta { head, mut delta, has_key_steps } => {
+                if has_key_steps && self.capabilities.contains(Capability::KeySteps) {
+                    delta = delta.iter().map(Operation::abbreviate).collect();
+                }
                 self.required_ack = head.generation;
                 self.send_update(head, Some(delta), output);
             }

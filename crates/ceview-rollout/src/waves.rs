@@ -1,5 +1,6 @@
 //! Cuts a step of a transition into waves, each of which takes one entry (R23).
 
+use ceview_model::NodeId;
 use roaring::RoaringBitmap;
 
 use crate::common::Common;
@@ -15,11 +16,15 @@ pub(crate) fn take_wave(ready: &mut RoaringBitmap, common: &Common) -> RoaringBi
     if ready.len() <= MAX_WAVE_NODE_COUNT as u64 || common.version.is_migrating() {
         return std::mem::take(ready);
     }
-    let mut node_ids = Vec::from_iter(
-        iter_ids(ready).map(|id| (std::cmp::Reverse(common.peerings.get(id).len()), id.0)),
-    );
-    node_ids.select_nth_unstable(MAX_WAVE_NODE_COUNT);
-    let wave = RoaringBitmap::from_iter(node_ids[..MAX_WAVE_NODE_COUNT].iter().map(|it| it.1));
+    // The low half of a key is the node ID.
+    let to_key =
+        |id: NodeId| u64::from(!(common.peerings.get(id).len() as u32)) << 32 | u64::from(id.0);
+    let mut keys = Vec::with_capacity(ready.len() as usize);
+    iter_ids(ready).for_each(|id| keys.push(to_key(id)));
+    let (first_keys, ..) = keys.select_nth_unstable(MAX_WAVE_NODE_COUNT);
+    let mut ids = Vec::from_iter(first_keys.iter().map(|&key| key as u32));
+    ids.sort_unstable();
+    let wave = RoaringBitmap::from_iter(ids);
     *ready -= &wave;
     wave
 }

@@ -13,11 +13,22 @@ const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than an election, so that a failover moves no node that it does not have to.
 const HEALTH_TIMEOUT: Duration = Duration::from_millis(3500);
+/// In the unit of [`Report::estimate_cost`].
+const ENROLLMENT_COST: usize = 8;
 
 #[derive(Debug)]
 pub enum BatchItem {
     Report(NodeId, Report),
     Enrollment(Box<Enrollment>),
+}
+
+impl BatchItem {
+    fn estimate_cost(&self) -> usize {
+        match self {
+            Self::Report(_, report) => report.estimate_cost(),
+            Self::Enrollment(_) => ENROLLMENT_COST,
+        }
+    }
 }
 
 /// Whether a replica's batches commit. A replica whose batches do not commit serves no node.
@@ -36,6 +47,8 @@ pub struct Batcher<Waiter> {
     replica: ReplicaId,
     next_sequence: u64,
     items: Vec<(BatchItem, Option<Waiter>)>,
+    /// The sum of the costs of `items`.
+    cost: usize,
     /// The commands of the current batch that are not proposed yet, each with its waiters.
     commands: VecDeque<(Command, Vec<Option<Waiter>>)>,
     /// When the command in flight was proposed, and its waiters.
@@ -53,6 +66,7 @@ impl<Waiter> Batcher<Waiter> {
             replica,
             next_sequence: 0,
             items: Vec::new(),
+            cost: 0,
             commands: VecDeque::new(),
             in_flight: None,
             next_batch_times: (now, now),
@@ -64,13 +78,15 @@ impl<Waiter> Batcher<Waiter> {
         self.health
     }
 
-    /// Returns how many more items the next batch takes.
+    /// Returns how many more of the cheapest items the next batch takes. Others count as several, so
+    /// that no batch delays a rule change for long (R23).
     pub fn get_free_capacity(&self) -> usize {
-        Self::MAX_ITEM_COUNT.saturating_sub(self.items.len())
+        Self::MAX_ITEM_COUNT.saturating_sub(self.cost)
     }
 
     /// Queues `item`. Reports commit in the order in which they were queued.
     pub fn push_item(&mut self, item: BatchItem, waiter: Option<Waiter>) {
+        self.cost += item.estimate_cost();
         self.items.push((item, waiter));
     }
 
@@ -96,6 +112,12 @@ impl<Waiter> Batcher<Waiter> {
                 self.health = Health::Stalled;
             }
             return None;
+        }
+        // A process that was paused has heard no node meanwhile, as if it had stalled.
+        if let Health::Committing { since } = &mut self.health
+            && now > self.next_batch_times.1 + HEALTH_TIMEOUT
+        {
+            *since = now;
         }
         if is_due && self.commands.is_empty() {
             self.start_batch(now);
@@ -135,6 +157,7 @@ impl<Waiter> Batcher<Waiter> {
                 }
             }
         }
+        self.cost = 0;
         let (replica, sequence) = (self.replica, self.next_sequence);
         self.commands.push_back((Command::Reports { replica, sequence, reports }, report_waiters));
         if !enrollments.is_empty() {
@@ -142,5 +165,33 @@ impl<Waiter> Batcher<Waiter> {
         }
         self.next_sequence += 1;
         self.next_batch_times = (now + MIN_BATCH_INTERVAL, now + MAX_BATCH_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::Generation;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_takes_fewer_reports_that_are_expensive_to_apply() {
+        let (now, generation) = (Instant::now(), Generation(1));
+        let owners = vec![NodeId(1); Report::MAX_LIST_LENGTH];
+        let test_cases = [
+            (Report::Ack { epoch: 0, generation }, 16_384),
+            (Report::ConfirmKeys { generation, owners }, 128),
+        ];
+        for (report, expected_count) in test_cases {
+            let mut batcher = Batcher::<()>::new(ReplicaId(1), now);
+            while batcher.get_free_capacity() > 0 {
+                batcher.push_item(BatchItem::Report(NodeId(0), report.clone()), None);
+            }
+            let Some(Command::Reports { reports, .. }) = batcher.poll_command(now) else {
+                panic!("a batch is due");
+            };
+            assert_eq!(reports.len(), expected_count);
+            assert_eq!(batcher.get_free_capacity(), Batcher::<()>::MAX_ITEM_COUNT);
+        }
     }
 }

@@ -71,7 +71,8 @@ impl ChunkStore {
 fn is_short(message: &ControllerMessage) -> bool {
     match message {
         ControllerMessage::Update(update) => {
-            let byte_counts = update.deltas.iter().map(|(_, delta)| estimate_delta_bytes(delta));
+            let byte_counts =
+                update.deltas.iter().map(|(_, delta)| estimate_delta_bytes(delta, false));
             byte_counts.sum::<usize>() < MIN_MESSAGE_BYTES / 8
         }
         ControllerMessage::Heartbeat | ControllerMessage::Current { .. } => true,

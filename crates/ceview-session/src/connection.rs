@@ -38,8 +38,9 @@ pub enum CloseReason {
 /// What a connection has to know about its replica.
 #[derive(Clone, Copy)]
 pub struct ReplicaStatus<'a> {
-    /// A head up to which the connection has been given every notice.
-    pub head: Head,
+    /// A head up to which the connection has been given every notice. `None` while
+    /// [`crate::Mailbox::is_held`]: a heartbeat is then answered, and takes no update past the pacer.
+    pub head: Option<Head>,
     pub health: Health,
     /// The replica has no leader, or cannot write its log.
     pub is_detached: bool,
@@ -139,7 +140,12 @@ impl Connection {
 
     /// Returns whether the caller stops reading, because reports wait for the next window.
     pub fn is_throttled(&self) -> bool {
-        !self.reports.is_empty()
+        !self.reports.is_empty() && self.report_window.1 >= MAX_REPORTS_PER_WINDOW
+    }
+
+    /// Returns how many reports the caller has yet to take.
+    pub fn count_reports(&self) -> usize {
+        self.reports.len() + self.output.reports.len()
     }
 
     /// Takes the results of [`crate::Mailbox::take_notices`].
@@ -189,7 +195,8 @@ impl Connection {
             }
             NodeMessage::ProxyListener(listener) => self.report_listener(*listener),
             message => {
-                self.session.handle_message(message, replica.head, &mut self.output)?;
+                let head = replica.head.unwrap_or(self.session.sent_head());
+                self.session.handle_message(message, head, &mut self.output)?;
                 if is_heartbeat {
                     self.confirm_answer(now);
                 }
@@ -242,7 +249,8 @@ impl Connection {
     }
 
     pub fn poll_message(&mut self, store: &ChunkStore) -> Option<ControllerMessage> {
-        for message in self.output.messages.drain(..) {
+        // No queue keeps its capacity, because most connections are idle.
+        for message in std::mem::take(&mut self.output.messages) {
             let is_view =
                 matches!(message, ControllerMessage::Update(_) | ControllerMessage::Snapshot(_));
             let held =
@@ -260,7 +268,10 @@ impl Connection {
     }
 
     pub fn poll_report(&mut self, now: Instant) -> Option<Report> {
-        self.reports.extend(self.output.reports.drain(..));
+        match self.reports.is_empty() {
+            true => self.reports = std::mem::take(&mut self.output.reports).into(),
+            false => self.reports.extend(self.output.reports.drain(..)),
+        }
         if now >= self.report_window.0 + REPORT_WINDOW {
             self.report_window = (now, 0);
         }
@@ -321,7 +332,7 @@ impl Connection {
 /// When to report the node of a closed connection offline, unless it connects to this replica again.
 ///
 /// A closed connection does not show that the node is offline: it may be moving to another
-/// replica. Nor does silence while this replica refuses nodes.
+/// replica. Nor does silence while this replica refuses nodes or is paused.
 #[derive(Clone, Copy, Debug)]
 pub struct OfflineTimer {
     closed_at: Instant,
@@ -336,7 +347,10 @@ impl OfflineTimer {
             Health::Committing { since } if since > self.closed_at => {
                 Some(since + self.heartbeat_timeout)
             }
-            Health::Committing { .. } => Some(self.offline_at),
+            Health::Committing { since } => Some(self.offline_at.max(since + ANSWER_TIMEOUT)),
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

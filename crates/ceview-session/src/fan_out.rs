@@ -70,6 +70,7 @@ pub struct FanOut {
     /// More waves of a step follow. Transitions wait for them, so that a node gets one update.
     is_step_unfinished: bool,
     holds_until: Option<Instant>,
+    has_report_backlog: bool,
 }
 
 impl FanOut {
@@ -77,7 +78,13 @@ impl FanOut {
 
     pub fn new(now: Instant) -> Self {
         let (pacer, queues) = (Pacer::new(now), Default::default());
-        Self { pacer, queues, is_step_unfinished: false, holds_until: None }
+        Self {
+            pacer,
+            queues,
+            is_step_unfinished: false,
+            holds_until: None,
+            has_report_backlog: false,
+        }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -98,6 +105,12 @@ impl FanOut {
         self.is_step_unfinished = has_unfinished_step;
     }
 
+    /// Says whether more reports wait than the replica's next batch takes. Transitions then wait,
+    /// because each step causes further ones.
+    pub fn set_report_backlog(&mut self, has_backlog: bool) {
+        self.has_report_backlog = has_backlog;
+    }
+
     pub fn handle_receipt(&mut self, receipt: Receipt) {
         self.pacer.handle_receipt(receipt);
     }
@@ -106,7 +119,7 @@ impl FanOut {
     pub fn release_mailboxes(&mut self, now: Instant) {
         let holds_until = self.holds_until.unwrap_or(now + MAX_HOLD_TIME);
         self.holds_until = self.is_step_unfinished.then_some(holds_until);
-        let is_holding = self.holds_until.is_some_and(|time| now < time);
+        let is_holding = self.has_report_backlog || self.holds_until.is_some_and(|time| now < time);
         let windows = [WINDOW, WINDOW, if is_holding { 0.0 } else { TRANSITION_WINDOW }];
         let mut queue_length = self.pacer.estimate_queue_length(now);
         for (queue, window) in self.queues.iter_mut().zip(windows) {

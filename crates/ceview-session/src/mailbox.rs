@@ -2,7 +2,7 @@
 
 use std::task::{Poll, Waker};
 
-use ceview_model::{NodeId, Operation};
+use ceview_model::{KeyStep, Keys, NodeId, Operation};
 use ceview_rollout::Notice;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -123,9 +123,14 @@ impl Mailbox {
     /// number of packets that they will take.
     pub(crate) fn release(&self, record_sent: impl FnOnce(f64) -> ReceiptId) {
         let mut inner = self.inner.lock();
-        let Pacing::Waiting(_) = inner.pacing else { return };
+        let Pacing::Waiting(priority) = inner.pacing else { return };
         let packet_count = (MESSAGE_BYTES + inner.byte_count) as f64 / SEGMENT_BYTES;
-        let packet_count = if self.proxy_id.is_some() { packet_count } else { packet_count.ceil() };
+        // Each answer to a request for keys is verified, and copied to every follower. Those of a
+        // whole fleet at once would delay the next rule change.
+        let awaits_offer =
+            priority == Priority::Transition && inner.notices.iter().any(is_key_request);
+        let shares_packets = self.proxy_id.is_some() && !awaits_offer;
+        let packet_count = if shares_packets { packet_count } else { packet_count.ceil() };
         let receipt_id = (self.is_paced && inner.byte_count > 0)
             .then(|| record_sent(packet_count.min(MAX_BURST_PACKET_COUNT)));
         inner.pacing = Pacing::Released(receipt_id);
@@ -164,6 +169,12 @@ impl Mailbox {
             (None, Pacing::Released(receipt_id)) => Ok(receipt_id),
             (None, Pacing::Idle | Pacing::Waiting(_)) => Ok(None),
         }
+    }
+
+    /// Returns whether notices wait for the fan-out to release them.
+    pub fn is_held(&self) -> bool {
+        let inner = self.inner.lock();
+        inner.closed.is_none() && matches!(inner.pacing, Pacing::Waiting(_))
     }
 
     /// Returns whether the mailbox is released or closed.
@@ -205,22 +216,34 @@ fn wake_connection(mut inner: MutexGuard<'_, Inner>) {
     waker.into_iter().for_each(Waker::wake);
 }
 
+fn is_key_request(notice: &Notice) -> bool {
+    matches!(notice, Notice::Delta { delta, .. } if matches!(delta[..], [Operation::SetKeyRequest(Some(_))]))
+}
+
 /// Returns the typical size of what `notice` makes a session send, without encoding it.
 fn estimate_byte_count(notice: &Notice) -> usize {
     match notice {
-        Notice::Delta { delta, .. } => estimate_delta_bytes(delta),
+        Notice::Delta { delta, has_key_steps, .. } => estimate_delta_bytes(delta, *has_key_steps),
         Notice::Presence(_) | Notice::IdentityRequired(_) => 0,
         _ => 30,
     }
 }
 
-pub(crate) fn estimate_delta_bytes(delta: &[Operation]) -> usize {
+/// With `has_key_steps`, each `SetKeys` counts in its short form.
+pub(crate) fn estimate_delta_bytes(delta: &[Operation], has_key_steps: bool) -> usize {
     let estimate_operation = |operation: &Operation| match operation {
         Operation::EditRules(delta) => 40 * (delta.added.len() + delta.removed.len()),
         Operation::AddPeer(_) => 120,
-        Operation::SetKeys(..) | Operation::SetIdentity(..) => 70,
+        Operation::SetKeys(..) if !has_key_steps => 70,
+        Operation::SetIdentity(..) => 70,
+        Operation::SetKeys(_, keys) if matches!(**keys, Keys::Accepting { .. }) => 37,
+        Operation::AdvanceKeys(_, KeyStep::Accept(_)) => 37,
         Operation::SetAddresses(..) => 14,
-        Operation::RemovePeer(_) | Operation::SetCutOff(..) | Operation::SetKeyRequest(_) => 5,
+        Operation::SetKeys(..)
+        | Operation::AdvanceKeys(..)
+        | Operation::RemovePeer(_)
+        | Operation::SetCutOff(..)
+        | Operation::SetKeyRequest(_) => 5,
     };
     5 + delta.iter().map(estimate_operation).sum::<usize>()
 }

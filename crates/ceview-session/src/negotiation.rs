@@ -87,6 +87,10 @@ impl Negotiation {
             _ if self.round_count >= MAX_ROUND_COUNT => {
                 NegotiationStep::Reject(Rejection::Unavailable)
             }
+            // The `Hello` is older than this state, which may have retired its key meanwhile.
+            Admission::Enroll(_) if self.round_count > 1 => {
+                NegotiationStep::Reject(Rejection::Unavailable)
+            }
             // A lagging replica must not tell a node that it is unknown or cut off.
             Admission::Reject(_) | Admission::Resync { .. } if !self.has_caught_up => {
                 self.has_caught_up = true;
@@ -121,5 +125,51 @@ impl Negotiation {
         }
         let report = self.request.handle_resync(resync, offer.as_deref());
         Ok(NegotiationStep::Commit(BatchItem::Report(node_id, report)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::WireguardKey;
+    use ceview_rollout::{Enrollment, PublicKeys, TokenHash};
+
+    use super::*;
+
+    const KEYS: PublicKeys =
+        PublicKeys { wireguard: WireguardKey([1; 32]), identity: IdentityKey([1; 32]) };
+
+    fn start_negotiation() -> Negotiation {
+        let route = Route { remote_address: [127, 0, 0, 1].into(), proxy: None };
+        Negotiation::new(NodeMessage::Hello(Box::default()), KEYS.identity, route, |_| true)
+            .unwrap()
+    }
+
+    fn handle_enrollment(negotiation: &mut Negotiation) -> NegotiationStep {
+        let enrollment = Enrollment::new(TokenHash([2; 32]), "scanner-1".into(), KEYS);
+        negotiation.handle_admission(Admission::Enroll(enrollment), Instant::now())
+    }
+
+    #[test]
+    fn a_stale_enrollment_makes_the_node_dial_again() {
+        let mut negotiation = start_negotiation();
+        assert!(matches!(handle_enrollment(&mut negotiation), NegotiationStep::Commit(_)));
+        let step = negotiation.handle_commit(Err(Refusal::stale("the name was removed")));
+        assert!(matches!(step, NegotiationStep::Reject(Rejection::Unavailable)));
+    }
+
+    /// The replica applies the enrollment, a rotation and a removal before it admits again.
+    #[test]
+    fn a_hello_does_not_enroll_in_a_later_state() {
+        let mut enrolled = start_negotiation();
+        handle_enrollment(&mut enrolled);
+        assert!(matches!(enrolled.handle_commit(Ok(())), NegotiationStep::Admit));
+        let mut caught_up = start_negotiation();
+        let step =
+            caught_up.handle_admission(Admission::Reject(Rejection::Revoked), Instant::now());
+        assert!(matches!(step, NegotiationStep::CatchUp));
+        for mut negotiation in [enrolled, caught_up] {
+            let step = handle_enrollment(&mut negotiation);
+            assert!(matches!(step, NegotiationStep::Reject(Rejection::Unavailable)));
+        }
     }
 }

@@ -123,10 +123,12 @@ impl Generator {
                 self.draw_operation().to_command(&self.mesh, index, Some(deadline))
             }
             1 => {
-                let draw_enrollment = |_| Enrollment {
-                    token_hash: TokenHash::from_secret(&get_token_secret(self.draw(6) as u8)),
-                    name: format_name(self.draw(SLOT_COUNT) as usize),
-                    keys: self.draw_keys(),
+                let draw_enrollment = |_| {
+                    Enrollment::new(
+                        TokenHash::from_secret(&get_token_secret(self.draw(6) as u8)),
+                        format_name(self.draw(SLOT_COUNT) as usize),
+                        self.draw_keys(),
+                    )
                 };
                 Some(Command::Enroll((0..2).map(draw_enrollment).collect()))
             }

@@ -1,7 +1,7 @@
 //! The link's end of the stack.
 
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::Ipv4Addr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -9,17 +9,7 @@ use smoltcp::wire::{IPV4_HEADER_LEN, IpProtocol, Ipv4Packet};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::stack::State;
-use crate::{SocketError, Stack, icmp};
-
-/// Identifies the outbound packets of one socket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Flow {
-    /// The IP protocol number.
-    pub protocol: u8,
-    /// The ports are ignored for ICMP.
-    pub source: SocketAddrV4,
-    pub destination: SocketAddrV4,
-}
+use crate::{Flow, SocketError, Stack, icmp};
 
 /// Moves packets between a [`Stack`] and its link. Dropping it fails every socket.
 pub struct Driver {
@@ -28,11 +18,19 @@ pub struct Driver {
     timer: Option<Pin<Box<Sleep>>>,
 }
 
-impl Driver {
-    pub(crate) fn new(stack: Stack) -> Self {
-        Self { stack, timer: None }
+impl Stack {
+    /// Creates a stack for a link that carries packets of up to `mtu` bytes.
+    ///
+    /// # Panics
+    /// If `mtu` is below 576, the size that every IPv4 host accepts.
+    pub fn new(mtu: usize) -> (Self, Driver) {
+        assert!(mtu >= 576, "mtu={mtu} is below 576");
+        let stack = Self::without_driver(mtu);
+        (stack.clone(), Driver { stack, timer: None })
     }
+}
 
+impl Driver {
     /// Delivers inbound IPv4 packets, and drops those that are malformed.
     pub fn handle_packets<'a>(&mut self, packets: impl IntoIterator<Item = &'a [u8]>) {
         let mut state = self.stack.lock();

@@ -1,8 +1,6 @@
 //! ICMP echo, and the error for a closed UDP port.
 
-use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use smoltcp::wire::{Icmpv4DstUnreachable, Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet};
@@ -10,9 +8,10 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::ip::{Header, MAX_PAYLOAD_LENGTH, Outbox};
-use crate::{Flow, SocketError, Stack};
+use crate::{Flow, SocketError};
 
 const HEADER_LENGTH: usize = 8;
+pub(crate) const MAX_ECHO_PAYLOAD_LENGTH: usize = MAX_PAYLOAD_LENGTH - HEADER_LENGTH;
 /// An error quotes the IP header and this many bytes of the offending packet (RFC 792).
 const QUOTED_PAYLOAD_LENGTH: usize = 8;
 
@@ -30,6 +29,27 @@ pub(crate) struct EchoTable {
 }
 
 impl EchoTable {
+    /// Queues an echo request. The receiver yields the time at which the reply arrived.
+    pub fn send_request(
+        &mut self,
+        source: Ipv4Addr,
+        destination: Ipv4Addr,
+        payload_length: usize,
+        outbox: &mut Outbox,
+    ) -> oneshot::Receiver<Result<Instant, SocketError>> {
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        self.pending.retain(|_, echo| !echo.reply_sender.is_closed());
+        self.sequence_number = self.sequence_number.wrapping_add(1);
+        self.pending.insert(self.sequence_number, PendingEcho { destination, reply_sender });
+        let header = Header { source, destination, protocol: IpProtocol::Icmp };
+        outbox.push_packet(build_message(header, HEADER_LENGTH + payload_length, |request| {
+            request.set_msg_type(Icmpv4Message::EchoRequest);
+            request.set_echo_ident(*self.identifier.get_or_insert_with(rand::random));
+            request.set_echo_seq_no(self.sequence_number);
+        }));
+        reply_receiver
+    }
+
     pub fn handle_packet(&mut self, packet: &Ipv4Packet<&[u8]>, outbox: &mut Outbox) {
         let Some(message) = parse_message(packet) else { return };
         match message.msg_type() {
@@ -55,38 +75,6 @@ impl EchoTable {
         for (_, echo) in self.pending.extract_if(|_, echo| echo.destination == destination) {
             let _ = echo.reply_sender.send(Err(error.clone()));
         }
-    }
-}
-
-impl Stack {
-    /// Sends one echo request and returns the round-trip time. The caller applies a timeout.
-    pub async fn ping(&self, destination: Ipv4Addr, payload_length: usize) -> io::Result<Duration> {
-        let max_length = MAX_PAYLOAD_LENGTH - HEADER_LENGTH;
-        if payload_length > max_length {
-            let message = format!("payload_length={payload_length} exceeds {max_length}");
-            return Err(io::Error::new(ErrorKind::InvalidInput, message));
-        }
-        let (reply_sender, reply_receiver) = oneshot::channel();
-        let sent_at = Instant::now();
-        {
-            let state = &mut *self.lock();
-            let source = state.get_address()?;
-            let echoes = &mut state.echoes;
-            echoes.pending.retain(|_, echo| !echo.reply_sender.is_closed());
-            echoes.sequence_number = echoes.sequence_number.wrapping_add(1);
-            echoes
-                .pending
-                .insert(echoes.sequence_number, PendingEcho { destination, reply_sender });
-            let header = Header { source, destination, protocol: IpProtocol::Icmp };
-            let packet = build_message(header, HEADER_LENGTH + payload_length, |request| {
-                request.set_msg_type(Icmpv4Message::EchoRequest);
-                request.set_echo_ident(*echoes.identifier.get_or_insert_with(rand::random));
-                request.set_echo_seq_no(echoes.sequence_number);
-            });
-            state.outbox.push_packet(packet);
-        }
-        let received_at = reply_receiver.await.map_err(|_| SocketError::new_stopped())??;
-        Ok(received_at - sent_at)
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod driver;
 mod error;
+mod flow;
 mod icmp;
 mod ip;
 mod ports;
@@ -16,8 +17,9 @@ mod stack;
 mod tcp;
 mod udp;
 
-pub use driver::{Driver, Flow};
+pub use driver::Driver;
 pub use error::SocketError;
+pub use flow::Flow;
 pub use stack::Stack;
 pub use tcp::{TcpListener, TcpStream};
 pub use udp::{Datagram, UdpSocket};

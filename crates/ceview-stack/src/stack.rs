@@ -3,15 +3,17 @@
 use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
-use crate::icmp::EchoTable;
+use crate::SocketError;
+use crate::icmp::{EchoTable, MAX_ECHO_PAYLOAD_LENGTH};
 use crate::ip::Outbox;
 use crate::reassembly::Reassembler;
 use crate::tcp::TcpTable;
 use crate::udp::UdpTable;
-use crate::{Driver, SocketError};
 
 /// The sockets of one node. Clones share them.
 #[derive(Clone)]
@@ -30,12 +32,7 @@ pub(crate) struct State {
 }
 
 impl Stack {
-    /// Creates a stack for a link that carries packets of up to `mtu` bytes.
-    ///
-    /// # Panics
-    /// If `mtu` is below 576, the size that every IPv4 host accepts.
-    pub fn new(mtu: usize) -> (Self, Driver) {
-        assert!(mtu >= 576, "mtu={mtu} is below 576");
+    pub(crate) fn without_driver(mtu: usize) -> Self {
         let state = State {
             address: None,
             is_stopped: false,
@@ -45,8 +42,7 @@ impl Stack {
             echoes: EchoTable::default(),
             tcp: TcpTable::default(),
         };
-        let stack = Self { state: Arc::new(Mutex::new(state)) };
-        (stack.clone(), Driver::new(stack))
+        Self { state: Arc::new(Mutex::new(state)) }
     }
 
     /// Returns the source address of new connections and of unconnected UDP sockets.
@@ -57,6 +53,23 @@ impl Stack {
     /// Sets the source address of new flows. Open connections keep theirs.
     pub fn set_address(&self, address: Ipv4Addr) {
         self.lock().address = Some(address);
+    }
+
+    /// Sends one echo request and returns the round-trip time. The caller applies a timeout.
+    pub async fn ping(&self, destination: Ipv4Addr, payload_length: usize) -> io::Result<Duration> {
+        if payload_length > MAX_ECHO_PAYLOAD_LENGTH {
+            let message =
+                format!("payload_length={payload_length} exceeds {MAX_ECHO_PAYLOAD_LENGTH}");
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        let sent_at = Instant::now();
+        let reply = {
+            let state = &mut *self.lock();
+            let source = state.get_address()?;
+            state.echoes.send_request(source, destination, payload_length, &mut state.outbox)
+        };
+        let received_at = reply.await.map_err(|_| SocketError::new_stopped())??;
+        Ok(received_at - sent_at)
     }
 
     pub(crate) fn lock(&self) -> MutexGuard<'_, State> {

@@ -97,6 +97,62 @@ async fn acknowledgement_after_an_outage_does_not_delay_the_next_retransmission(
     }
 }
 
+/// Each retransmission then returns sooner than any round trip before, as if it were an earlier copy.
+#[tokio::test(start_paused = true)]
+async fn echo_connection_resumes_on_a_path_that_has_become_shorter() {
+    for outage_start_ms in (1000..2000).step_by(70) {
+        let delay = Duration::from_millis(200);
+        let network = Network::start(Conditions { delay, ..Conditions::default() }, 0);
+        let (client, server) = network.connect().await;
+        let (mut reader, mut sink) = (start_echo(client, server), tokio::io::sink());
+        let mut discard_for = async |duration| {
+            timeout(duration, tokio::io::copy(&mut reader, &mut sink)).await.unwrap_err()
+        };
+        discard_for(Duration::from_millis(outage_start_ms)).await;
+        network.link.lock().start_outage();
+        discard_for(Duration::from_secs(35)).await;
+        network.link.lock().conditions.delay = delay / 2;
+        network.link.lock().end_outage(Duration::ZERO);
+        // The probe interval, and the round trips that repair each direction.
+        let result = timeout(MAX_GAP + 10 * delay, reader.read_u8()).await;
+        assert!(matches!(result, Ok(Ok(_))), "outage_start_ms={outage_start_ms}: {result:?}");
+    }
+}
+
+/// The link returns for each direction by itself, so the first retransmissions are lost too.
+async fn run_uneven_return(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut draw_ms = |range| Duration::from_millis(random.random_range(range));
+    let network =
+        Network::start(Conditions { delay: draw_ms(195..215), ..Conditions::default() }, seed);
+    let (client, server) = network.connect().await;
+    let (mut reader, mut echoes, start) = (start_echo(client, server), Vec::new(), Instant::now());
+    let phases = [
+        ([false, false], draw_ms(300..1800)),
+        ([true, true], draw_ms(30_000..40_000)),
+        ([seed % 2 < 1, seed % 2 >= 1], draw_ms(0..1500)),
+        ([false, false], draw_ms(0..1500)),
+        ([seed % 4 < 2, seed % 4 >= 2], draw_ms(0..1500)),
+    ];
+    for (is_blocked, duration) in phases {
+        network.link.lock().is_blocked = is_blocked;
+        timeout(duration, tokio::io::copy(&mut reader, &mut echoes)).await.unwrap_err();
+        network.link.lock().conditions.delay = draw_ms(190..220);
+    }
+    network.link.lock().is_blocked = [false; 2];
+    let expected_length = start.elapsed().as_millis() as usize / 20 * 32;
+    timeout(Duration::from_secs(10), tokio::io::copy(&mut reader, &mut echoes)).await.unwrap_err();
+    assert!(echoes.len() >= expected_length, "seed={seed} length={}", echoes.len());
+}
+
+#[test]
+fn echo_connection_catches_up_within_25_round_trips_after_an_outage() {
+    for seed in 0..get_seed_count(100) {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true).build().unwrap().block_on(run_uneven_return(seed));
+    }
+}
+
 /// Echoes one request a second, and records when each reply arrived.
 async fn run_session(
     mut client: TcpStream,

@@ -47,8 +47,8 @@ impl<'a> Fragment<'a> {
 
 /// The fragments of incomplete messages, oldest first, for each peer that has any.
 ///
-/// Only a session's peer knows its random index, so nobody else can add to that peer's queue. At the
-/// limit a new fragment evicts from the longest queue, so no peer displaces the others.
+/// Only a sender that sees a session's datagrams knows its random index, and can add to that peer's
+/// queue. At the limit a new fragment evicts from the longest queue, so no peer displaces the others.
 #[derive(Default)]
 pub(crate) struct Reassembler(Vec<(NodeId, VecDeque<PendingFragment>)>);
 

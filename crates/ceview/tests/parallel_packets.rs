@@ -19,7 +19,8 @@ use ceview_agent::platform::{
 use ceview_agent::{Host, NodeConfig, NodeHandle, PacketBatch};
 use ceview_model::control::PeerTarget;
 use futures::future::BoxFuture;
-use support::{ALLOW_ALL, Cluster, wait_until};
+use support::{ALLOW_ALL, Cluster, allocate_address, wait_until};
+use tokio::runtime::{Builder, Runtime};
 
 /// Longer than any other message, and short enough for every path.
 const PACKET_SIZE: u16 = 400;
@@ -44,14 +45,17 @@ impl Observer for HubLog {
     }
 }
 
-/// Its socket is slow, so that an update always finds datagrams in the send queues.
-struct SlowPlatform(Arc<HubLog>);
+type Socket = Box<dyn DatagramSocket>;
 
-struct SlowSocket(Box<dyn DatagramSocket>, Arc<HubLog>);
+/// The operating system, with a function that wraps each UDP socket.
+struct WrappingPlatform<F>(F);
 
-impl Platform for SlowPlatform {
-    fn bind_udp(&self, address: SocketAddr, port: u16) -> io::Result<Box<dyn DatagramSocket>> {
-        Ok(Box::new(SlowSocket(OperatingSystem.bind_udp(address, port)?, self.0.clone())))
+/// Sends slowly, so that an update always finds datagrams in the send queues.
+struct SlowSocket(Socket, Arc<HubLog>);
+
+impl<F: Fn(Socket) -> Socket + Send + Sync + 'static> Platform for WrappingPlatform<F> {
+    fn bind_udp(&self, address: SocketAddr, port: u16) -> io::Result<Socket> {
+        OperatingSystem.bind_udp(address, port).map(&self.0)
     }
 
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
@@ -95,6 +99,58 @@ impl DatagramSocket for SlowSocket {
         log.concurrent_send_count.fetch_sub(1, SeqCst);
         refused_count
     }
+
+    fn limit_backlog(&self, is_limited: bool) {
+        self.0.limit_backlog(is_limited);
+    }
+}
+
+#[derive(Default)]
+struct Flood {
+    is_started: AtomicBool,
+    hub_read_count: AtomicU64,
+    other_turn_count: AtomicU64,
+}
+
+/// During the flood, the hub's socket has a burst of large datagrams and then small ones without
+/// end. The other nodes' sockets keep the host's queue full.
+struct FloodSocket {
+    socket: Socket,
+    flood: Arc<Flood>,
+    is_hub: bool,
+}
+
+impl DatagramSocket for FloodSocket {
+    fn local_address(&self) -> SocketAddr {
+        self.socket.local_address()
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>, buffer: &mut ReceiveBuffer) -> Poll<()> {
+        if !self.flood.is_started.load(SeqCst) {
+            return self.socket.poll_receive(context, buffer);
+        }
+        if !self.is_hub {
+            self.flood.other_turn_count.fetch_add(1, SeqCst);
+            std::thread::sleep(Duration::from_millis(1));
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let size = if self.flood.hub_read_count.fetch_add(1, SeqCst) == 0 { 1400 } else { 100 };
+        buffer.clear();
+        for port in 1.. {
+            buffer.push_datagram((Ipv4Addr::LOCALHOST, port).into(), &[0; 1400][..size]);
+            if buffer.is_full() {
+                break;
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
+        self.socket.send_transmit(transmit)
+    }
+
+    fn limit_backlog(&self, _is_limited: bool) {}
 }
 
 #[derive(Default)]
@@ -148,20 +204,56 @@ async fn send_packets(node: NodeHandle, peer_name: String) {
     }
 }
 
+fn open_host(cluster: &Cluster, worker_count: usize) -> (Runtime, Host) {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(worker_count).enable_all().build().unwrap();
+    let host = runtime.block_on(async { Host::open(&cluster.get_path("host")) }).unwrap();
+    (runtime, host)
+}
+
+#[test]
+fn burst_of_large_datagrams_does_not_slow_the_reads_of_small_ones_on_a_busy_host() {
+    let cluster = Cluster::start(1);
+    let token: Arc<str> = cluster.create_token("tag:test").into();
+    let ((runtime, host), flood) = (open_host(&cluster, 2), Arc::<Flood>::default());
+    let start_node = |index| {
+        let (address, flood) = (allocate_address(), flood.clone());
+        let mut config = NodeConfig::new(format!("node-{index}"), Some(token.clone()));
+        config.listen = address;
+        config.platform = Arc::new(WrappingPlatform(move |socket| {
+            Box::new(FloodSocket { socket, flood: flood.clone(), is_hub: index == 0 }) as Socket
+        }));
+        let node = runtime.block_on(host.start_node(config)).unwrap();
+        runtime.block_on(node.wait_until_forwarding()).unwrap();
+        address
+    };
+    let addresses = Vec::from_iter((0..8).map(start_node));
+
+    flood.is_started.store(true, SeqCst);
+    let socket = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    for address in addresses.into_iter().rev() {
+        socket.send_to(&[0], address).unwrap();
+    }
+    let turn_count = wait_until(|| flood.other_turn_count.load(SeqCst), |&count| count > 1000);
+    // While the others have 14 turns, the hub's two turns read 32 times and a job reads once.
+    let read_count = flood.hub_read_count.load(SeqCst);
+    assert!(read_count > turn_count / 4, "read_count={read_count} turn_count={turn_count}");
+}
+
 #[test]
 fn packets_keep_their_order_and_none_leaves_after_an_update_denies_it() {
     let cluster = Cluster::start(1);
     cluster.apply_policy(ALLOW_ALL, "complete");
     let token: Arc<str> = cluster.create_token("tag:test").into();
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_all().build().unwrap();
-    let host = runtime.block_on(async { Host::open(&cluster.get_path("host")) }).unwrap();
+    let (runtime, host) = open_host(&cluster, 8);
     let create_config = |name: &str| NodeConfig {
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
         ..NodeConfig::new(name, Some(token.clone()))
     };
     let (mut config, hub_log) = (create_config("hub"), Arc::<HubLog>::default());
-    config.platform = Arc::new(SlowPlatform(hub_log.clone()));
+    let log = hub_log.clone();
+    config.platform =
+        Arc::new(WrappingPlatform(move |it| Box::new(SlowSocket(it, log.clone())) as Socket));
     config.hooks.observer = Some(hub_log.clone());
     let logs: [Arc<DeliveryLog>; 1 + PEER_COUNT] = Default::default();
     config.hooks.packet_handler = Some(logs[0].clone());

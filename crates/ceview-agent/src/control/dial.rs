@@ -103,11 +103,10 @@ impl NodeDialer {
         let handshake = async {
             let local = stream.get_local_address()?;
             let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
-            let handshake = self.dialer.budget.run_future(async {
-                connector.connect(stream, &create_identity(&request.keys)).await
-            });
-            let handshake = timeout(request.handshake_timeout + 2 * round_trip_time, handshake);
-            let controller = handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
+            let handshake_timeout = request.handshake_timeout + 2 * round_trip_time;
+            let handshake =
+                async { connector.connect(stream, &create_identity(&request.keys)).await };
+            let controller = self.dialer.run_handshake(handshake_timeout, handshake).await?;
             let tls_key = request.keys.identity_key;
             Ok(Box::new(Dialed {
                 controller,
@@ -130,11 +129,8 @@ impl NodeDialer {
         let tcp = self.connect_any_family(address, AUXILIARY_HANDSHAKE_TIMEOUT).await?;
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = create_identity(keys);
-        let handshake =
-            self.dialer.budget.run_future(connector.connect_as_proxy(tcp.stream, &identity));
-        let stream = timeout(AUXILIARY_HANDSHAKE_TIMEOUT, handshake)
-            .await
-            .map_err(|_| DialError::HandshakeTimeout)??;
+        let handshake = connector.connect_as_proxy(tcp.stream, &identity);
+        let stream = self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await?;
         // Unlike a time taken here, the kernel's excludes the wait for a thread on a busy machine.
         let round_trip_time = stream.get_ref().0.read_statistics()?.min_round_trip_time;
         Ok((stream, round_trip_time))
@@ -146,10 +142,8 @@ impl NodeDialer {
         let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = IdentityKeyPair::from_seed(rand::random());
-        let handshake = self.dialer.budget.run_future(connector.connect(tcp.stream, &identity));
-        let handshake = timeout(AUXILIARY_HANDSHAKE_TIMEOUT, handshake);
-        handshake.await.map_err(|_| DialError::HandshakeTimeout)??;
-        Ok(())
+        let handshake = connector.connect(tcp.stream, &identity);
+        self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await.map(drop)
     }
 
     /// Also returns the controller's time since the Unix epoch.
@@ -159,9 +153,7 @@ impl NodeDialer {
     ) -> Result<(RelayStream<Box<dyn ByteStream>>, Duration), DialError> {
         let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
-        let handshake =
-            timeout(AUXILIARY_HANDSHAKE_TIMEOUT, self.dialer.budget.run_future(handshake));
-        Ok(handshake.await.map_err(|_| DialError::HandshakeTimeout)??)
+        self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await
     }
 
     /// Starts each target after its delay, or at once when another has failed.
@@ -261,6 +253,20 @@ impl Dialer {
         let connect = timeout(CONNECT_TIMEOUT, platform.connect_tcp(source, remote));
         let stream = connect.await.map_err(|_| DialError::Timeout)??;
         Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), _slot })
+    }
+
+    /// Runs a TLS handshake within the host's budget for cryptography. `handshake_timeout` includes
+    /// the wait for the budget.
+    async fn run_handshake<T, E>(
+        &self,
+        handshake_timeout: Duration,
+        handshake: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, DialError>
+    where
+        DialError: From<E>,
+    {
+        let result = timeout(handshake_timeout, self.budget.run_future(handshake)).await;
+        Ok(result.map_err(|_| DialError::HandshakeTimeout)??)
     }
 
     fn get_connector(&self, trust_anchors: &[Vec<u8>]) -> Result<NodeConnector, HandshakeError> {

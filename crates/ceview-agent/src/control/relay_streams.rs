@@ -18,8 +18,8 @@ const INBOUND_QUEUE_LENGTH: usize = 128;
 const REDIAL_DELAY: Duration = Duration::from_millis(250);
 const UNSUPPORTED_REDIAL_DELAY: Duration = Duration::from_secs(60);
 
-/// A frame, and the relay that sent it.
-type InboundFrame = (SocketAddr, Vec<u8>);
+/// A relay, and a frame from it, or `None` when its connection has failed.
+pub type InboundFrame = (SocketAddr, Option<Vec<u8>>);
 
 struct Stream {
     remote: SocketAddr,
@@ -76,11 +76,12 @@ async fn run_stream(
 ) {
     let exchange_frames = async {
         let (stream, _) = Box::pin(dialer.dial_relay(remote)).await?;
-        Ok(stream.exchange_frames(&mut queue, &inbound, |frame| (remote, frame)).await?)
+        Ok(stream.exchange_frames(&mut queue, &inbound, |frame| (remote, Some(frame))).await?)
     };
     let Err(error): Result<(), DialError> = exchange_frames.await else { return };
     tracing::debug!(%remote, %error, "a relay connection failed");
     drop(queue);
+    let _is_node_running = inbound.send((remote, None)).await;
     let is_unsupported = matches!(error, DialError::Handshake(HandshakeError::WrongProtocol(_)));
     tokio::time::sleep(if is_unsupported { UNSUPPORTED_REDIAL_DELAY } else { REDIAL_DELAY }).await;
 }

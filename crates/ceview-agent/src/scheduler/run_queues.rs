@@ -10,7 +10,7 @@ pub enum WorkClass {
     Updates,
     /// Datagrams, application requests and timers.
     Packets,
-    /// Finished disk writes, which nodes then report.
+    /// The acks and the disk writes of applied updates.
     Acks,
     /// Initiations that replace a session before it expires.
     Renewals,
@@ -44,8 +44,8 @@ impl WorkClass {
     const fn get_guarantee(self) -> (f64, Duration) {
         const SHORT_BURST: Duration = Duration::from_micros(250);
         match self {
-            Self::Updates => (0.35, Duration::from_millis(20)),
-            Self::Packets => (0.1, SHORT_BURST),
+            Self::Updates => (0.25, Duration::from_millis(30)),
+            Self::Packets => (0.35, Duration::from_millis(300)),
             Self::Acks => (0.05, SHORT_BURST),
             Self::Renewals => (0.05, SHORT_BURST),
             Self::Responses => (0.15, SHORT_BURST),
@@ -56,8 +56,11 @@ impl WorkClass {
     }
 }
 
-/// Packets that have waited this long go before updates, which bounds the gap that a change adds.
-const MAX_PACKET_DELAY: Duration = Duration::from_millis(30);
+/// Packets that have waited this long go before the updates that exceed their guarantee.
+const PACKET_PRIORITY_DELAY: Duration = Duration::from_millis(30);
+/// Only packets that have waited this long use their guarantee. Its saved time then lets them go
+/// before all other work, which limits the gap that a change adds.
+const PACKET_GUARANTEE_DELAY: Duration = Duration::from_millis(45);
 
 /// A turn during which the process was paused suspends its class's guarantee for at most this long.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(100);
@@ -98,10 +101,14 @@ impl<T> RunQueues<T> {
     /// Removes the entry whose turn is next. [`Self::record_turn`] has to follow.
     pub fn pop_next(&mut self, now: Instant) -> Option<(Turn, Entry<T>)> {
         let oldest_packet = self.queues[WorkClass::Packets as usize].front();
-        let is_overdue = oldest_packet.is_some_and(|it| it.queued_at + MAX_PACKET_DELAY <= now);
-        let order = is_overdue.then_some(WorkClass::Packets).into_iter().chain(WorkClass::ALL);
+        let packet_delay = oldest_packet.map_or(Duration::ZERO, |it| now - it.queued_at);
+        let first = (packet_delay >= PACKET_PRIORITY_DELAY).then_some(WorkClass::Packets);
+        let order = first.into_iter().chain(WorkClass::ALL);
         let mut candidates = order.filter(|&class| !self.queues[class as usize].is_empty());
-        let guaranteed = candidates.clone().find(|&it| self.credited_from[it as usize] <= now);
+        let guaranteed = candidates.clone().find(|&class| {
+            self.credited_from[class as usize] <= now
+                && (class != WorkClass::Packets || packet_delay >= PACKET_GUARANTEE_DELAY)
+        });
         let class = guaranteed.or_else(|| candidates.next())?;
         let turn = Turn { class, started_at: now, is_guaranteed: guaranteed.is_some() };
         Some((turn, self.queues[class as usize].pop_front()?))
@@ -156,20 +163,29 @@ mod tests {
 
     #[test]
     fn updates_go_first_until_packets_are_overdue() {
-        let turns = list_turns(&[WorkClass::Updates, WorkClass::Packets], 4, 2 * MAX_PACKET_DELAY);
+        let classes = [WorkClass::Updates, WorkClass::Packets];
+        let turns = list_turns(&classes, 4, 2 * PACKET_PRIORITY_DELAY);
         let (before, after) = turns.split_at(turns.len() / 2);
         assert!(get_share(before, WorkClass::Updates) > 0.95);
-        assert!(get_share(after, WorkClass::Packets) > 0.95 - WorkClass::Updates.get_guarantee().0);
+        assert!(get_share(after, WorkClass::Packets) > 0.6);
+    }
+
+    #[test]
+    fn late_packets_go_before_all_guarantees_for_a_limited_time() {
+        let turns = list_turns(&WorkClass::ALL, 4, 20 * PACKET_GUARANTEE_DELAY);
+        let periods = Vec::from_iter(turns.chunks(turns.len() / 20));
+        assert!(periods[1..6].iter().all(|turns| get_share(turns, WorkClass::Packets) == 1.0));
+        assert!(get_share(periods[19], WorkClass::Packets) < 0.5);
     }
 
     #[test]
     fn each_class_gets_its_share_of_an_overloaded_host_and_packets_get_the_rest() {
-        let duration = Duration::from_secs(2);
         for worker_count in [1, 8] {
-            let turns = list_turns(&WorkClass::ALL, worker_count, duration);
+            let turns = list_turns(&WorkClass::ALL, worker_count, Duration::from_secs(3));
+            // The classes spend their saved time in the first second.
+            let turns = &turns[turns.len() / 3..];
             for class in WorkClass::ALL.into_iter().filter(|&class| class != WorkClass::Packets) {
-                let (share, burst) = class.get_guarantee();
-                let ratio = get_share(&turns, class) / (share + burst.div_duration_f64(duration));
+                let ratio = get_share(turns, class) / class.get_guarantee().0;
                 assert!((0.9..1.1).contains(&ratio), "class={class:?} ratio={ratio}");
             }
         }
@@ -219,12 +235,11 @@ mod tests {
     }
 
     #[test]
-    fn steps_in_their_own_class_delay_packets_and_rule_changes_less_than_half_as_long() {
+    fn steps_hardly_delay_late_packets_and_their_own_class_halves_the_delay_of_a_rule_change() {
         let [shared, separate] =
             [WorkClass::Updates, WorkClass::Transitions].map(measure_transition);
-        let is_halved = separate.0 < shared.0 / 2 && separate.1 < shared.1 / 2;
-        println!("shared={shared:?} separate={separate:?}");
-        assert!(is_halved, "shared={shared:?} separate={separate:?}");
+        assert!(separate.0 < PACKET_GUARANTEE_DELAY.mul_f64(1.1), "separate={separate:?}");
+        assert!(separate.1 < shared.1 / 2, "shared={shared:?} separate={separate:?}");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 /// Less than this is encrypted or decrypted faster than another worker wakes.
-const MIN_BULK_BYTE_COUNT: usize = 16 << 10;
+pub(super) const MIN_BULK_BYTE_COUNT: usize = 16 << 10;
 
 /// Watches one direction. A single stream stays on one core, because the latency of each handoff
 /// slows it more than the other cores gain (`journal/multi-core-hub.md`).

@@ -51,6 +51,7 @@ impl NodeTask {
         match command {
             Command::SendPackets(batch) => self.send_packets(&batch, turn),
             #[cfg(feature = "egress-bypass")]
+            #[expect(clippy::disallowed_methods, reason = "only the lab sends this command")]
             Command::SendPacketsIgnoringRules(batch) => {
                 for packet in batch.iter() {
                     self.node.handle_packet_ignoring_rules(packet, turn.now, turn.output);

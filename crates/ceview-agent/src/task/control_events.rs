@@ -170,6 +170,11 @@ impl NodeTask {
                         change: &change,
                     });
                 }
+                // An ack costs as much as its update, which other nodes may still have to apply.
+                if !update.deltas.is_empty() {
+                    self.is_ack_deferred = true;
+                    self.wakers.mark_ready(Source::Acks);
+                }
                 if !change.previous_records.is_empty() {
                     self.answer_lookups(now);
                 }
@@ -202,7 +207,7 @@ impl NodeTask {
     }
 
     fn mark_disconnected(&mut self) {
-        self.inbox = Inbox::default();
+        (self.inbox, self.is_ack_deferred) = (Inbox::default(), false);
         if std::mem::take(&mut self.is_connected) {
             self.notify_observer(NodeEvent::Disconnected);
         }

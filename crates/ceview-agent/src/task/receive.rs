@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use ceview_tunnel::{Backlog, DatagramBatch, DecryptedBatch, LoadShedder};
 use parking_lot::Mutex;
 
-use super::bulk::BulkDetector;
+use super::bulk::{BulkDetector, MIN_BULK_BYTE_COUNT};
 use super::{BUFFERS, NodeTask, TurnContext};
 use crate::platform::DatagramSocket;
 use crate::scheduler::{JobResults, WorkClass};
@@ -32,6 +32,10 @@ const BATCH_CAPACITY: usize = JOB_BYTE_COUNT + 2048;
 /// With this many decryptions pending, datagrams wait in the socket.
 const MAX_JOB_COUNT: usize = 16;
 
+/// Batches wait for jobs and turns after the socket, where [`LoadShedder`] no longer sees their age.
+/// They include handshake messages, so this is its limit for those.
+const MAX_BATCH_AGE: Duration = Duration::from_secs(2);
+
 /// How long the socket's buffer stays small after an overrun.
 const BACKLOG_LIMIT_TIME: Duration = Duration::from_secs(10);
 
@@ -39,13 +43,16 @@ type SharedSocket = Mutex<Option<Arc<dyn DatagramSocket>>>;
 
 #[derive(Default)]
 pub(super) struct ReceiveState {
-    pub decryptions: JobResults<DecryptedBatch>,
+    pub decryptions: JobResults<Decryption>,
     /// Has one job at most.
     reads: JobResults<Reception>,
     /// The socket of the job in `reads`. Taking it back lets the socket close with the node.
     shared_socket: Option<Arc<SharedSocket>>,
     /// The socket has datagrams, and is read when a job ends.
     is_read_due: bool,
+    /// A job has found a backlog of small datagrams, which the node reads itself once the jobs end.
+    /// A job reads once each time that it has passed the host's queue, and a turn reads many times.
+    is_bulk_ending: bool,
     bulk: BulkDetector,
     backlog_limited_until: Option<Instant>,
     shedder: Option<Box<LoadShedder>>,
@@ -57,6 +64,21 @@ impl Drop for ReceiveState {
     }
 }
 
+pub(super) struct Decryption {
+    batch: DecryptedBatch,
+    read_at: Instant,
+}
+
+impl Decryption {
+    /// Returns the batch, or its number of datagrams if it is too old at `now`.
+    fn check_age(self, now: Instant) -> Result<DecryptedBatch, usize> {
+        match now <= self.read_at + MAX_BATCH_AGE {
+            true => Ok(self.batch),
+            false => Err(self.batch.count_datagrams()),
+        }
+    }
+}
+
 /// One read of the socket.
 #[derive(Default)]
 struct Reception {
@@ -65,7 +87,9 @@ struct Reception {
     is_port_congested: bool,
     shed_count: u64,
     has_backlog: bool,
-    batches: Vec<DatagramBatch>,
+    byte_count: usize,
+    /// Each with the time of the read.
+    batches: Vec<(DatagramBatch, Instant)>,
 }
 
 impl Reception {
@@ -75,7 +99,7 @@ impl Reception {
         buffer: &'a ReceiveBuffer,
     ) -> impl Iterator<Item = (SocketAddr, &'a [u8])> {
         let is_congested = buffer.is_congested() || self.is_port_congested;
-        self.has_backlog = buffer.is_full();
+        (self.has_backlog, self.byte_count) = (buffer.is_full(), buffer.count_bytes());
         self.shedder =
             (is_congested || self.has_backlog).then(|| self.shedder.take().unwrap_or_default());
         let backlog = self.shedder.is_some().then(|| Backlog {
@@ -102,7 +126,8 @@ impl Reception {
             };
             batch.push_datagram(source, bytes);
         }
-        self.batches = batches;
+        let read_at = Instant::now();
+        self.batches = batches.into_iter().map(|batch| (batch, read_at)).collect();
     }
 }
 
@@ -146,11 +171,16 @@ impl NodeTask {
         for _ in 0..MAX_RESULTS_PER_TURN {
             if let Some(reception) = self.receive.reads.take_result() {
                 self.receive.is_read_due |= reception.has_backlog;
+                self.receive.is_bulk_ending =
+                    reception.has_backlog && reception.byte_count < MIN_BULK_BYTE_COUNT;
                 self.finish_reception(reception, turn.now.instant);
             }
             self.start_due_read();
-            let Some(batch) = self.receive.decryptions.take_result() else { return };
-            self.node.handle_batch(batch, turn.now, turn.output);
+            let Some(decryption) = self.receive.decryptions.take_result() else { return };
+            match decryption.check_age(turn.now.instant) {
+                Ok(batch) => self.node.handle_batch(batch, turn.now, turn.output),
+                Err(datagram_count) => self.drops.overload += datagram_count as u64,
+            }
             self.flush_output(turn);
         }
         self.wakers.mark_ready(Source::Jobs);
@@ -162,13 +192,24 @@ impl NodeTask {
             let Poll::Ready((relay, frame)) = self.control.poll_relay_frame(context) else {
                 return;
             };
-            self.node.handle_stream_frame(relay, &frame, turn.now, turn.output);
+            match frame {
+                Some(frame) => self.node.handle_stream_frame(relay, &frame, turn.now, turn.output),
+                None => self.node.handle_stream_end(relay, turn.now, turn.output),
+            }
         }
         self.wakers.mark_ready(Source::Socket);
     }
 
     fn start_due_read(&mut self) {
-        let ReceiveState { reads, decryptions, is_read_due, .. } = &mut self.receive;
+        let ReceiveState { reads, decryptions, is_read_due, is_bulk_ending, .. } =
+            &mut self.receive;
+        if *is_bulk_ending {
+            if decryptions.count_pending() == 0 {
+                (*is_bulk_ending, *is_read_due) = (false, false);
+                self.wakers.mark_ready(Source::Socket);
+            }
+            return;
+        }
         let can_start = reads.count_pending() == 0 && decryptions.count_pending() < MAX_JOB_COUNT;
         if !(can_start && std::mem::take(is_read_due)) {
             return;
@@ -211,12 +252,31 @@ impl NodeTask {
         self.receive.shedder = reception.shedder;
         self.drops.overload += reception.shed_count;
         let Some(data_plane) = self.node.data_plane() else { return };
-        for mut batch in reception.batches {
+        for (mut batch, read_at) in reception.batches {
             data_plane.attach_keys(&mut batch);
             let (scheduler, waker) =
                 (self.host.get_job_scheduler(), self.wakers.clone_waker(Source::Jobs));
-            let job = || batch.decrypt_datagrams();
+            let job = move || Decryption { batch: batch.decrypt_datagrams(), read_at };
             self.receive.decryptions.spawn_job(scheduler, WorkClass::Packets, waker, job);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_that_has_waited_too_long_since_its_read_is_discarded() {
+        let mut buffer = ReceiveBuffer::default();
+        (0..3).for_each(|_| buffer.push_datagram(([127, 0, 0, 1], 7).into(), &[0; 100]));
+        for (age, expected) in [(MAX_BATCH_AGE / 2, Ok(3)), (MAX_BATCH_AGE * 2, Err(3))] {
+            let mut reception = Reception::default();
+            reception.fill_batches(&buffer);
+            let (batch, read_at) = reception.batches.remove(0);
+            let result =
+                Decryption { batch: batch.decrypt_datagrams(), read_at }.check_age(read_at + age);
+            assert_eq!(result.map(|batch| batch.count_datagrams()), expected, "age={age:?}");
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::faults::Fault;
 use crate::node::{Credential, NodeHistory};
 use crate::report::{Findings, Promise};
 use crate::{
-    Action, ChangeKind, ChangeState, FaultKind, NodeEvent, NodeIndex, NodeState, Timestamp,
+    Action, ChangeKind, ChangeState, Event, FaultKind, NodeEvent, NodeIndex, NodeState, Timestamp,
 };
 
 /// A healthy node asks for a renewal while two thirds of its lease remain, and has it by this share.
@@ -61,16 +61,20 @@ fn can_be_late(context: &Context, change: &Change, node: NodeIndex, fault: &Faul
     let is_gating = |change: &Change| {
         context.gating_nodes.get(&change.id).is_some_and(|nodes| nodes.binary_search(&node).is_ok())
     };
-    // An explicit deadline also covers the flows that earlier open rule changes removed (R9).
     let keeps_earlier_flow = || {
         let deadline = change.get_deadline(context.history.run.offline_deadline);
         let mut earlier = context.versions.rule_changes.iter().take_while(|it| it.id < change.id);
-        matches!(change.action, Action::ApplyPolicy { deadline: Some(_), .. })
+        covers_earlier_removals(change)
             && earlier.any(|it| is_gating(it) && it.find_end().is_none_or(|end| end > deadline))
     };
     fault.kind != FaultKind::ControllerMajority
         && (is_gating(change) || keeps_earlier_flow())
         && !has_only_retire_steps()
+}
+
+/// An explicit deadline also covers the flows that earlier open rule changes removed (R9).
+fn covers_earlier_removals(change: &Change) -> bool {
+    matches!(change.action, Action::ApplyPolicy { deadline: Some(_), .. })
 }
 
 /// Returns when `node` may count as cut off or out of lease because of `fault`. The fault has to last
@@ -121,6 +125,35 @@ pub(super) fn check_cut_offs(context: &Context, findings: &mut Findings) {
     check_entitlements(context, findings);
     check_lease_ends(context, findings);
     check_rule_deadlines(context, findings);
+    check_resync_rotations(context, findings);
+}
+
+/// The cluster starts at most one rotation for each resync of a node that missed another rotation.
+fn check_resync_rotations(context: &Context, findings: &mut Findings) {
+    let history = context.history;
+    let first_rotation = context.changes.iter_kind(ChangeKind::KeyRotation).next();
+    let first_at = match history.run.has_automatic_rotation {
+        true => Timestamp::MIN,
+        false => first_rotation.map_or(Timestamp::MAX, |change| change.requested_at),
+    };
+    let count_resyncs = |node: &NodeHistory| {
+        let snapshots = node.events.iter().filter(|it| matches!(it.1, NodeEvent::Snapshot { .. }));
+        // A node can stop between its resync and the snapshot.
+        let was_cut_off = node.cut_off_times.last().is_some_and(|&time| time > first_at);
+        snapshots.skip(1).filter(|it| it.0 > first_at).count().max(was_cut_off.into()) as u64
+    };
+    for (_, event) in &history.events {
+        if let &Event::ResyncRotations { count } = event
+            && let resync_count = history.nodes.iter().map(count_resyncs).sum::<u64>()
+            && count > resync_count
+        {
+            findings.add(Promise::P1, || {
+                format!(
+                    "rotation_count={count} answers no request, and resync_count={resync_count}"
+                )
+            });
+        }
+    }
 }
 
 /// Iterates over the faults in which `node` runs and certainly hears nothing from a controller.
@@ -175,12 +208,18 @@ fn check_lease_ends(context: &Context, findings: &mut Findings) {
     }
 }
 
-/// Two nodes that keep a removed flow past the deadline of its change are listed as cut off.
+/// Two nodes that keep a removed flow past the first deadline that covers it are listed as cut off.
 fn check_rule_deadlines(context: &Context, findings: &mut Findings) {
     let history = context.history;
-    for (change, effect) in context.versions.rule_changes.iter().zip(&context.reference.effects) {
+    let removals = context.versions.rule_changes.iter().zip(&context.reference.effects);
+    let mut later_due_at = Timestamp::MAX;
+    for (change, effect) in removals.rev() {
         let Some(started_at) = change.find_time_of(ChangeState::Running) else { continue };
         let due_at = get_cut_off_limit(context, change, started_at) + history.run.recovery_timeout;
+        let due_at = due_at.min(later_due_at);
+        if covers_earlier_removals(change) {
+            later_due_at = due_at;
+        }
         let open_until = change.find_end().unwrap_or(history.draining);
         for ends in effect.closed_pairs.iter().take_while(|_| due_at < open_until) {
             let [first, second] = ends.map(|end| {

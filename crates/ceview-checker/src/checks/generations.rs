@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::Context;
+use crate::node::NodeHistory;
 use crate::report::{Findings, Promise};
 use crate::{FaultKind, Head, History, NodeEvent, NodeIndex, Timestamp};
 
@@ -32,7 +33,7 @@ pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
                 history.find_fault(index, FaultKind::NodeCloned, Timestamp::MIN, time).is_some()
                     && !history.is_live(index, time, time)
             };
-            if !node.may_have_reached(generation, time + history.clock_error) && !is_of_clone() {
+            if !can_have_enforced(context, node, generation, time) && !is_of_clone() {
                 let message =
                     format!("the API reported generation={generation} before it was enforced");
                 add_violation(Promise::P5, time, message);
@@ -52,21 +53,58 @@ pub(super) fn check_generations(context: &Context, findings: &mut Findings) {
     }
 }
 
+/// A lost tail can hide only the generations that existed before the node started again.
+fn can_have_enforced(
+    context: &Context,
+    node: &NodeHistory,
+    generation: u64,
+    time: Timestamp,
+) -> bool {
+    let clock_error = context.history.clock_error;
+    let time = time + clock_error;
+    let is_newer_than_tail = |&lost_at: &Timestamp| {
+        let is_restart = |it: &&(_, _)| it.0 > lost_at && matches!(it.1, NodeEvent::Started { .. });
+        node.events.iter().find(is_restart).is_some_and(|&(started_at, _)| {
+            context.changes.saved.values().any(|change| {
+                change.requested_at > started_at + clock_error
+                    && change.generation.is_some_and(|first| first <= generation)
+            })
+        })
+    };
+    let newest_tail = node.lost_tails.iter().filter(|&&lost_at| lost_at <= time).max();
+    node.find_time_of(generation).is_some_and(|reached_at| reached_at <= time)
+        || node.may_have_reached(generation, time) && !newest_tail.is_some_and(is_newer_than_tail)
+}
+
 /// One node's state, as far as its events have been read.
 struct Replay<'a> {
     history: &'a History,
     node: NodeIndex,
     head: Option<Head>,
     incarnation: Option<u32>,
-    /// The highest acknowledgement since the last snapshot.
+    /// The highest acknowledgement in `acked_epoch`.
     acked: u64,
+    acked_epoch: u64,
+    /// When the node first acknowledged `acked_epoch`. An earlier rollback explains no later loss.
+    epoch_acked_at: Timestamp,
+    has_acked_snapshot: bool,
     /// The first acknowledgement after the last snapshot. A reason to resync has to be later.
     resynced_at: Timestamp,
 }
 
 impl<'a> Replay<'a> {
     fn new(history: &'a History, node: NodeIndex) -> Self {
-        Self { history, node, head: None, incarnation: None, acked: 0, resynced_at: Timestamp::MIN }
+        Self {
+            history,
+            node,
+            head: None,
+            incarnation: None,
+            acked: 0,
+            acked_epoch: 0,
+            epoch_acked_at: Timestamp::MIN,
+            has_acked_snapshot: false,
+            resynced_at: Timestamp::MIN,
+        }
     }
 
     fn check_event(&self, time: Timestamp, event: &NodeEvent) -> Result<(), (Promise, String)> {
@@ -94,7 +132,14 @@ impl<'a> Replay<'a> {
                 Promise::P5,
                 format!("acknowledged generation={generation} at generation={enforced}"),
             )),
-            // A disk may be behind the acknowledgements (R4), so a restarted node has to catch up.
+            // A disk may be behind the acknowledgements, but not in an earlier epoch (R4).
+            NodeEvent::Started { head: Some(head) }
+                if head.epoch < self.acked_epoch
+                    && find_rollback(self.epoch_acked_at).is_none() =>
+            {
+                let epoch = self.acked_epoch;
+                Err((Promise::P5, format!("acknowledged epoch={epoch}, but its disk has {head:?}")))
+            }
             NodeEvent::Forwarding(true) if enforced < acked => Err((
                 Promise::P5,
                 format!("forwards at generation={enforced} after acknowledging generation={acked}"),
@@ -143,13 +188,20 @@ impl<'a> Replay<'a> {
             NodeEvent::Started { head } => self.head = head,
             NodeEvent::Applied { to, .. } => self.head = Some(to),
             NodeEvent::Snapshot { head, incarnation } => {
-                (self.head, self.incarnation, self.acked) = (Some(head), Some(incarnation), 0);
+                (self.head, self.incarnation) = (Some(head), Some(incarnation));
+                self.has_acked_snapshot = false;
+                if head.epoch > self.acked_epoch {
+                    self.acked = 0;
+                }
             }
-            NodeEvent::Acked { generation } if generation > self.acked => {
-                if self.acked == 0 {
+            NodeEvent::Acked { generation } if generation > 0 => {
+                if !std::mem::replace(&mut self.has_acked_snapshot, true) {
                     self.resynced_at = time;
                 }
-                self.acked = generation;
+                if let Some(head) = self.head.filter(|head| head.epoch > self.acked_epoch) {
+                    (self.acked_epoch, self.epoch_acked_at) = (head.epoch, time);
+                }
+                self.acked = self.acked.max(generation);
             }
             _ => {}
         }

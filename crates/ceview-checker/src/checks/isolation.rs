@@ -8,6 +8,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 
 use super::Context;
+use super::backlog::Backlogs;
 use crate::history::FlowHistory;
 use crate::reference::Verdicts;
 use crate::report::{Findings, Promise};
@@ -34,8 +35,10 @@ type OpenFlows = BTreeMap<usize, Vec<(Timestamp, HashSet<[NodeIndex; 2]>)>>;
 #[derive(Clone, Copy)]
 struct Passage {
     is_reply: bool,
-    /// The earliest time for the filter of the packet's sender.
+    /// The earliest time whose rules can justify the packet.
     from: Timestamp,
+    /// The earliest time for the filter of its sender. Only a receiver's backlog puts it before `from`.
+    sent_from: Timestamp,
     /// The earliest time for that of its receiver. A datagram is recorded in the turn that filters
     /// it, which precedes any later acknowledgement (R4). A stream's bytes wait in a buffer.
     received_from: Timestamp,
@@ -54,8 +57,9 @@ pub(super) fn check_isolation(context: &Context, findings: &mut Findings, report
         }
     }
     check_lists_are_recorded(context, &open_flows, findings);
+    let backlogs = Backlogs::new(context.history);
     for flow in &context.history.flows {
-        check_flow(context, &open_flows, flow, findings, report);
+        check_flow(context, &open_flows, &backlogs, flow, findings, report);
     }
 }
 
@@ -80,6 +84,7 @@ fn check_lists_are_recorded(context: &Context, open_flows: &OpenFlows, findings:
 fn check_flow(
     context: &Context,
     open_flows: &OpenFlows,
+    backlogs: &Backlogs,
     record: &FlowHistory,
     findings: &mut Findings,
     report: &mut Report,
@@ -94,8 +99,8 @@ fn check_flow(
     };
     report.forbidden_sent_count += record.sends.iter().filter(is_forbidden).count() as u64;
     for (is_reply, deliveries) in [false, true].into_iter().zip(&record.deliveries) {
-        let receiver_faults =
-            history.iter_faults(if is_reply { flow.source } else { flow.destination });
+        let receiver = if is_reply { flow.source } else { flow.destination };
+        let receiver_faults = history.iter_faults(receiver);
         let pauses =
             Vec::from_iter(receiver_faults.filter(|fault| fault.kind == FaultKind::NodePaused));
         for &delivery in deliveries {
@@ -122,8 +127,13 @@ fn check_flow(
                 } else {
                     delivery.delivered_at - Duration::from_micros(1)
                 };
-                let passage = Passage { is_reply, from, received_from, to };
-                check_rules(context, open_flows, flow, passage)
+                let passage = Passage { is_reply, from, sent_from: from, received_from, to };
+                check_rules(context, open_flows, flow, passage).or_else(|violation| {
+                    let find_delay = || backlogs.find_delay(receiver, delivery.delivered_at);
+                    let delay = (!flow.is_stream).then(find_delay).flatten().ok_or(violation)?;
+                    let sent_from = (from - delay).max(delivery.sent_at - history.clock_error);
+                    check_rules(context, open_flows, flow, Passage { sent_from, ..passage })
+                })
             };
             let Err((promise, reason)) = result else { continue };
             report.forbidden_delivered_count += 1;
@@ -170,7 +180,7 @@ fn check_rules(
     passage: Passage,
 ) -> Result<(), (Promise, String)> {
     let Context { history, versions, reference, .. } = context;
-    let Passage { is_reply, from, received_from, to } = passage;
+    let Passage { is_reply, from, sent_from, received_from, to } = passage;
     let verdicts = &reference.verdicts[flow.flow as usize];
     let reverse_verdicts = &reference.reverse_verdicts[flow.flow as usize];
     let allows = |range: RangeInclusive<usize>| {
@@ -184,8 +194,10 @@ fn check_rules(
     }
     let (sender, receiver) =
         if is_reply { (flow.destination, flow.source) } else { (flow.source, flow.destination) };
-    let filters =
-        [Some((receiver, received_from)), (is_reply || !flow.is_hostile).then_some((sender, from))];
+    let filters = [
+        Some((receiver, received_from)),
+        (is_reply || !flow.is_hostile).then_some((sender, sent_from)),
+    ];
     let filters = filters.into_iter().flatten().map(|(end, time)| (history.get_node(end), time));
     let get_version = |generation| versions.get_version_at(generation).min(newest);
     let acks =
@@ -198,8 +210,8 @@ fn check_rules(
             format!("{name} had acknowledged generation={generation}, which denies it"),
         ));
     }
-    for (node, _) in filters {
-        let (generation, name) = (node.get_min_generation(from, to), node.get_name());
+    for (node, time) in filters {
+        let (generation, name) = (node.get_min_generation(from.min(time), to), node.get_name());
         let first = get_version(generation);
         let has_reached =
             |version: &usize| node.may_have_reached(versions.get_generation(*version), to);

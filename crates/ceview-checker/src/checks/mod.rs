@@ -1,5 +1,6 @@
 //! Judges a history. Each submodule checks one or two promises and adds its figures to the report.
 
+mod backlog;
 mod completion;
 mod continuity;
 mod cut_off;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use crate::changes::Change;
-use crate::faults::HEARTBEAT_TIMEOUT;
+use crate::liveness::HEARTBEAT_TIMEOUT;
 use crate::node::Credential;
 use crate::report::{Findings, Promise};
 use crate::restore::Restore;

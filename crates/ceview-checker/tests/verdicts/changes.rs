@@ -103,6 +103,22 @@ fn deadline_of_a_removal_cuts_its_nodes_off() {
 }
 
 #[test]
+fn explicit_deadline_cuts_off_the_nodes_of_an_earlier_removal() {
+    for deadline in [None, Some(Duration::from_secs(1))] {
+        let mut fixture = create_open_removal(None);
+        let action =
+            Action::ApplyPolicy { policy: None, retags: vec![], is_overlapping: true, deadline };
+        fixture.add_request(6, 36_100, action);
+        fixture.add_read(6, 36_150, ChangeState::Enforced, Some(11));
+        fixture.add_fault(FaultKind::ControlPartition, &[SCANNER, SERVER], 35_500..END_MS);
+        let state = NodeState::Offline;
+        fixture.add(55_000, Event::Reported { node: SERVER, generation: 9, state });
+        let is_late = fixture.check().to_string().contains("server is late for change=5");
+        assert_eq!(is_late, deadline.is_some(), "deadline={deadline:?}");
+    }
+}
+
+#[test]
 fn overlapping_change_is_never_queued() {
     let mut fixture = create_open_removal(None);
     fixture.add_read(5, 36_040, ChangeState::Queued, None);

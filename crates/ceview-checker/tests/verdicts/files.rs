@@ -126,23 +126,44 @@ fn offsets_merge_the_clocks_of_two_machines() {
     assert_eq!(count_violations(OFFSET_MS + 100, 100), 0);
 }
 
+/// Adds a file that ends without being closed, after an event of the gateway at `lost_ms`.
+fn check_with_lost_tail(fixture: Fixture, lost_ms: i64) -> Report {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["main", "killed"].map(|name| directory.path().join(name));
+    let killed = HistoryWriter::create(&paths[1], "machine").unwrap();
+    let event = NodeEvent::Acked { generation: 9 };
+    killed.record_at(to_timestamp(lost_ms), Event::Node { node: GATEWAY, event });
+    killed.flush();
+    fixture.write(&paths[0]);
+    check_history(&History::load(&paths, &Clocks::default()).unwrap())
+}
+
 #[test]
 fn lost_tail_needs_a_fault() {
     for has_fault in [false, true] {
-        let directory = tempfile::tempdir().unwrap();
-        let paths = ["main", "killed"].map(|name| directory.path().join(name));
-        let killed = HistoryWriter::create(&paths[1], "machine").unwrap();
-        let event = NodeEvent::Acked { generation: 9 };
-        killed.record_at(to_timestamp(40_000), Event::Node { node: GATEWAY, event });
-        killed.flush();
         let mut fixture = Fixture::new();
         fixture
             .add(41_000, Event::Reported { node: GATEWAY, generation: 10, state: NodeState::Live });
         if has_fault {
             fixture.add_fault(FaultKind::NodeDown, &[GATEWAY], 40_050..END_MS);
         }
-        fixture.write(&paths[0]);
-        let report = check_history(&History::load(&paths, &Clocks::default()).unwrap());
+        let report = check_with_lost_tail(fixture, 40_000);
         assert_eq!(report.violation_count, u64::from(!has_fault), "{report}");
+    }
+}
+
+#[test]
+fn lost_tail_holds_no_generation_from_after_the_restart() {
+    for (started_ms, is_ahead) in [(39_900, true), (40_020, false)] {
+        let mut fixture = Fixture::new();
+        fixture.add_fault(FaultKind::NodeDown, &[GATEWAY], 39_000..started_ms);
+        let head = Some(create_head(9));
+        fixture.add_node_event(started_ms, GATEWAY, NodeEvent::Started { head });
+        fixture.add_gateway_rule();
+        fixture.add_node_event(40_100, GATEWAY, NodeEvent::Forwarding(true));
+        fixture
+            .add(40_025, Event::Reported { node: GATEWAY, generation: 10, state: NodeState::Live });
+        let report = check_with_lost_tail(fixture, 39_000).to_string();
+        assert_eq!(report.contains("reported generation=10"), is_ahead, "started_ms={started_ms}");
     }
 }

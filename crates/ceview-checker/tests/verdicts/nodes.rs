@@ -128,6 +128,42 @@ fn cut_off_needs_a_passed_deadline_and_a_resync() {
     create_cut_off(40_500, 40_600).assert_fails(Promise::P4, "did not resync");
 }
 
+#[test]
+fn each_rotation_after_a_resync_needs_one() {
+    let add_rotations = |mut fixture: Fixture, count| {
+        fixture.add(END_MS, Event::ResyncRotations { count });
+        fixture
+    };
+    let create_resync = || add_resync(create_cut_off(40_500, 40_600));
+    add_rotations(create_resync(), 1).assert_passes();
+    add_rotations(create_resync(), 2).assert_fails(Promise::P1, "resync_count=1");
+    add_rotations(Fixture::new(), 1).assert_fails(Promise::P1, "resync_count=0");
+}
+
+#[test]
+fn resync_does_not_undo_an_acknowledgement() {
+    let mut fixture = create_late_cut_off();
+    fixture.add_generation(35_500, GATEWAY, 10);
+    fixture.add_node_event(45_000, GATEWAY, NodeEvent::Started { head: Some(create_head(9)) });
+    fixture.assert_fails(Promise::P5, "forwards at generation=9 after acknowledging generation=10");
+}
+
+#[test]
+fn acknowledged_epoch_is_on_the_disk() {
+    for has_rollback in [false, true] {
+        let mut fixture = Fixture::new();
+        let head = Head { epoch: 1, ..create_head(10) };
+        fixture.add_node_event(40_000, GATEWAY, NodeEvent::Snapshot { head, incarnation: 1 });
+        fixture.add_node_event(40_001, GATEWAY, NodeEvent::Acked { generation: 10 });
+        if has_rollback {
+            fixture.add_fault(FaultKind::DiskRollback, &[GATEWAY], 40_500..40_501);
+        }
+        fixture.add_node_event(41_000, GATEWAY, NodeEvent::Started { head: Some(create_head(9)) });
+        let is_lost = fixture.check().to_string().contains("acknowledged epoch=1, but its disk");
+        assert_eq!(is_lost, !has_rollback, "has_rollback={has_rollback}");
+    }
+}
+
 /// The server and the gateway are away from 36 s to 45 s, and the gateway is cut off at 40.5 s.
 fn create_late_cut_off() -> Fixture {
     let mut fixture = Fixture::new();
@@ -278,7 +314,12 @@ fn forwarding_from_a_stale_snapshot_after_an_old_disk_fails() {
         fixture
     };
     create_fixture(9).assert_passes();
-    create_fixture(8).assert_fails(Promise::P2, "after a restart at generation=9");
+    create_fixture(8).assert_fails(Promise::P5, "after acknowledging generation=9");
+    let mut unacknowledged = create_fixture(8);
+    unacknowledged.remove_events(32_000..END_MS, |event| {
+        matches!(event, Event::Node { node: GATEWAY, event: NodeEvent::Acked { .. } })
+    });
+    unacknowledged.assert_fails(Promise::P2, "after a restart at generation=9");
 }
 
 #[test]

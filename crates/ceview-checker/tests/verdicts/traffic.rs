@@ -56,6 +56,42 @@ fn opened_flow_needs_both_ends_to_have_applied_it() {
     fixture.assert_fails(Promise::P5, "server was at generation=2");
 }
 
+/// A probe from before change 5 closed its flow reaches the server after change 6 has opened it
+/// again there, but not yet at the scanner. One more node's probe arrives for each of `ages_ms`.
+fn is_late_probe_refused(ages_ms: &[i64]) -> bool {
+    let mut fixture = Fixture::new();
+    for (id, ms, port) in [(5, 40_000, 81), (6, 43_000, 80)] {
+        let change = create_rule_change(create_policy(port, "100.64.2.0/24"), false);
+        fixture.add_rule_change(id, ms, change, id + 5);
+    }
+    fixture.delay_node(SCANNER, 43_000..43_500);
+    fixture.stop_scanner_tunnel(39_990..43_600);
+    fixture.add_delivery(OPENED_FLOW, false, 39_990, 43_100);
+    for (index, age_ms) in (0..).zip(ages_ms) {
+        let (node, flow) = (GATEWAY + 1 + index, STREAM_FLOW + 1 + index);
+        let declaration = NodeDeclaration { node, ..fixture.get_node_mut(GATEWAY).clone() };
+        fixture.add(0, Event::DeclareNode(declaration.into()));
+        fixture.add_flow(flow, node, 7, 0..0);
+        fixture.add_delivery(flow, false, 43_100 - age_ms, 43_100);
+    }
+    let report = fixture.check();
+    let is_refusal = |it: &Violation| it.message.contains("scanner was at generation=10");
+    report.violations.iter().any(is_refusal)
+}
+
+#[test]
+fn only_a_backlog_of_the_receiver_explains_a_late_datagram() {
+    let test_cases: [(&[i64], _); 4] = [
+        (&[], true),
+        (&[3000; 7], false),
+        (&[3000; 6], true),
+        (&[3000, 3000, 3000, 3000, 3000, 3000, 3000, 5], true),
+    ];
+    for (ages_ms, is_refused) in test_cases {
+        assert_eq!(is_late_probe_refused(ages_ms), is_refused, "ages_ms={ages_ms:?}");
+    }
+}
+
 #[test]
 fn removed_flow_passes_only_between_the_listed_pairs() {
     let create_fixture = |pairs| {

@@ -1,11 +1,11 @@
 //! What every handler shares.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use axum::Json;
 use ceview_rollout::Mesh;
-use parking_lot::{Mutex, RwLockReadGuard};
+use parking_lot::RwLockReadGuard;
 use tokio::sync::{RwLock, Semaphore};
 use utoipa_axum::router::OpenApiRouter;
 
@@ -27,8 +27,6 @@ pub struct Api {
     pub prepare_permits: Arc<Semaphore>,
     /// Shared by retags of single nodes, and exclusive for other changes of the policy.
     pub policy_lock: Arc<RwLock<()>>,
-    /// When this controller last saved an operator's request.
-    pub last_saved_at: Arc<Mutex<Option<Instant>>>,
     pub metrics: RequestMetrics,
 }
 
@@ -40,7 +38,6 @@ impl Api {
             scan_permits: ScanPermits::default(),
             prepare_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SCAN_COUNT)),
             policy_lock: Arc::default(),
-            last_saved_at: Arc::default(),
             metrics: RequestMetrics::default(),
         }
     }

@@ -31,7 +31,7 @@ impl From<Refusal> for ApiError {
         let code = match kind {
             RefusalKind::Invalid => ProblemCode::Invalid,
             RefusalKind::NotFound => ProblemCode::NotFound,
-            RefusalKind::Conflict => ProblemCode::Conflict,
+            RefusalKind::Conflict | RefusalKind::Stale => ProblemCode::Conflict,
         };
         Self(Problem { code, message, help })
     }

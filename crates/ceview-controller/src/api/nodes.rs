@@ -1,5 +1,6 @@
 //! Lists, shows, imports and revokes nodes.
 
+use axum::response::Response;
 use ceview_api::{
     DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
     PageQuery, ReadQuery, RenameRequest, WriteQuery,
@@ -12,8 +13,9 @@ use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
 use super::convert::{get_node_state, qualify_tag, resolve_node, to_identity};
+use super::error::ApiError;
 use super::extract::{Path, Query};
-use super::paging::{Order, build_page, resolve_limit};
+use super::paging::{Order, build_page, encode_page, resolve_limit};
 use super::paths::{SessionCounts, find_controller, get_node_error, get_proxy_id};
 use super::progress::get_known_node;
 use super::reader::Reader;
@@ -70,11 +72,11 @@ async fn list_nodes(
     reader: Reader,
     Query(filter): Query<NodeFilter>,
     Query(paging): Query<PageQuery>,
-) -> JsonResult<Page<Node>> {
+) -> Result<Response, ApiError> {
     let tag = filter.tag.as_deref().map(qualify_tag);
     let search = filter.search.map(|text| text.trim().to_lowercase());
     reader
-        .scan_to_json(move |mesh| {
+        .scan(move |mesh| {
             let proxy = filter.proxy.map(|name| resolve_node(mesh, &name)).transpose()?;
             let exact_match = search.as_ref().and_then(|text| resolve_node(mesh, text).ok());
             let others = mesh.iter_nodes_by_name().filter(|node| {
@@ -92,7 +94,8 @@ async fn list_nodes(
                     && proxy.is_none_or(|proxy| get_proxy_id(mesh, node) == Some(proxy.id()))
             });
             let session_counts = &mut SessionCounts::default();
-            build_page(&paging, Order::Ascending, nodes, |node| to_node(mesh, node, session_counts))
+            let page = build_page(&paging, Order::Ascending, nodes, |node| node)?;
+            Ok(encode_page(page, |node| to_node(mesh, node, session_counts)))
         })
         .await
 }

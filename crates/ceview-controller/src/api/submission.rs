@@ -2,7 +2,6 @@
 //! (`journal/api-submission.md`).
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts};
@@ -32,9 +31,6 @@ use super::scan_permits::ScanKind;
 
 /// How often a write is prepared again because a concurrent one changed what it was based on.
 const MAX_ATTEMPT_COUNT: usize = 64;
-/// A rule change this soon after the last write waits for the round trip to the majority. Otherwise
-/// a loop of writes at the leader would outdate every attempt of a follower.
-const MIN_EARLY_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A validated action, and what the operator should know about it.
 pub struct Proposal {
@@ -75,16 +71,19 @@ struct Prepared {
     result: Result<(Request, Vec<String>), Refusal>,
 }
 
-/// Orders one controller's writes that would outdate each other, so that each takes one log entry.
+/// Orders one controller's writes that would outdate each other, so that each takes one log entry,
+/// and puts them behind the starved writes of other controllers.
 async fn lock_policy<'a>(api: &'a Api, request: &Request) -> Option<Box<dyn Send + 'a>> {
-    match &request.action {
+    let guard: Box<dyn Send> = match &request.action {
         Action::ApplyPolicy(change) if change.edit.is_none() && change.if_match.is_none() => {
-            Some(Box::new(api.policy_lock.read().await))
+            Box::new(api.policy_lock.read().await)
         }
-        Action::ApplyPolicy(_) => Some(Box::new(api.policy_lock.write().await)),
-        _ if request.translation.is_some() => Some(Box::new(api.policy_lock.write().await)),
-        _ => None,
-    }
+        Action::ApplyPolicy(_) => Box::new(api.policy_lock.write().await),
+        _ if request.translation.is_some() => Box::new(api.policy_lock.write().await),
+        _ => return None,
+    };
+    api.state.precedence.wait_for_turn(request.idempotency_key).await;
+    Some(guard)
 }
 
 /// A [`Submission`] to a route whose body grows with the policy or the fleet.
@@ -261,14 +260,14 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
                 async move { replica.ensure_linearizable().await },
             ));
         let mut prepared = self.run_prepare(&prepare).await?;
-        if let Some(saved) = self.commit_rule_change_early(&prepared).await? {
-            return Ok(saved);
-        }
-        linearize.await??;
         let _guard = match &prepared.result {
             Ok((request, _)) => lock_policy(&self.api, request).await,
             Err(_) => None,
         };
+        if let Some(saved) = self.commit_rule_change_early(&prepared).await? {
+            return Ok(saved);
+        }
+        linearize.await??;
         let (outcome, event_sequence) = {
             let mesh = self.api.read_state();
             self.caller.revalidate(&mesh)?;
@@ -327,11 +326,6 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         {
             return Ok(None);
         }
-        let last_saved_at = *self.api.last_saved_at.lock();
-        if last_saved_at.is_some_and(|it| it.elapsed() < MIN_EARLY_COMMIT_INTERVAL) {
-            return Ok(None);
-        }
-        let _guard = lock_policy(&self.api, request).await;
         let is_authorized = self.caller.authorize_action(&self.api, &request.action).is_ok();
         let is_current = {
             let mesh = self.api.read_state();
@@ -360,11 +354,17 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
 
     async fn propose(
         &self,
-        request: Request,
+        mut request: Request,
     ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
+        if !self.api.state.get_format_version().has_restricted_log() {
+            request.token_hash = Some(self.caller.token_hash);
+        }
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {
             Reply::Operated(outcome) => {
-                Ok(outcome.inspect(|_| *self.api.last_saved_at.lock() = Some(Instant::now())))
+                if outcome.is_err() {
+                    self.caller.revalidate(&self.api.read_state())?;
+                }
+                Ok(outcome)
             }
             reply => Err(ApiError::new(
                 ProblemCode::OutcomeUnknown,

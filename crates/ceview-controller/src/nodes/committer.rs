@@ -13,7 +13,7 @@ use tokio::time::{sleep, sleep_until};
 use crate::raft::{MAX_COMMAND_BYTES, Replica};
 use crate::state::SharedState;
 
-/// A full queue stops connections from reading, which pushes back on their nodes.
+/// A full queue makes connections keep their reports, and then stop reading.
 const QUEUE_CAPACITY: usize = 49_152;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 // A batch over the limit would be proposed for ever, and this replica would serve no node.
@@ -49,8 +49,18 @@ impl Committer {
     }
 
     pub async fn queue_report(&self, node_id: NodeId, report: Report) {
-        // The queue closes only when the process shuts down.
-        let _ = self.queue.send((BatchItem::Report(node_id, report), None)).await;
+        // The queue closes only when the process shuts down. `send` would keep copies of the much
+        // larger `QueueItem` in every connection's task.
+        if let Ok(permit) = self.queue.reserve().await {
+            permit.send((BatchItem::Report(node_id, report), None));
+        }
+    }
+
+    /// Returns `report` if the queue is full.
+    pub fn try_queue_report(&self, node_id: NodeId, report: Report) -> Result<(), Report> {
+        let Ok(permit) = self.queue.try_reserve() else { return Err(report) };
+        permit.send((BatchItem::Report(node_id, report), None));
+        Ok(())
     }
 
     /// Returns once this replica has applied `item`.
@@ -72,12 +82,16 @@ async fn commit_batches(
     health: watch::Sender<Health>,
 ) {
     let mut batcher = Batcher::new(replica_id, Instant::now());
-    let mut proposal = None;
+    let (mut proposal, mut was_full) = (None, false);
     loop {
         while batcher.get_free_capacity() > 0
             && let Ok((item, waiter)) = queue.try_recv()
         {
             batcher.push_item(item, waiter);
+        }
+        let is_full = batcher.get_free_capacity() == 0;
+        if std::mem::replace(&mut was_full, is_full) != is_full {
+            state.fan_out.edit(|fan_out| fan_out.set_report_backlog(is_full));
         }
         if let Some(command) = batcher.poll_command(Instant::now()) {
             proposal = Some(Box::pin(propose_until_committed(&replica, command)));

@@ -112,7 +112,7 @@ async fn survey_nodes(server: Arc<Server>) {
     loop {
         let server = server.clone();
         let survey = crate::heap::spawn_blocking(move || {
-            let mesh = server.state.clone_mesh();
+            let mesh = server.state.read().clone_nodes();
             *server.redirects.lock() = Redirects::new(server.replica_id, &mesh);
             let directory = server.proxies.read().build_successor(&mesh);
             directory.into_iter().for_each(|directory| *server.proxies.write() = directory);

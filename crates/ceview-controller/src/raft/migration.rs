@@ -13,9 +13,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use ceview_rollout::{Action, Command, DecodeError, Entry, Mesh, Stamp};
+use ceview_rollout::{Action, Command, Entry, Mesh, Stamp};
 use futures::future::join_all;
-use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -26,46 +25,13 @@ use super::peer_connections::PeerConnections;
 use super::replica::ReplicaOptions;
 use super::server::{ACCEPT_RETRY_INTERVAL, HANDSHAKE_TIMEOUT};
 use super::snapshot::{ClusterState, decode_snapshot, encode_snapshot, split_snapshot};
-use super::state_machine::apply_to_cluster;
+use super::snapshot_migration::apply_log;
 use super::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, check_snapshot};
-use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command, to_unix_ms};
+use super::types::{ControllerId, LogId, to_unix_ms};
 use crate::credentials::Credentials;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-pub fn needs_migration(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(DecodeError::NeedsMigration))
-}
-
-/// Applies all of `log` that continues `cluster` to it, and returns the entries for the mesh.
-fn apply_log<'a>(
-    cluster: &mut ClusterState,
-    log: impl IntoIterator<Item = &'a LogEntry>,
-) -> Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    for entry in log {
-        if entry.log_id.index == cluster.last_applied.next_index()
-            && Some(entry.log_id) > cluster.last_applied
-        {
-            if let EntryPayload::Normal(LogData::Mesh { stamp, command }) = &entry.payload {
-                entries.push(Entry { stamp: *stamp, command: decode_command(command)? });
-            }
-            apply_to_cluster(cluster, entry.clone());
-        }
-    }
-    Ok(entries)
-}
-
-/// Returns the state after `snapshot` and all of `log` that continues it.
-pub fn migrate_snapshot<'a>(
-    snapshot: &[u8],
-    log: impl IntoIterator<Item = &'a LogEntry>,
-) -> Result<(ClusterState, Mesh)> {
-    let (mut cluster, mesh) = split_snapshot(snapshot)?;
-    let entries = apply_log(&mut cluster, log)?;
-    Ok((cluster, Mesh::migrate_version_2(mesh, entries)?))
-}
 
 /// Replaces the snapshot in `directory` by one that this release opens. Until the other members
 /// allow that, it waits and changes nothing.

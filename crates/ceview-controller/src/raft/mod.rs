@@ -30,6 +30,7 @@ mod requests;
 mod sample_tests;
 mod server;
 pub(crate) mod snapshot;
+pub(crate) mod snapshot_migration;
 mod startup;
 mod state_machine;
 mod status;

@@ -40,7 +40,8 @@ pub struct Unavailable(pub String);
 impl Replica {
     /// Commits `command` through the leader, and returns once this replica has applied it.
     ///
-    /// Every command but `Enroll` is repeated across a failover, and can then be applied twice.
+    /// Every command but `Enroll` is repeated across a failover, and can then be applied twice. If a
+    /// repetition is refused, the outcome is unknown: the first copy can still commit.
     pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
         let is_repeatable = !matches!(command, Command::Enroll(_));
         let bytes = match encode_command(command, self.get_format_version()) {
@@ -163,25 +164,8 @@ impl Replica {
         let Ok(raft) = timeout_at(deadline, self.raft.wait()).await else {
             return Err(AdminError::NotSaved(self.get_status().blocked_reason.unwrap_or_default()));
         };
-        let mut may_be_saved = false;
-        loop {
-            let cause = match self.send_to_leader(raft, request.clone()).await {
-                Err(AdminError::NotSaved(cause)) => cause,
-                Err(AdminError::OutcomeUnknown(cause)) if is_repeatable => {
-                    may_be_saved = true;
-                    cause
-                }
-                result => return result,
-            };
-            if Instant::now() >= deadline {
-                return Err(if may_be_saved {
-                    AdminError::OutcomeUnknown(cause)
-                } else {
-                    AdminError::NotSaved(cause)
-                });
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
+        repeat_attempts(|| self.send_to_leader(raft, request.clone()), is_repeatable, deadline)
+            .await
     }
 
     async fn send_to_leader(
@@ -225,5 +209,64 @@ impl Replica {
         {}
         // A leader that handed over may have committed the request, and be about to say so.
         tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn repeat_attempts<Attempt: Future<Output = Result<LeaderResponse, AdminError>>>(
+    mut send: impl FnMut() -> Attempt,
+    is_repeatable: bool,
+    deadline: Instant,
+) -> Result<LeaderResponse, AdminError> {
+    let mut may_be_saved = false;
+    loop {
+        let cause = match send().await {
+            Err(AdminError::NotSaved(cause)) => cause,
+            Err(AdminError::OutcomeUnknown(cause)) if is_repeatable => {
+                may_be_saved = true;
+                cause
+            }
+            Ok(LeaderResponse { reply: Some(Reply::Operated(Err(refusal))), .. })
+                if may_be_saved =>
+            {
+                let cause =
+                    format!("an attempt had no answer, and the next was refused: {refusal}");
+                return Err(AdminError::OutcomeUnknown(cause));
+            }
+            result => return result,
+        };
+        if Instant::now() >= deadline {
+            return Err(if may_be_saved {
+                AdminError::OutcomeUnknown(cause)
+            } else {
+                AdminError::NotSaved(cause)
+            });
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refusal_is_not_final_after_an_attempt_without_an_answer() {
+        let refused = Reply::Operated(Err(Refusal::conflict("scanner-1 is live")));
+        let saved = Reply::Operated(Ok(None));
+        let test_cases = [
+            (AdminError::NotSaved("no leader".into()), &refused, Some(&refused)),
+            (AdminError::OutcomeUnknown("timeout".into()), &saved, Some(&saved)),
+            (AdminError::OutcomeUnknown("timeout".into()), &refused, None),
+        ];
+        for (error, reply, expected) in test_cases {
+            let response = LeaderResponse { log_id: None, reply: Some(reply.clone()) };
+            let mut results = [Err(error), Ok(response)].into_iter();
+            let send = || std::future::ready(results.next().unwrap());
+            match repeat_attempts(send, true, Instant::now() + LEADER_WAIT).await {
+                Ok(response) => assert_eq!(response.reply.as_ref(), expected),
+                Err(AdminError::OutcomeUnknown(_)) => assert_eq!(expected, None),
+                Err(error) => panic!("{error}"),
+            }
+        }
     }
 }

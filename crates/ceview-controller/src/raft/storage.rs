@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use openraft::LogIdOptionExt;
 
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
-use super::migration::{migrate_snapshot, needs_migration};
 use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
+use super::snapshot_migration::{migrate_snapshot, needs_migration};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, get_proposer_vote};
 use crate::state::SharedState;

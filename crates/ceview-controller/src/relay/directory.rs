@@ -1,11 +1,12 @@
 //! What the relay reads from the replicated state.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{Endpoints, Keys, NodeId};
-use ceview_rollout::{NodeState, Notice};
+use ceview_rollout::{Mesh, NodeState, Notice};
 use ceview_tunnel::relay::RelayDirectory;
 
 use crate::state::SharedState;
@@ -14,20 +15,21 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Reads the replicated state. While an entry is applied, which can take hundreds of milliseconds,
 /// it repeats its last answers, so that relayed traffic does not pause. The first frame of a node
-/// or of a pair is then refused, and retransmitted by its sender.
+/// or of a pair then waits in the relay.
 pub(super) struct CachedDirectory<'a> {
     state: &'a SharedState,
     keys: HashMap<NodeId, Keys>,
     peerings: HashSet<(NodeId, NodeId)>,
     endpoints: HashMap<NodeId, Arc<Endpoints>>,
     expires_at: Instant,
+    is_stale: bool,
 }
 
 impl<'a> CachedDirectory<'a> {
     pub fn new(state: &'a SharedState) -> Self {
         let expires_at = Instant::now() + CACHE_LIFETIME;
         let (keys, peerings, endpoints) = Default::default();
-        Self { state, keys, peerings, endpoints, expires_at }
+        Self { state, keys, peerings, endpoints, expires_at, is_stale: false }
     }
 
     pub fn remove_expired(&mut self) {
@@ -35,11 +37,17 @@ impl<'a> CachedDirectory<'a> {
             *self = Self::new(self.state);
         }
     }
+
+    fn read_state(&mut self) -> Option<impl Deref<Target = Mesh> + use<'a>> {
+        let mesh = self.state.try_read();
+        self.is_stale = mesh.is_none();
+        mesh
+    }
 }
 
 impl RelayDirectory for CachedDirectory<'_> {
     fn get_keys(&mut self, node_id: NodeId) -> Option<Keys> {
-        if let Some(mesh) = self.state.try_read() {
+        if let Some(mesh) = self.read_state() {
             match mesh.get_node(node_id).filter(|node| node.is_member()) {
                 Some(node) => self.keys.insert(node_id, node.record.keys),
                 None => self.keys.remove(&node_id),
@@ -50,7 +58,7 @@ impl RelayDirectory for CachedDirectory<'_> {
 
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
         let pair = (first, second);
-        if let Some(mesh) = self.state.try_read() {
+        if let Some(mesh) = self.read_state() {
             if mesh.are_peered(first, second) {
                 self.peerings.insert(pair);
             } else {
@@ -61,7 +69,7 @@ impl RelayDirectory for CachedDirectory<'_> {
     }
 
     fn get_endpoints(&mut self, node_id: NodeId) -> Option<Arc<Endpoints>> {
-        if let Some(mesh) = self.state.try_read() {
+        if let Some(mesh) = self.read_state() {
             self.endpoints.insert(node_id, mesh.get_node(node_id)?.endpoints.clone());
         }
         self.endpoints.get(&node_id).cloned()
@@ -74,5 +82,9 @@ impl RelayDirectory for CachedDirectory<'_> {
 
     fn request_keepalive(&mut self, node_id: NodeId) {
         self.state.try_notify(node_id, Notice::Unreachable);
+    }
+
+    fn is_stale(&self) -> bool {
+        self.is_stale
     }
 }

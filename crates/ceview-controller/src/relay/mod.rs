@@ -15,6 +15,7 @@ use ceview_tunnel::{Output, PrivateKey};
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
 
 use crate::state::SharedState;
 use directory::CachedDirectory;
@@ -25,6 +26,8 @@ const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Holds the queries of a reconnect storm. The kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
+/// How often the relay tries to read the state while frames wait for it.
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Relays frames and never returns.
 pub(crate) async fn serve(
@@ -38,6 +41,8 @@ pub(crate) async fn serve(
     let mut server = RelayServer::new(PrivateKey::from_bytes(rand::random()));
     let mut directory = CachedDirectory::new(&state);
     let (mut buffer, mut output) = (vec![0; MAX_DATAGRAM_SIZE], Output::default());
+    let mut deferral_polls = tokio::time::interval(DEFERRAL_POLL_INTERVAL);
+    deferral_polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             // A controller without a UDP socket still relays over TLS.
@@ -52,11 +57,18 @@ pub(crate) async fn serve(
                 let (node, now) = ((node_id, &*endpoints), Instant::now());
                 server.send_to_node(node, address, &datagram, now, &mut output);
             }
+            _ = deferral_polls.tick(), if server.has_deferred_frames() => {
+                if state.try_read().is_none() {
+                    continue;
+                }
+                for (sender, frame) in server.take_deferred_frames(Instant::now()) {
+                    handle_frame(&mut server, &mut directory, &mut streams, (sender, &frame), &mut output);
+                }
+            }
             event = streams.next_event() => match event {
                 StreamEvent::Frame(sender, frame) => {
-                    let (hop, now) = (Hop::Tls(sender), Instant::now());
-                    let node_id = server.handle_frame(&mut directory, hop, &frame, now, &mut output);
-                    node_id.inspect(|&node_id| streams.record_authentication(sender, node_id, now));
+                    let frame = (Hop::Tls(sender), &*frame);
+                    handle_frame(&mut server, &mut directory, &mut streams, frame, &mut output);
                 }
                 StreamEvent::Closed(sender, node_id) => server.handle_stream_close(node_id, sender),
             },
@@ -66,12 +78,28 @@ pub(crate) async fn serve(
             let Some(socket) = &socket else { break };
             // Linux accepts an IPv4 destination on a dual-stack socket.
             let destination = transmit.destination;
-            if let Err(error) = socket.send_to(transmit.contents, destination).await {
-                tracing::trace!(%error, %destination, "cannot relay");
+            for datagram in transmit.iter_datagrams() {
+                if let Err(error) = socket.send_to(datagram, destination).await {
+                    tracing::trace!(%error, %destination, "cannot relay");
+                }
             }
         }
         output.clear();
         directory.remove_expired();
+    }
+}
+
+fn handle_frame(
+    server: &mut RelayServer,
+    directory: &mut CachedDirectory<'_>,
+    streams: &mut Streams,
+    (sender, frame): (Hop, &[u8]),
+    output: &mut Output,
+) {
+    let now = Instant::now();
+    let node_id = server.handle_frame(directory, sender, frame, now, output);
+    if let (Some(node_id), Hop::Tls(address)) = (node_id, sender) {
+        streams.record_authentication(address, node_id, now);
     }
 }
 

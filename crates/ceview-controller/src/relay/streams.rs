@@ -4,6 +4,7 @@
 //! without a relay loses some paths, and one without a controller misses every change.
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ enum Input {
     /// Precedes the TLS handshake. The semaphore is the budget of descriptors.
     Opened(SocketAddr, Connection, Arc<Semaphore>),
     Frame(SocketAddr, Vec<u8>),
+    /// Follows the drop of the connection's queue.
     Closed(SocketAddr),
 }
 
@@ -170,8 +172,10 @@ impl Streams {
                 }
                 Input::Frame(address, frame) => return StreamEvent::Frame(address, frame),
                 Input::Closed(address) => {
-                    if let Some(node_id) =
-                        self.connections.remove(&address).and_then(|it| it.node_id)
+                    // A newer connection from the same address may have replaced the entry.
+                    if let Entry::Occupied(entry) = self.connections.entry(address)
+                        && entry.get().frames.is_closed()
+                        && let Some(node_id) = entry.remove().node_id
                     {
                         return StreamEvent::Closed(address, node_id);
                     }

@@ -41,7 +41,7 @@ use crate::machine::messages::{ControllerOperation, MachineReply, MachineRequest
 use crate::machine::{MachineOptions, get_clock_name};
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::run::RunOptions;
+use crate::run_options::RunOptions;
 
 /// Lets the last probes arrive before the histories are closed.
 const DRAIN_DURATION: Duration = Duration::from_millis(200);

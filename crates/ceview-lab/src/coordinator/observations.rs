@@ -115,14 +115,13 @@ impl Coordinator {
         let started_at = Timestamp::now();
         let mut changes = client.list_changes(&ChangeFilter::default(), usize::MAX).await?;
         self.revocations.lock().remove_replacements(&mut changes);
-        // After a fault, a node can resync with a superseded key, which the cluster then rotates.
-        if self.plan.scenario.faults.iter().any(|fault| fault.nodes.is_some()) {
-            changes.retain(|it| {
-                it.kind != ChangeKind::KeyRotation
-                    || it.actor != CLUSTER_ACTOR
-                    || !it.description.ends_with("after a resync")
-            });
-        }
+        let is_after_resync = |it: &mut Change| {
+            it.kind == ChangeKind::KeyRotation
+                && it.actor == CLUSTER_ACTOR
+                && it.description.ends_with("after a resync")
+        };
+        let count = changes.extract_if(.., is_after_resync).count() as u64;
+        self.history.record(Event::ResyncRotations { count });
         self.record_changes(started_at, &changes, true);
         self.list_nodes().await.map(drop)
     }

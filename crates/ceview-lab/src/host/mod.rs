@@ -1,6 +1,7 @@
 //! A host process: embeds the agent, runs a share of the nodes with their traffic, and writes one
 //! history file. It takes requests on stdin, and exits when that closes.
 
+mod datagram_flow;
 mod datagrams;
 mod emulation;
 mod faults;

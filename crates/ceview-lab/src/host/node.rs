@@ -10,11 +10,11 @@ use ceview_agent::{Host, NodeConfig, NodeHandle};
 use ceview_checker::{Event, HistoryWriter, NodeDeclaration};
 use parking_lot::{Mutex, RwLock};
 
-use super::datagrams::DatagramFlow;
+use super::datagram_flow::DatagramFlow;
 use super::emulation::{EmulatedLink, EmulatedPlatform, Underlay};
 use super::messages::{NodeSetup, OutgoingFlow};
 use super::recorder::Recorder;
-use super::streams::{self, StreamFlow, StreamTasks};
+use super::streams::{self, StreamFlow, StreamNode, StreamTasks};
 use crate::plan::Scope;
 
 pub struct LabNode {
@@ -159,13 +159,19 @@ impl LabNode {
     }
 
     /// Starts the listeners and connections of this run of the agent, once the flows are known.
-    fn start_streams(self: &Arc<Self>) -> Result<()> {
+    fn start_streams(&self) -> Result<()> {
         let Some(flows) = self.stream_flows.get() else { return Ok(()) };
         let Some(handle) = self.with_handle(NodeHandle::clone) else { return Ok(()) };
         if flows.is_empty() && self.setup.stream_ports.is_empty() {
             return Ok(());
         }
-        let tasks = streams::start(self, &handle, flows)?;
+        let node = StreamNode {
+            index: self.setup.index,
+            history: self.history.clone(),
+            recorder: self.recorder.clone(),
+            is_traffic_stopped: self.is_traffic_stopped.clone(),
+        };
+        let tasks = streams::start_tasks(node.into(), &handle, &self.setup.stream_ports, flows)?;
         if let Some(running) = self.running.write().as_mut() {
             running.streams = Some(tasks);
         }

@@ -10,21 +10,29 @@ use std::time::Duration;
 use anyhow::Result;
 use ceview_agent::NodeHandle;
 use ceview_agent::apps::Sockets;
-use ceview_checker::{Event, Timestamp};
+use ceview_checker::{Event, HistoryWriter, Timestamp};
 use ceview_stack::{TcpListener, TcpStream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::messages::OutgoingFlow;
-use super::node::LabNode;
 use super::probe::{PROBE_LENGTH, Probe};
+use super::recorder::Recorder;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 /// Aborted when dropped.
 pub type StreamTasks = JoinSet<()>;
+
+/// The node at which connections start and end.
+pub struct StreamNode {
+    pub index: u32,
+    pub history: HistoryWriter,
+    pub recorder: Arc<Recorder>,
+    pub is_traffic_stopped: Arc<AtomicBool>,
+}
 
 pub struct StreamFlow {
     outgoing: OutgoingFlow,
@@ -41,14 +49,16 @@ impl StreamFlow {
     }
 }
 
-pub fn start(
-    node: &Arc<LabNode>,
+/// Listens on `ports`, and opens the connections of `flows`.
+pub fn start_tasks(
+    node: Arc<StreamNode>,
     handle: &NodeHandle,
+    ports: &[u16],
     flows: &[Arc<StreamFlow>],
 ) -> Result<StreamTasks> {
     let sockets = Sockets::open(handle);
     let mut tasks = JoinSet::new();
-    for &port in &node.setup.stream_ports {
+    for &port in ports {
         tasks.spawn(accept_connections(
             node.clone(),
             sockets.stack().listen(port)?,
@@ -66,7 +76,7 @@ pub fn start(
     Ok(tasks)
 }
 
-async fn accept_connections(node: Arc<LabNode>, listener: TcpListener, _sockets: Sockets) {
+async fn accept_connections(node: Arc<StreamNode>, listener: TcpListener, _sockets: Sockets) {
     let mut connections = JoinSet::new();
     while let Ok(stream) = listener.accept().await {
         while connections.try_join_next().is_some() {}
@@ -74,7 +84,7 @@ async fn accept_connections(node: Arc<LabNode>, listener: TcpListener, _sockets:
     }
 }
 
-async fn echo_probes(node: Arc<LabNode>, mut stream: TcpStream) -> io::Result<()> {
+async fn echo_probes(node: Arc<StreamNode>, mut stream: TcpStream) -> io::Result<()> {
     for sequence in 0.. {
         let probe = receive_probe(&node, &mut stream, sequence).await?;
         stream.write_all(&probe.to_reply(Timestamp::now()).encode()).await?;
@@ -82,7 +92,7 @@ async fn echo_probes(node: Arc<LabNode>, mut stream: TcpStream) -> io::Result<()
     Ok(())
 }
 
-async fn keep_connected(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
+async fn keep_connected(node: Arc<StreamNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
     let OutgoingFlow { flow: plan, destination_name, .. } = &flow.outgoing;
     loop {
         if let Ok(Ok(stream)) =
@@ -98,7 +108,7 @@ async fn keep_connected(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFl
 
 /// Exchanges one probe on a new connection in each interval. The checker sees a timeout as a gap,
 /// and any other failure as a reset.
-async fn open_short_connections(node: Arc<LabNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
+async fn open_short_connections(node: Arc<StreamNode>, sockets: Sockets, flow: Arc<StreamFlow>) {
     let OutgoingFlow { flow: plan, destination_name, .. } = &flow.outgoing;
     let exchange_probe = async || {
         node.history.record(Event::Sent { flow: plan.id });
@@ -123,7 +133,7 @@ async fn open_short_connections(node: Arc<LabNode>, sockets: Sockets, flow: Arc<
     }
 }
 
-async fn exchange_probes(node: &LabNode, stream: TcpStream, flow: &StreamFlow) -> io::Error {
+async fn exchange_probes(node: &StreamNode, stream: TcpStream, flow: &StreamFlow) -> io::Error {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let plan = &flow.outgoing.flow;
     let send = async {
@@ -157,15 +167,15 @@ async fn exchange_probes(node: &LabNode, stream: TcpStream, flow: &StreamFlow) -
 }
 
 async fn receive_probe(
-    node: &LabNode,
+    node: &StreamNode,
     reader: &mut (impl AsyncRead + Unpin),
     sequence: usize,
 ) -> io::Result<Probe> {
     let mut bytes = [0; PROBE_LENGTH];
     reader.read_exact(&mut bytes).await?;
     let now = Timestamp::now();
-    let probe = Probe::receive(&bytes, node.setup.index, now, &node.history)
-        .ok_or(io::ErrorKind::InvalidData)?;
+    let probe =
+        Probe::receive(&bytes, node.index, now, &node.history).ok_or(io::ErrorKind::InvalidData)?;
     if probe.get_slot() != sequence {
         node.history.record(Event::Corrupted { flow: probe.flow });
         return Err(io::ErrorKind::InvalidData.into());

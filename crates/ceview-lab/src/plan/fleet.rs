@@ -5,20 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Expander, NodeLocations};
+use super::{Expander, Node, NodeLocations};
 use crate::scenario::{Group, NodeSet};
 
 /// Leaves room for ten times the largest supplied scenario.
 const MAX_NODE_COUNT: usize = 1_000_000;
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Node {
-    pub name: String,
-    /// Sorted and unique.
-    pub tags: Vec<String>,
-    pub group_index: usize,
-    pub site: Option<usize>,
-}
 
 /// The nodes of a run. Everything else names a node by its index here.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -4,6 +4,7 @@
 mod fleet;
 mod flows;
 mod lan_address;
+mod node;
 mod placement;
 mod rules;
 mod summary;
@@ -16,9 +17,10 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 
-pub use fleet::{Fleet, Node};
+pub use fleet::Fleet;
 pub use flows::Flow;
 pub use lan_address::Scope;
+pub use node::Node;
 pub use placement::{NodeLocations, Placement, partition_nodes};
 pub use rules::{RuleCatalog, render_policy};
 pub use summary::{Summary, count_hub_pairs, list_pairs};

@@ -20,19 +20,21 @@ impl Node {
         self.client.address_collision = error;
     }
 
-    /// Returns the flows that hold a replaced address, and those that it has just ended because
-    /// their address has a new owner. `scan` must be newer than the last step of a renumber.
-    pub fn partition_old_flows(
-        &mut self,
-        scan: Option<OldFlowScan>,
-        now: Instant,
-    ) -> (Vec<FlowSummary>, Vec<FlowSummary>) {
-        let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
-            return Default::default();
+    /// Returns the flows that hold a replaced address. `scan` must be newer than the last step of a
+    /// renumber.
+    pub fn list_old_flows(&self, scan: Option<OldFlowScan>, now: Instant) -> Vec<FlowSummary> {
+        let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) else {
+            return Vec::new();
         };
-        let mut flows = data_plane.list_old_flows(scan, view, now);
-        let ended_flows = data_plane.remove_ambiguous_flows(view, &mut flows);
-        (flows, ended_flows)
+        data_plane.list_old_flows(scan, view, now)
+    }
+
+    /// Ends those of `flows` whose address has a new owner, and moves them to the result.
+    pub fn remove_ambiguous_flows(&mut self, flows: &mut Vec<FlowSummary>) -> Vec<FlowSummary> {
+        let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
+            return Vec::new();
+        };
+        data_plane.remove_ambiguous_flows(view, flows)
     }
 
     pub(super) fn update_address_report(&mut self, now: Instant) {

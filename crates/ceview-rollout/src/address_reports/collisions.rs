@@ -8,10 +8,10 @@ use ceview_model::{Dependency, DependencyKind, NodeId};
 use ipnet::Ipv4Net;
 
 use super::AddressReports;
-use crate::address_pool::overlaps;
+use crate::address_plan::overlaps;
 use crate::common::Common;
 use crate::events::format_examples;
-use crate::{AddressPlan, Refusal};
+use crate::{AddressPlan, Node, Refusal};
 
 /// Something outside the mesh that has addresses of a renumber's new range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,16 @@ impl AddressReports {
         cluster: &ClusterInfo,
         common: &Common,
     ) -> Vec<Collision> {
+        self.list_collisions_among(common.members.iter(), plan, cluster, common)
+    }
+
+    fn list_collisions_among<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a Node>,
+        plan: &AddressPlan,
+        cluster: &ClusterInfo,
+        common: &Common,
+    ) -> Vec<Collision> {
         let mut dependencies = BTreeSet::new();
         let mut add_dependency = |kind, network, node_id: Option<NodeId>| {
             if overlaps(network, plan.new_range) {
@@ -50,7 +60,7 @@ impl AddressReports {
         for address in cluster.controllers.iter().flat_map(|it| it.parse::<SocketAddrV4>()) {
             add_dependency(DependencyKind::Controller, (*address.ip()).into(), None);
         }
-        for node in common.members.iter().filter(|node| node.is_member()) {
+        for node in nodes.filter(|node| node.is_member()) {
             for endpoint in &node.endpoints.direct {
                 let SocketAddr::V4(address) = endpoint else { continue };
                 add_dependency(DependencyKind::Endpoint, (*address.ip()).into(), Some(node.id()));
@@ -113,7 +123,15 @@ impl AddressReports {
             let (range, causes) = (plan.new_range, format_examples(causes.iter(), "; "));
             Err(Refusal::conflict(format!("cannot renumber to {range}: {causes}")).with_help(help))
         };
-        let collisions = self.list_collisions(plan, cluster, common);
+        // Only a node that has a kernel interface, or whose peer has one, can have a conflict.
+        let mut is_exposed = vec![false; common.members.get_next_id().0 as usize];
+        for (node_id, _) in self.iter_kernel_nodes() {
+            let node_ids = common.peerings.iter_peers(node_id).chain([node_id]);
+            node_ids.for_each(|id| is_exposed[id.0 as usize] = true);
+        }
+        let node_ids = (0..).map(NodeId).zip(is_exposed).filter(|&(_, is_exposed)| is_exposed);
+        let nodes = node_ids.map(|(node_id, _)| &common.members[node_id]);
+        let collisions = self.list_collisions_among(nodes, plan, cluster, common);
         let causes =
             Vec::from_iter(collisions.iter().filter_map(|it| it.describe_conflict(common)));
         if !causes.is_empty() {

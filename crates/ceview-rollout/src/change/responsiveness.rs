@@ -4,8 +4,6 @@
 //! unacknowledged, for longer than `step_timeout`. So that a node which flaps cannot restart its
 //! grace period, its unresponsive time adds up until it has been responsive for a whole `grace`.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::NodeId;
@@ -15,7 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::clock::SWEEP_INTERVAL;
 use crate::common::Common;
 use crate::membership::MAX_REPORT_INTERVAL;
+use crate::node_map::NodeMap;
 use crate::{ClusterTime, Node};
+
+/// The longest time for which a proxy can withhold an update or its acknowledgement (R30).
+const MAX_PROXY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Status {
@@ -28,38 +30,35 @@ enum Status {
 /// Has an entry for each active node that is unresponsive, or was within the last `grace`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Responsiveness {
-    by_node: Arc<BTreeMap<NodeId, Status>>,
+    by_node: NodeMap<Status>,
 }
 
-/// Also counts the time since a resync whose snapshot `node` has not acknowledged.
-fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
+/// Returns since when `node` has been offline or owed an acknowledgement, also that of the snapshot
+/// of a resync.
+pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterTime> {
     let resynced_at = (node.acked < node.snapshot_generation).then_some(node.offline_since);
     common.get_silence_start(node).into_iter().chain(resynced_at).min()
 }
 
-/// Returns whether `node` is offline or owes an acknowledgement, for however short a time.
-pub(crate) fn is_silent(node: &Node, common: &Common) -> bool {
-    get_silence_start(node, common).is_some()
-}
-
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
-fn get_response_timeout(common: &Common) -> Duration {
-    common.settings.step_timeout.max(MAX_REPORT_INTERVAL)
+/// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
+fn get_response_timeout(node: &Node, common: &Common) -> Duration {
+    let proxy_delay = node.path.proxy_id.map(|_| MAX_PROXY_DELAY.min(common.settings.grace));
+    common.settings.step_timeout.max(MAX_REPORT_INTERVAL).max(proxy_delay.unwrap_or_default())
 }
 
 impl Responsiveness {
     /// Call every [`SWEEP_INTERVAL`]. The failure of a controller keeps its nodes from becoming unresponsive,
     /// but changes nothing for those that already are.
-    /// `silent_nodes` is sorted, and the records of other nodes are not read.
-    pub fn update(&mut self, silent_nodes: &[NodeId], common: &Common) {
+    /// `silent_nodes` is sorted and has [`get_silence_start`]. The records of other nodes are not read.
+    pub fn update(&mut self, silent_nodes: &[(NodeId, ClusterTime)], common: &Common) {
         let (now, grace) = (common.now(), common.settings.grace);
-        let is_overdue = |start| now >= start + get_response_timeout(common);
-        let get_status = |node_id: NodeId, status: Option<Status>, is_silent: bool| {
+        let get_status = |node_id: NodeId, status: Option<Status>, silence_start: Option<_>| {
             if !common.members.active().contains(node_id.0) {
                 return None;
             }
-            let node = is_silent.then(|| &common.members[node_id]);
-            let silence_start = node.and_then(|node| get_silence_start(node, common));
+            let node = &common.members[node_id];
+            let is_overdue = |start| now >= start + get_response_timeout(node, common);
             match status {
                 Some(Status::Unresponsive { since }) if !silence_start.is_some_and(is_overdue) => {
                     Some(Status::Recovering {
@@ -69,10 +68,11 @@ impl Responsiveness {
                     })
                 }
                 status @ Some(Status::Unresponsive { .. }) => status,
-                _ if let Some(node) = node
-                    && is_overdue(get_unexcused_start(node, common)) =>
+                _ if let Some(start) = silence_start.filter(|&start| is_overdue(start))
+                    && let start = excuse_failover(node, start, common)
+                    && is_overdue(start) =>
                 {
-                    Some(Status::Unresponsive { since: self.get_backdated_start(node, common) })
+                    Some(Status::Unresponsive { since: backdate_start(start, status) })
                 }
                 Some(Status::Recovering { until, .. }) if until <= silence_start.unwrap_or(now) => {
                     None
@@ -82,29 +82,31 @@ impl Responsiveness {
         };
         let mut silent_nodes = silent_nodes.iter().copied().peekable();
         let mut edits = Vec::new();
-        let mut check_node = |node_id, previous, is_silent| {
-            let status = get_status(node_id, previous, is_silent);
+        let mut check_node = |node_id, previous, silence_start| {
+            let status = get_status(node_id, previous, silence_start);
             edits.extend((status != previous).then_some((node_id, status)));
         };
-        for (&node_id, &status) in self.by_node.iter() {
-            while let Some(earlier_id) = silent_nodes.next_if(|&id| id < node_id) {
-                check_node(earlier_id, None, true);
+        self.by_node.iter().for_each(|(node_id, &status)| {
+            while let Some((earlier_id, start)) = silent_nodes.next_if(|it| it.0 < node_id) {
+                check_node(earlier_id, None, Some(start));
             }
-            check_node(node_id, Some(status), silent_nodes.next_if_eq(&node_id).is_some());
-        }
-        silent_nodes.for_each(|node_id| check_node(node_id, None, true));
+            check_node(
+                node_id,
+                Some(status),
+                silent_nodes.next_if(|it| it.0 == node_id).map(|it| it.1),
+            );
+        });
+        silent_nodes.for_each(|(node_id, start)| check_node(node_id, None, Some(start)));
         for (node_id, status) in edits {
             match status {
-                Some(status) => drop(Arc::make_mut(&mut self.by_node).insert(node_id, status)),
+                Some(status) => self.by_node.insert(node_id, status),
                 None => self.remove(node_id),
             }
         }
     }
 
     pub fn remove(&mut self, node_id: NodeId) {
-        if self.by_node.contains_key(&node_id) {
-            Arc::make_mut(&mut self.by_node).remove(&node_id);
-        }
+        self.by_node.remove(node_id);
     }
 
     /// Returns the nodes that have been unresponsive for at least `duration`.
@@ -119,27 +121,27 @@ impl Responsiveness {
     /// Returns when the grace period of `node` ends, if it does not respond from now on.
     pub fn predict_grace_end(&self, node: &Node, common: &Common) -> ClusterTime {
         let grace = common.settings.grace;
-        match self.by_node.get(&node.id()) {
-            Some(&Status::Unresponsive { since }) => since + grace,
-            _ => (self.get_backdated_start(node, common) + grace)
-                .max(get_unexcused_start(node, common) + get_response_timeout(common)),
-        }
-    }
-
-    fn get_backdated_start(&self, node: &Node, common: &Common) -> ClusterTime {
-        let start = get_unexcused_start(node, common);
-        match self.by_node.get(&node.id()) {
-            Some(&Status::Recovering { unresponsive_time, until }) if start < until => {
-                start - unresponsive_time
-            }
-            _ => start,
+        let start = get_silence_start(node, common).unwrap_or(common.now());
+        let start = excuse_failover(node, start, common);
+        match self.by_node.get(node.id()).copied() {
+            Some(Status::Unresponsive { since }) => since + grace,
+            status => (backdate_start(start, status) + grace)
+                .max(start + get_response_timeout(node, common)),
         }
     }
 }
 
-/// Returns from when the silence of `node` is its own, and not its controller's. That is now for a
-/// node that is not silent.
-fn get_unexcused_start(node: &Node, common: &Common) -> ClusterTime {
-    let start = get_silence_start(node, common).unwrap_or(common.now());
+/// Moves the `start` of a silence back by the unresponsive time that still counts in `status`.
+fn backdate_start(start: ClusterTime, status: Option<Status>) -> ClusterTime {
+    match status {
+        Some(Status::Recovering { unresponsive_time, until }) if start < until => {
+            start - unresponsive_time
+        }
+        _ => start,
+    }
+}
+
+/// Returns from when the silence of `node`, which began at `start`, is not its controller's.
+fn excuse_failover(node: &Node, start: ClusterTime, common: &Common) -> ClusterTime {
     start.max(common.members.get_failover_end(node, common.now()))
 }

@@ -5,16 +5,22 @@ use std::sync::Arc;
 use ceview_model::encoding::Encoding;
 use ceview_model::{Delta, NodeId, Operation};
 use foldhash::HashMap;
+use roaring::RoaringBitmap;
 use serde::Serialize;
 
 use super::delta_table::DeltaTable;
+use super::step::Step;
+use crate::membership::Members;
+use crate::node_map::iter_ids;
 use crate::peering::Peerings;
 
 /// The content of the next generation.
 #[derive(Default)]
 pub(crate) struct Draft {
     operations: Vec<Operation>,
-    /// Each recipient of an operation, with the operation's index.
+    /// Delivers the first operations.
+    step: Option<Step>,
+    /// Each recipient of another operation, with the operation's index.
     deliveries: Vec<(NodeId, u32)>,
     /// The indexes of the operations that edit a record.
     record_edits: Vec<u32>,
@@ -24,6 +30,26 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
+    /// Starts with a step of a transition. Of the operations that `build_operations` returns for each
+    /// of `owners`, the first is as for [`Self::edit_record`] and the others as for [`Self::send`].
+    pub fn from_step<const COUNT: usize>(
+        peerings: &Peerings,
+        owners: &RoaringBitmap,
+        mut build_operations: impl FnMut(NodeId) -> [Operation; COUNT],
+    ) -> Self {
+        let mut draft =
+            Self { step: Some(Step::new(peerings, owners, COUNT as u32)), ..Self::default() };
+        draft.operations.reserve(owners.len() as usize * COUNT);
+        for owner in iter_ids(owners) {
+            let operations = build_operations(owner);
+            draft.add_to_hash(&operations[0]);
+            operations[1..].iter().for_each(|operation| draft.add_to_hash(&(owner, operation)));
+            draft.record_edits.push(draft.operations.len() as u32);
+            draft.operations.extend(operations);
+        }
+        draft
+    }
+
     pub fn is_empty(&self) -> bool {
         self.content.is_empty()
     }
@@ -62,6 +88,23 @@ impl Draft {
         self.record_edits.iter().map(|&index| &self.operations[index as usize])
     }
 
+    /// Returns whether the draft is a wave of a rotation: apart from requests for keys, it only takes
+    /// the keys of records in `members` to their next step.
+    pub fn has_only_key_steps(&self, members: &Members) -> bool {
+        let is_step = |operation: &Operation| match operation {
+            Operation::SetKeys(node_id, keys) => {
+                members[*node_id].record.keys.apply_step(&keys.to_step()) == Some(**keys)
+            }
+            _ => false,
+        };
+        let is_request = |operation: &&Operation| matches!(operation, Operation::SetKeyRequest(_));
+        let request_count = self.operations.iter().filter(is_request).count();
+        self.shared.is_empty()
+            && !self.record_edits.is_empty()
+            && self.record_edits.len() + request_count == self.operations.len()
+            && self.iter_record_edits().all(is_step)
+    }
+
     /// Makes the history hash depend on `value`.
     pub fn add_to_hash(&mut self, value: &impl Serialize) {
         // This encoding omits added fields, so every release computes the same hash.
@@ -77,7 +120,12 @@ impl Draft {
     /// Returns the deltas that several nodes share, and those of the other recipients. Their order
     /// is the same on every replica.
     pub(super) fn into_deltas(mut self) -> (Vec<(Delta, Vec<NodeId>)>, DeltaTable) {
-        let mut is_individual = Vec::new();
+        if let Some(step) = self.step.take_if(|step| step.is_small()) {
+            let later_deliveries = std::mem::take(&mut self.deliveries);
+            step.iter_deliveries().for_each(|delivery| self.deliveries.push(delivery));
+            self.deliveries.extend(later_deliveries);
+        }
+        let mut is_individual = self.step.as_ref().map(Step::flag_recipients).unwrap_or_default();
         for &(NodeId(id), _) in self.deliveries.iter().take_while(|_| !self.shared.is_empty()) {
             is_individual.resize(is_individual.len().max(id as usize + 1), false);
             is_individual[id as usize] = true;
@@ -99,6 +147,67 @@ impl Draft {
                 self.deliveries.extend(merged.iter().map(|&node_id| (node_id, index)));
             }
         }
-        (groups, DeltaTable::new(self.operations, &self.deliveries))
+        (groups, DeltaTable::new(self.operations, self.step, &self.deliveries, &is_individual))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ceview_model::Generation;
+
+    use super::*;
+
+    const NODE_COUNT: u32 = 70;
+
+    /// Each of `bytes` decides whether one pair is peered, and whether that peering is dropped.
+    fn build_peerings(bytes: &[u8], threshold: u8) -> Peerings {
+        let mut peerings = Peerings::default();
+        (0..NODE_COUNT).for_each(|id| peerings.insert_node(NodeId(id)));
+        // Node 0 is deleted, and node 1 has no peer.
+        peerings.delete_node(NodeId(0));
+        let pairs =
+            (2..NODE_COUNT).flat_map(|id| (2..id).map(move |peer| (NodeId(id), NodeId(peer))));
+        for ((first, second), &byte) in pairs.zip(bytes).filter(|it| *it.1 < threshold) {
+            peerings.add(first, second, Generation(1));
+            if byte % 8 == 0 {
+                peerings.draft_drop(&mut Draft::default(), first, second, Generation(2));
+            }
+        }
+        peerings
+    }
+
+    /// Returns what is hashed, what each node receives, and what a snapshot stores.
+    fn describe_draft(mut draft: Draft) -> impl PartialEq + std::fmt::Debug {
+        draft.send(NodeId(5), Operation::RemovePeer(NodeId(6)));
+        draft.send_shared(Vec::from_iter((1..9).map(NodeId)), Operation::SetKeyRequest(None));
+        let edits = Vec::from_iter(draft.iter_record_edits().cloned());
+        let (content, (groups, table)) = (draft.content.clone(), draft.into_deltas());
+        let deltas = Vec::from_iter((0..=NODE_COUNT).map(|id| table.build_delta(NodeId(id))));
+        let restricted = table.restrict_to(&(0..NODE_COUNT).step_by(3).collect());
+        (edits, content, groups, deltas, Encoding::V2.encode(&(table, restricted)))
+    }
+
+    #[test]
+    fn a_step_equals_its_operations_sent_one_by_one() {
+        let mut derived_count = 0;
+        for seed in 0..200_u32 {
+            let mut bytes = [0; 4096];
+            blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+            let peerings = build_peerings(&bytes[128..], bytes[126] / 2);
+            let owners = (1..NODE_COUNT).filter(|&id| bytes[id as usize] <= bytes[127]).collect();
+            let build_operations = |id| {
+                [Operation::SetCutOff(id, true), Operation::SetKeyRequest(Some(Generation(3)))]
+            };
+            let mut expected = Draft::default();
+            for owner in iter_ids(&owners) {
+                let [edit, other] = build_operations(owner);
+                expected.edit_record(&peerings, edit);
+                expected.send(owner, other);
+            }
+            let actual = Draft::from_step(&peerings, &owners, build_operations);
+            derived_count += actual.step.iter().filter(|step| !step.is_small()).count();
+            assert_eq!(describe_draft(actual), describe_draft(expected), "seed={seed}");
+        }
+        assert!((50..150).contains(&derived_count), "derived_count={derived_count}");
     }
 }

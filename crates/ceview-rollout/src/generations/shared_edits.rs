@@ -32,7 +32,8 @@ pub(super) fn split_rule_edits(
 }
 
 fn iter_deltas_mut(history: &mut History) -> impl Iterator<Item = &mut Delta> {
-    let deltas = history.pending.values_mut().flat_map(|it| &mut Arc::make_mut(it).deltas);
+    let deltas =
+        history.pending.values_mut().flat_map(|it| &mut triomphe::Arc::make_mut(it).deltas);
     deltas.flatten().map(|(delta, _)| delta)
 }
 

@@ -1,22 +1,13 @@
 //! The processes that may forward under a view that no acknowledgement describes: the earlier
 //! instances of a node (R28), and the nodes that may run a history that a restore lost (R21).
 
-use std::time::Duration;
+mod transitions;
 
-use ceview_model::{Generation, InstanceId, NodeId, Release};
+use ceview_model::{Generation, InstanceId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::failover::MAX_FAILOVER_TIME;
-use super::leases::compute_lease_end;
-use super::{Members, Membership, Node};
-use crate::node_map::iter_ids;
-use crate::{ClusterTime, Gate, Notice, Observer, Settings};
-
-/// Further ones are merged into the newest.
-const MAX_EARLIER_INSTANCE_COUNT: usize = 4;
-/// A duplicate that keeps connecting causes one event in this time.
-const DUPLICATE_EVENT_INTERVAL: Duration = Duration::from_secs(3600);
+use crate::{ClusterTime, Gate};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Instances {
@@ -81,97 +72,4 @@ impl Recovery {
     pub fn is_finished(&self) -> bool {
         Gate::LostHistory.is_open(self.awaited.is_empty())
     }
-}
-
-impl Members {
-    pub fn recovery(&self) -> &Recovery {
-        &self.recovery
-    }
-
-    /// Records what an admitted node said about itself.
-    pub fn identify(
-        &mut self,
-        node_id: NodeId,
-        instance: InstanceId,
-        release: &Release,
-        now: ClusterTime,
-        observer: &mut dyn Observer,
-    ) {
-        let node = &mut self.nodes[node_id];
-        if node.instances.accepts(instance) {
-            (node.instances.current, node.release) = (instance, release.clone());
-        } else {
-            // Two instances were admitted while none was known. The second one's acknowledgements
-            // may be on their way, and must not count for the first.
-            freeze_current_instance(node, now);
-            observer.notify(node_id, Notice::Readmit);
-        }
-    }
-
-    /// Makes `instance` the current one. The caller starts a new incarnation, so that `instance`
-    /// forwards only once it is ahead of every acknowledgement of its predecessor.
-    pub fn replace_instance(&mut self, node_id: NodeId, instance: InstanceId, now: ClusterTime) {
-        let node = &mut self.nodes[node_id];
-        if !node.instances.accepts(instance) {
-            freeze_current_instance(node, now);
-        }
-        node.instances.current = instance;
-    }
-
-    pub fn record_duplicate_event(&mut self, node_id: NodeId, now: ClusterTime) {
-        self.nodes[node_id].instances.next_duplicate_event_at = now + DUPLICATE_EVENT_INTERVAL;
-    }
-
-    /// Records that every earlier instance of `node_id` is known to have stopped.
-    pub fn end_earlier_instances(&mut self, node_id: NodeId) {
-        self.nodes[node_id].instances.earlier.clear();
-    }
-
-    /// Gives each reserved node an earlier instance, because it may have enrolled in the lost
-    /// history. That instance cannot prove its name, so only its lease or an operator ends the wait.
-    pub fn await_lost_enrollments(&mut self, now: ClusterTime, settings: &Settings) {
-        for node_id in self.list_ids(|node| node.membership == Membership::Reserved) {
-            let node = &mut self.nodes[node_id];
-            let duration = settings.get_lease_duration(&node.record.identity);
-            let lease_expires_at = compute_lease_end(now, duration);
-            node.instances.earlier =
-                vec![EarlierInstance { acked: Generation(0), lease_expires_at }];
-            self.recovery.awaited.insert(node_id.0);
-        }
-    }
-
-    /// Awaits every node that may forward without having acknowledged `first_generation`.
-    pub fn start_recovery(&mut self, first_generation: Generation, now: ClusterTime) {
-        self.recovery.first_generation = first_generation;
-        for node_id in self.list_ids(Node::is_member) {
-            self.recovery.awaited.insert(node_id.0);
-            // The time that it takes to find the new controllers counts against no node (R18).
-            self.nodes[node_id].failover_ends_at = now + MAX_FAILOVER_TIME;
-            // The lost history may have made an earlier instance the current one again.
-            let Node { instances, lease, .. } = &mut self.nodes[node_id];
-            instances.earlier.retain(|earlier| now < earlier.lease_expires_at);
-            instances.earlier.iter_mut().for_each(|it| it.lease_expires_at = lease.expires_at);
-        }
-        self.advance_recovery(now);
-    }
-
-    /// Stops awaiting the nodes that have resynced, or whose leases have ended.
-    pub fn advance_recovery(&mut self, now: ClusterTime) {
-        let Recovery { first_generation, awaited } = &self.recovery;
-        let awaited =
-            iter_ids(awaited).filter(|&id| self.may_enforce_older(id, *first_generation, now));
-        self.recovery.awaited = awaited.map(|node_id| node_id.0).collect();
-    }
-}
-
-/// Makes gates count the current instance as it is now, until its lease ends.
-fn freeze_current_instance(node: &mut Node, now: ClusterTime) {
-    if Gate::EarlierInstance.is_open(!node.is_leased(now)) {
-        return;
-    }
-    let earlier = &mut node.instances.earlier;
-    earlier.retain(|earlier| now < earlier.lease_expires_at);
-    let is_full = earlier.len() == MAX_EARLIER_INSTANCE_COUNT;
-    let acked = earlier.pop_if(|_| is_full).map_or(node.acked, |newest| newest.acked);
-    earlier.push(EarlierInstance { acked, lease_expires_at: node.lease.expires_at });
 }

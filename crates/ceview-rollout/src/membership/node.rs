@@ -96,6 +96,9 @@ pub struct Node {
     /// Where the node last listened as a proxy.
     #[serde(with = "ceview_model::encoding::added")]
     pub proxy_listener: Option<Arc<ProxyListener>>,
+    /// The generation that enrolled the node or, once it is removed, that removed it.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) membership_generation: Generation,
 }
 
 impl Node {
@@ -123,6 +126,7 @@ impl Node {
             snapshot_generation: Generation(0),
             failover_ends_at: ClusterTime::default(),
             key_dropped_in: Generation(0),
+            membership_generation: Generation(0),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::NodeRecord;
+use ceview_model::{NodeId, NodeRecord};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -22,17 +22,22 @@ impl TagIndex {
     }
 
     pub fn insert(&mut self, record: &NodeRecord) {
-        for tag in &record.identity.tags {
-            Arc::make_mut(self.0.entry(tag.clone()).or_default()).insert(record.id.0);
-        }
+        self.replace_tags(record.id, &[], &record.identity.tags);
     }
 
     pub fn remove(&mut self, record: &NodeRecord) {
-        for tag in &record.identity.tags {
+        self.replace_tags(record.id, &record.identity.tags, &[]);
+    }
+
+    pub fn replace_tags(&mut self, node_id: NodeId, previous: &[SmolStr], tags: &[SmolStr]) {
+        for tag in previous.iter().filter(|tag| !tags.contains(tag)) {
             let nodes = self.0.get_mut(tag).map(Arc::make_mut);
-            if nodes.is_some_and(|nodes| nodes.remove(record.id.0) && nodes.is_empty()) {
+            if nodes.is_some_and(|nodes| nodes.remove(node_id.0) && nodes.is_empty()) {
                 self.0.remove(tag);
             }
+        }
+        for tag in tags.iter().filter(|tag| !previous.contains(tag)) {
+            Arc::make_mut(self.0.entry(tag.clone()).or_default()).insert(node_id.0);
         }
     }
 }

@@ -30,6 +30,9 @@ impl Mesh {
         if let Some(outcome) = self.get_request_outcome(key) {
             return outcome;
         }
+        if let Some(hash) = request.token_hash {
+            self.authenticate(hash, self.common.clock.unix_ms())?;
+        }
         let first_id = self.changes.get_next_id();
         let previous_sequence = self.events.last_sequence();
         if request.expected_event_sequence.is_some_and(|expected| expected != previous_sequence) {

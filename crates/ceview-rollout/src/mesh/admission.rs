@@ -4,8 +4,8 @@ use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, Resyn
 use ceview_model::{Capability, Head, IdentityKey, NodeId, Release};
 
 use crate::{
-    Enrollment, Mesh, Node, PublicKeys, ReplicaId, Report, Resync, Session, SessionOutput,
-    TokenHash,
+    Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
+    SessionOutput, TokenHash,
 };
 
 /// A connection whose node has said hello and has no session yet.
@@ -129,7 +129,8 @@ impl AdmissionRequest {
             return Admission::Reject(refusal.into());
         }
         let keys = PublicKeys { wireguard: request.wireguard_key, identity: self.proven_keys[0] };
-        Admission::Enroll(Enrollment { token_hash, name: request.name.clone(), keys })
+        let (name, validated_in) = (request.name.clone(), Some(mesh.head().generation));
+        Admission::Enroll(Enrollment { token_hash, name, keys, validated_in })
     }
 
     fn accept(
@@ -208,6 +209,10 @@ impl From<&KeyOffer> for PublicKeys {
 
 impl From<crate::Refusal> for Rejection {
     fn from(refusal: crate::Refusal) -> Self {
+        // The node dials again if it still has those keys, and still needs to enroll.
+        if refusal.kind == RefusalKind::Stale {
+            return Self::Unavailable;
+        }
         let help = refusal.help.map(|help| format!("; {help}")).unwrap_or_default();
         Self::Enrollment(refusal.message + &help)
     }

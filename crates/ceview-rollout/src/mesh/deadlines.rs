@@ -116,10 +116,10 @@ impl Mesh {
         }
     }
 
-    /// `silent_nodes` has the nodes that are silent, in ID order.
+    /// `silent_nodes` has the nodes that are silent and since when, in ID order.
     pub(super) fn enforce_deadlines(
         &mut self,
-        silent_nodes: &[NodeId],
+        silent_nodes: &[(NodeId, ClusterTime)],
         observer: &mut dyn Observer,
     ) {
         if self.common.version.is_migrating() {

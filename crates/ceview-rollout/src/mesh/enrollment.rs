@@ -10,7 +10,7 @@ use smol_str::SmolStr;
 
 use crate::address_pool::{NetworkSet, validate_host};
 use crate::generations::Draft;
-use crate::membership::Membership;
+use crate::membership::{Membership, StalenessCheck};
 use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
 
 const MAX_TAG_COUNT: usize = 64;
@@ -165,10 +165,14 @@ impl Mesh {
         let NamedNodes { networks, names } = self.list_named_nodes();
         let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
         let excluded = NetworkSet::from_iter(networks.into_iter().chain(held));
+        let staleness = StalenessCheck::new(&self.common.members, enrollments);
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
             if let Some(node_id) = self.rotations.keys().find_owner(&enrollment.keys.identity) {
                 return Ok(node_id);
+            }
+            if staleness.is_stale(enrollment) {
+                return Err(Refusal::stale("the enrollment predates a rotation or a removal"));
             }
             if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
@@ -268,6 +272,7 @@ impl Mesh {
         self.rotations.insert_node(node_id, enrollment.keys, self.now());
         let token_id = Some(enrollment.token_hash.to_id());
         self.common.members.enroll(node_id, enrollment.keys.wireguard, addresses, token_id);
+        self.common.record_membership_change(node_id);
         self.common.start_incarnation(node_id, observer);
         let predicate = format!("enrolled with token {}", enrollment.token_hash.to_id());
         self.log_node_event(EventKind::NodeEnrolled, node_id, &predicate);

@@ -7,7 +7,7 @@ use ceview_model::{Generation, Keys, NodeId, Operation, Peer};
 use foldhash::HashMap;
 
 use crate::generations::Draft;
-use crate::{Mesh, Node, Observer};
+use crate::{Mesh, Observer};
 
 /// A generation that adds and drops peerings.
 #[derive(Default)]
@@ -146,7 +146,7 @@ impl Mesh {
             }
         }
         for (first, second) in plan.missing {
-            if [first, second].iter().all(|&id| self.get_node(id).is_some_and(Node::is_member)) {
+            if [first, second].iter().all(|&id| self.common.members.is_member(id)) {
                 self.add_peering(&mut peerings, first, second);
             }
         }

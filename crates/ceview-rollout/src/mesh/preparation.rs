@@ -51,6 +51,17 @@ impl Mesh {
         PolicyBasis { revision: self.policies.revision(), newest_id: self.get_saved_policy().0 }
     }
 
+    /// Returns whether the policy has changed since `request` was prepared on it.
+    pub fn is_outdated(&self, request: &Request) -> bool {
+        match (&request.action, &request.translation) {
+            (Action::ApplyPolicy(change), _) => {
+                change.basis.is_some_and(|basis| basis != self.get_policy_basis())
+            }
+            (_, Some(translation)) => translation.revision != self.policies.revision(),
+            (_, None) => false,
+        }
+    }
+
     fn prepare_rule_change(&self, request: &mut PolicyRequest) -> Result<(), Refusal> {
         self.check_address_version(request)?;
         let saved = &self.get_saved_policy().1.rules;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, NodeId, Subject};
+use ceview_model::{ChangeId, Generation, NodeId};
 use ipnet::Ipv4Net;
 
 use crate::events::format_quantity;
+use crate::generations::Draft;
 use crate::policy_store::PolicyStore;
 use crate::renumber::Renumber;
 use crate::rule_change::draft_readdressed_rules;
@@ -56,7 +57,7 @@ impl Mesh {
         origin: &Request,
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
-        let plan = self.plan_renumber(request)?;
+        let plan = Arc::new(self.plan_renumber(request)?);
         let description = match plan.is_within_range() {
             true => format!(
                 "move {} within {}",
@@ -69,9 +70,10 @@ impl Mesh {
             self.translate_policies(&plan, self.changes.get_next_id(), &description, origin)?;
         let id =
             self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
-        self.renumber = Some(Renumber::new(id, plan, request, &mut self.addresses, &self.common));
+        let (renumber, draft) = Renumber::new(id, plan, request, &mut self.addresses, &self.common);
+        self.renumber = Some(renumber);
         self.announce_ranges(observer);
-        let accept = self.publish_target_addresses(policies, observer);
+        let accept = self.publish_target_addresses(draft, policies, observer);
         self.hold_listening_nodes();
         self.mark_started(id, accept);
         Ok(id)
@@ -88,10 +90,11 @@ impl Mesh {
             return Err(build_retired_refusal(id));
         };
         self.get_open_renumber().validate_abort(&self.common)?;
+        let plan = Arc::new(plan);
         let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
-        renumber.start_reverting(plan, &self.common);
-        self.publish_target_addresses(policies, observer);
+        let draft = renumber.start_reverting(plan, &self.common);
+        self.publish_target_addresses(draft, policies, observer);
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
         renumber.update_listener_holds(&self.common);
         self.changes.mark_aborting(id);
@@ -214,7 +217,7 @@ impl Mesh {
     /// Returns the store with the translation of `origin` applied, as a version of change `id`.
     fn translate_policies(
         &self,
-        plan: &AddressPlan,
+        plan: &Arc<AddressPlan>,
         id: ChangeId,
         description: &str,
         origin: &Request,
@@ -227,7 +230,7 @@ impl Mesh {
             return Err(Refusal::conflict(message).with_help("submit it again"));
         };
         let version = PolicyVersion {
-            plan: Some(Arc::new(plan.clone())),
+            plan: Some(plan.clone()),
             message: origin.message.clone(),
             ..PolicyVersion::new(id, ChangeKind::Renumber, &origin.actor, description, &self.common)
         };
@@ -237,6 +240,7 @@ impl Mesh {
     /// Changes target addresses and the rules that match them in one generation (R10).
     fn publish_target_addresses(
         &mut self,
+        mut draft: Draft,
         policies: PolicyStore,
         observer: &mut dyn Observer,
     ) -> Generation {
@@ -244,15 +248,9 @@ impl Mesh {
         self.rule_changes.search_open_flows(&self.common, &previous_rules);
         self.policies = policies;
         self.addresses.set_range(self.get_open_renumber().plan().new_range);
-        let (renumber, rules) = (self.get_open_renumber(), &self.policies.current().rules);
-        let mut draft = renumber.draft_target_addresses(&self.common);
+        let rules = &self.policies.current().rules;
         if previous_rules != *rules {
-            let subjects = self.common.members.iter().map(|node| {
-                let previous = node.record.as_subject();
-                let address = renumber.get_retargeted_addresses(&node.record).target();
-                (node.id(), previous, Subject { address, ..previous })
-            });
-            draft_readdressed_rules(&mut draft, [&previous_rules, rules], subjects);
+            draft_readdressed_rules(&mut draft, [&previous_rules, rules], &self.common.members);
             self.prepeering.clear(self.now());
         }
         self.common.publish(draft, observer)

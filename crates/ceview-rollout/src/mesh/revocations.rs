@@ -64,6 +64,9 @@ impl Mesh {
         }
         self.revocations.keep_awaiting_peer(node_id, &self.common);
         self.deactivate_node(node_id, membership, observer);
+        if membership == Membership::Removed {
+            self.common.record_membership_change(node_id);
+        }
         if membership == Membership::Removed && !self.common.version.keeps_replace_tokens() {
             let removed = self.common.members[node_id].name();
             self.tokens.revoke_replace_tokens(|name| name.eq_ignore_ascii_case(removed));

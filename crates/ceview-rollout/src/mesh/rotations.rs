@@ -31,7 +31,7 @@ impl Mesh {
         observer: &mut dyn Observer,
     ) -> Result<ChangeId, Refusal> {
         let (mut node_ids, subject) = self.select_nodes(selection)?;
-        node_ids.retain(|&node_id| self.common.members[node_id].is_member());
+        node_ids.retain(|&node_id| self.common.members.is_member(node_id));
         if node_ids.is_empty() {
             return Err(Refusal::not_found(format!("no enrolled node matches {subject:?}")));
         }

@@ -1,6 +1,6 @@
 //! What a replica reads from the state in order to serve its connections.
 
-use ceview_model::{Generation, IdentityKey, NodeId, Selector};
+use ceview_model::{Generation, IdentityKey, NodeId};
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::node_map::iter_ids;
@@ -13,11 +13,17 @@ impl Mesh {
             || self.renumber.as_ref().is_some_and(|renumber| renumber.has_due_wave())
     }
 
+    /// Returns a clone with only the nodes, the settings and the cluster. While a whole clone exists,
+    /// the next enrollment or key offer copies the key index, which has 74 MB at 400,000 nodes.
+    pub fn clone_nodes(&self) -> Self {
+        Self { common: self.common.clone(), cluster: self.cluster.clone(), ..Self::default() }
+    }
+
     /// Iterates over the active nodes that have a tag in `proxy_tags`, in ID order.
     pub fn iter_proxies(&self) -> impl Iterator<Item = &Node> {
         let (members, tags) = (&self.common.members, self.settings().proxy_tags.iter());
-        let tagged = tags.map(|tag| members.select_active(&Selector::Tag(tag.clone())));
-        tagged.union().into_iter().map(|index| &members[NodeId(index)])
+        let proxies = tags.map(|tag| members.get_tagged(tag)).union() & members.active();
+        proxies.into_iter().map(|index| &members[NodeId(index)])
     }
 
     /// Returns the proxy that holds `key`.

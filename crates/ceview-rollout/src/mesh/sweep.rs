@@ -5,13 +5,14 @@
 
 use ceview_model::{Generation, NodeId};
 
-use crate::change::is_silent;
-use crate::{CutOffReason, Mesh, Observer};
+use crate::change::get_silence_start;
+use crate::{ClusterTime, CutOffReason, Mesh, Observer};
 
 /// What one pass finds among the active nodes. The lists are in ID order.
 struct NodeScan {
     lease_expired: Vec<NodeId>,
-    silent: Vec<NodeId>,
+    /// Each silent node, with the start of its silence.
+    silent: Vec<(NodeId, ClusterTime)>,
     /// The oldest generation from which a node can continue.
     oldest_generation: Option<Generation>,
 }
@@ -39,9 +40,7 @@ impl Mesh {
             if self.now() >= node.cut_off_at {
                 scan.lease_expired.push(node.id());
             }
-            if is_silent(node, &self.common) {
-                scan.silent.push(node.id());
-            }
+            scan.silent.extend(get_silence_start(node, &self.common).map(|it| (node.id(), it)));
             let generation = node.get_stored().max(node.snapshot_generation);
             scan.oldest_generation =
                 Some(scan.oldest_generation.map_or(generation, |oldest| oldest.min(generation)));

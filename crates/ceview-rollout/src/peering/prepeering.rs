@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::{NodeId, NodeRecord, Rule, RuleSet, Selector};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
@@ -123,12 +123,12 @@ impl Prepeering {
         self.requested_at.take_if(is_due)?;
         let mut classifier = Classifier::new(rules.as_slice());
         let mut classes = vec![0; common.members.get_next_id().0 as usize];
-        let mut members = Vec::new();
-        for node in common.members.iter().filter(|node| node.is_member()) {
-            let class = classifier.classify(node.record.as_subject());
-            classes[node.id().0 as usize] = class;
-            members.push((node.id(), class));
-        }
+        let members = {
+            let mut classify = classifier.build_node_classifier(&common.members);
+            let node_ids = common.members.iter_ids().filter(|&id| common.members.is_member(id));
+            Vec::from_iter(node_ids.map(|node_id| (node_id, classify(node_id))))
+        };
+        members.iter().for_each(|&(node_id, class)| classes[node_id.0 as usize] = class);
         let groups = classifier.group_by_selector(&members);
         self.rules = Arc::new(select_small_rules(common, rules, &groups, members.len()));
         let mut unrelated = list_unrelated_peerings(common, rules, &classifier, &classes);
@@ -149,26 +149,31 @@ impl Prepeering {
         Some(PeeringPlan { unrelated, missing })
     }
 
-    fn list_missing_peerings(
-        &self,
+    fn list_missing_peerings<'a>(
+        &'a self,
         common: &Common,
         groups: &Groups<'_>,
         max_count: usize,
     ) -> Vec<(NodeId, NodeId)> {
-        let pairs = self.rules.as_slice().iter().flat_map(|rule| {
+        // Most pairs of groups are peered already, which the peerings of the smaller one show.
+        let mut has_missing_by_ends = HashMap::default();
+        let has_missing = |rule: &&'a Rule| {
+            let mut ends = [&rule.source, &rule.destination];
+            ends.sort_by_key(|&selector| (groups[selector].len(), selector));
+            *has_missing_by_ends.entry(ends).or_insert_with(|| {
+                let [smaller, larger] = ends.map(|selector| &groups[selector]);
+                smaller.iter().any(|&id| common.peerings.iter_unpeered(id, larger).next().is_some())
+            })
+        };
+        let pairs = self.rules.as_slice().iter().filter(has_missing).flat_map(|rule| {
             let destinations = &groups[&rule.destination];
             groups[&rule.source].iter().flat_map(move |&source| {
-                let peerings = common.peerings.get(source);
-                let is_missing = move |&&peer: &&NodeId| {
-                    peer != source
-                        && peerings.get(&peer).is_none_or(|peering| peering.is_dropped)
-                        && (rule.destination != Selector::SameUser
-                            || self.covers(
-                                &common.members[source].record,
-                                &common.members[peer].record,
-                            ))
+                let is_covered = move |&peer: &NodeId| {
+                    rule.destination != Selector::SameUser
+                        || self.covers(&common.members[source].record, &common.members[peer].record)
                 };
-                destinations.iter().filter(is_missing).map(move |&peer| (source, peer))
+                let peers = common.peerings.iter_unpeered(source, destinations);
+                peers.filter(is_covered).map(move |peer| (source, peer))
             })
         });
         pairs.take(max_count).collect()
@@ -183,24 +188,35 @@ fn list_unrelated_peerings(
 ) -> Vec<(NodeId, NodeId)> {
     let relations = Relations::new(classifier, rules, |_| ());
     let leads_to = |from, to| relations.iter_between(classifier, from, to).next().is_some();
+    // A hub has peers of every class, and usually a rule that relates it to every node.
+    let hub_selectors = HashSet::from_iter(rules.as_slice().iter().filter_map(|rule| {
+        match (&rule.source, &rule.destination) {
+            (Selector::Any, other) | (other, Selector::Any) => Some(other),
+            _ => None,
+        }
+        .filter(|&other| *other != Selector::SameUser)
+    }));
+    let is_hub = Vec::from_iter((0..classifier.count_classes() as u32).map(|class| {
+        classifier.iter_selectors(class).any(|selector| hub_selectors.contains(selector))
+    }));
     let mut is_related_by_classes = HashMap::default();
+    // For each class, the last one that was found related. This saves most lookups.
+    let mut last_related = vec![None; is_hub.len()];
     let mut unrelated = Vec::new();
-    // Most of a node's peers are in one class, so this saves most lookups.
-    let mut last_related = None;
-    for (node_id, peer) in common.peerings.iter_pairs() {
-        let key = (classes[node_id.0 as usize], classes[peer.0 as usize]);
-        if last_related == Some(key) {
-            continue;
+    common.peerings.iter_pairs().for_each(|(node_id, peer)| {
+        let [class, peer_class] = [node_id, peer].map(|id| classes[id.0 as usize]);
+        let last_related = &mut last_related[peer_class as usize];
+        if *last_related == Some(class) || is_hub[class as usize] || is_hub[peer_class as usize] {
+            return;
         }
         let is_related = is_related_by_classes
-            .entry(key)
-            .or_insert_with(|| leads_to(key.0, key.1) || leads_to(key.1, key.0));
-        if *is_related {
-            last_related = Some(key);
-        } else {
-            unrelated.push((node_id, peer));
+            .entry((class, peer_class))
+            .or_insert_with(|| leads_to(class, peer_class) || leads_to(peer_class, class));
+        match is_related {
+            true => *last_related = Some(class),
+            false => unrelated.push((node_id, peer)),
         }
-    }
+    });
     unrelated
 }
 

@@ -1,12 +1,12 @@
 //! The public keys of each enrolled node, and where the node is in replacing them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use ceview_model::{ChangeId, Generation, IdentityKey, Keys, NodeId, WireguardKey};
 use foldhash::{HashMap, HashSet};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize, Serializer};
+use triomphe::Arc;
 
 use crate::invariant::ensure;
 use crate::node_map::NodeMap;
@@ -197,7 +197,13 @@ impl KeyTable {
     }
 
     /// Sets or deletes the keys of `node_id`. Those that it no longer has stop authenticating.
-    pub(super) fn replace(&mut self, node_id: NodeId, keys: Option<NodeKeys>) {
+    pub(super) fn replace(&mut self, node_id: NodeId, mut keys: Option<NodeKeys>) {
+        if let (Some(previous), Some(keys)) = (self.nodes.get(node_id), &mut keys)
+            && (previous.keys, previous.phase.get_new_keys())
+                == (keys.keys, keys.phase.get_new_keys())
+        {
+            return std::mem::swap(&mut self.nodes[node_id], keys);
+        }
         let previous = self.nodes.remove(node_id);
         let [previous, current] = [&previous, &keys].map(|it| it.iter().flat_map(NodeKeys::iter));
         for removed in previous.clone().filter(|&old| !current.clone().any(|new| new == old)) {

@@ -80,14 +80,11 @@ impl Rotations {
             timeout_at: now + step_timeout,
             nodes: RoaringBitmap::new(),
         });
-        let mut draft = Draft::default();
-        for node_id in iter_ids(&nodes) {
+        Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
             let new_keys = self.get_new_keys(node_id);
             self.set_phase(node_id, KeyPhase::Accepting { rotation: id, new_keys });
-            self.draft_record_keys(&mut draft, node_id, common);
-            draft.send(node_id, Operation::SetKeyRequest(None));
-        }
-        Some(draft)
+            [self.build_key_edit(node_id), Operation::SetKeyRequest(None)]
+        }))
     }
 
     /// Also returns the nodes that the wave switches.
@@ -113,25 +110,20 @@ impl Rotations {
             return None;
         }
         self.get_rotation_mut(id).switch_waves.push(generation);
-        let (mut draft, mut confirmers) = (Draft::default(), Vec::new());
-        for node_id in iter_ids(&nodes) {
+        let is_active = |&id: &u32| common.members.active().contains(id);
+        let draft = Draft::from_step(&common.peerings, &nodes, |node_id| {
             let peers = common.peerings.get(node_id).keys();
             let peers = peers.filter(|_| !Gate::PeersConfirmed.is_removed());
-            let owner = (!Gate::OwnerConfirmed.is_removed()).then_some(&node_id);
-            confirmers.extend(
-                peers
-                    .chain(owner)
-                    .map(|id| id.0)
-                    .filter(|&id| common.members.active().contains(id)),
-            );
-            confirmers.sort_unstable();
-            let unconfirmed =
-                RoaringBitmap::from_sorted_iter(confirmers.drain(..)).expect("peers are distinct");
+            let peers = RoaringBitmap::from_sorted_iter(peers.map(|id| id.0).filter(is_active));
+            let mut unconfirmed = peers.expect("peers are sorted");
+            if !Gate::OwnerConfirmed.is_removed() && is_active(&node_id.0) {
+                unconfirmed.insert(node_id.0);
+            }
             let switch = KeySwitch { generation, switched_at: now, unconfirmed };
             let new_keys = self.get_new_keys(node_id);
             self.set_phase(node_id, KeyPhase::Switched { rotation: id, new_keys, switch });
-            self.draft_record_keys(&mut draft, node_id, common);
-        }
+            [self.build_key_edit(node_id)]
+        });
         Some((draft, nodes))
     }
 
@@ -151,12 +143,10 @@ impl Rotations {
             later.retired_count += finished.len();
             later.queued -= finished;
         }
-        let mut draft = Draft::default();
-        for node_id in iter_ids(&nodes) {
+        Some(Draft::from_step(&common.peerings, &nodes, |node_id| {
             self.set_keys(node_id, NodeKeys::new(self.get_new_keys(node_id), now));
-            self.draft_record_keys(&mut draft, node_id, common);
-        }
-        Some(draft)
+            [self.build_key_edit(node_id)]
+        }))
     }
 
     pub fn forget_acked_waves(&mut self, id: ChangeId, deadline: ClusterTime, common: &Common) {

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Selector};
+use ceview_model::{Identity, NodeId, Operation, Rule, RuleDelta, RuleSet, Selector, Subject};
 use roaring::RoaringBitmap;
 
-use super::rule_edits::{self, Reclassified, draft_reclassified_rules};
-
+use super::rule_edits::{self, draft_reclassified_rules};
+use crate::classes::{Classifier, group_nodes};
 use crate::common::Common;
 use crate::generations::Draft;
-use crate::membership::Membership;
+use crate::membership::{Members, Membership};
 
 /// Drafts those of `retags` that change a node, and returns the new identity of each such node.
 pub(super) fn draft_retags<'a>(
@@ -50,12 +50,11 @@ pub(super) fn draft_rule_edits(
     rule_edits::draft_rule_edits(draft, delta, nodes, &common.members);
 }
 
-/// Like [`draft_reclassified_rules`], for `nodes` of which only the addresses change.
-pub(crate) fn draft_readdressed_rules<'a>(
+/// Like [`draft_reclassified_rules`], for the record edits of `draft`, which change only addresses.
+pub(crate) fn draft_readdressed_rules(
     draft: &mut Draft,
-
     rule_sets: [&RuleSet; 2],
-    nodes: impl Iterator<Item = Reclassified<'a>>,
+    members: &Members,
 ) {
     // Few rules name addresses, and fewer selectors make each node cheaper to classify.
     let is_affected = |rule: &&Rule| {
@@ -66,7 +65,24 @@ pub(crate) fn draft_readdressed_rules<'a>(
         rule_sets.map(|it| RuleSet::from_iter(it.as_slice().iter().filter(is_affected).cloned()));
     let delta = rule_sets[0].diff(rule_sets[1]);
     let affected = if delta == previous.diff(&rules) { [&previous, &rules] } else { rule_sets };
-    draft_reclassified_rules(draft, affected, &delta, nodes);
+    let mut new_addresses = vec![None; members.get_next_id().0 as usize];
+    let mut partition = Classifier::new(affected.iter().flat_map(|rules| rules.as_slice()))
+        .partition_nodes(members);
+    for operation in draft.iter_record_edits() {
+        if let Operation::SetAddresses(node_id, addresses) = operation {
+            new_addresses[node_id.0 as usize] = Some(addresses.target());
+        }
+    }
+    let edited = (0..).map(NodeId).zip(&new_addresses);
+    partition.split_by_addresses(edited.filter_map(|(node_id, &it)| Some((node_id, it?))));
+    let mut indexes = 0..;
+    let get_index = partition.memoize(|_| indexes.next().expect("the range is unbounded"));
+    let groups = group_nodes(members.iter_ids(), get_index).into_iter().map(|node_ids| {
+        let previous = members[node_ids[0]].record.as_subject();
+        let address = new_addresses[node_ids[0].0 as usize].unwrap_or(previous.address);
+        (node_ids, previous, Subject { address, ..previous })
+    });
+    draft_reclassified_rules(draft, affected, &delta, groups);
 }
 
 /// Returns whether `delta` relates or separates a pair of groups, rather than editing services.

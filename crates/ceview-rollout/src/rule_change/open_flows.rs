@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ceview_model::{Generation, NodeId, RuleSet, Service, Subject};
-use foldhash::HashMap;
+use ceview_model::{Generation, NodeId, RuleSet, Selector, Service, Subject};
+use foldhash::{HashMap, HashSet};
+use roaring::RoaringBitmap;
 
 use super::silent_pairs::is_pair_behind;
 use super::{Exposure, RuleChange, RuleChanges};
 use crate::classes::{Classifier, Relations, ServiceSets, SetIds};
 use crate::common::Common;
+use crate::membership::Members;
+use crate::node_map::iter_ids;
 use crate::{Node, OpenFlow};
 
 /// How long the search waits for live nodes, whose acks each shorten it.
@@ -106,34 +109,75 @@ impl RuleChanges {
                 .collect(),
             Exposure::Unknown { previous_rules, rules, .. } => {
                 let rule_sets = [previous_rules, rules.as_deref().unwrap_or(current_rules)];
-                let pairs = list_lagging_pairs(generation, common, is_included);
+                let cover = find_cover(&self.open[index..], rule_sets, &common.members);
+                let pairs = list_lagging_pairs(generation, cover, common, is_included);
                 compare_verdicts(pairs, &self.open[index..], rule_sets, common)
             }
         }
     }
 }
 
-/// Lists both directions of each peering whose ends may both be before `generation`.
+fn iter_retagged(changes: &[RuleChange]) -> impl Iterator<Item = NodeId> {
+    changes.iter().filter_map(RuleChange::get_previous_identities).flat_map(|it| it.keys().copied())
+}
+
+/// Returns nodes of which each pair that lost traffic to the first of `changes` has one: the
+/// smaller side of each removed rule, and the retagged nodes. `None` stands for all nodes.
+fn find_cover(
+    changes: &[RuleChange],
+    [previous_rules, rules]: [&RuleSet; 2],
+    members: &Members,
+) -> Option<RoaringBitmap> {
+    let mut cover = RoaringBitmap::from_iter(iter_retagged(changes).map(|node_id| node_id.0));
+    let removed = previous_rules.diff(rules).removed;
+    let mut tags = HashSet::default();
+    for rule in &removed {
+        let sides = [&rule.source, &rule.destination].into_iter().filter_map(|side| match side {
+            Selector::Tag(tag) => Some((tag, members.get_tagged(tag))),
+            _ => None,
+        });
+        let (tag, nodes) = sides.min_by_key(|(_, nodes)| nodes.len())?;
+        if tags.insert(tag) {
+            cover |= nodes;
+        }
+    }
+    Some(cover)
+}
+
+/// Lists both directions of each peering that has an end in `cover`, and whose ends may both be
+/// before `generation`. The list is sorted.
 fn list_lagging_pairs(
     generation: Generation,
+    cover: Option<RoaringBitmap>,
     common: &Common,
     is_included: &dyn Fn(NodeId) -> bool,
 ) -> Vec<[NodeId; 2]> {
     // Removed nodes are included: a peer that has not heard of the removal still trusts them.
-    let mut is_lagging = vec![false; common.members.get_next_id().0 as usize];
-    for node in common.members.iter_all() {
-        is_lagging[node.id().0 as usize] = !is_outside_audience(node, generation, common)
+    let check_node = |node: &Node| {
+        !is_outside_audience(node, generation, common)
             && common.members.may_enforce_older(node.id(), generation, common.now())
-            && is_included(node.id());
+            && is_included(node.id())
+    };
+    let is_lagging = |node_id| common.members.get(node_id).is_some_and(check_node);
+    let cover = cover.unwrap_or_else(|| (0..common.members.get_next_id().0).collect());
+    let cover = RoaringBitmap::from_iter(cover.iter().filter(|&index| is_lagging(NodeId(index))));
+    if cover.is_empty() {
+        return Vec::new();
     }
+    // One pass in ID order costs less than reading the peers of a few hubs.
+    let flags = Vec::from_iter((0..common.members.get_next_id().0).map(NodeId).map(is_lagging));
     let mut pairs = Vec::new();
-    for (source, _) in (0..).map(NodeId).zip(&is_lagging).filter(|(_, is_lagging)| **is_lagging) {
-        for (&destination, peering) in common.peerings.get(source).iter() {
-            if is_lagging[destination.0 as usize] && { peering.created } < generation {
-                pairs.push([source, destination]);
+    for node_id in iter_ids(&cover) {
+        for (&peer, peering) in common.peerings.get(node_id).iter() {
+            if flags[peer.0 as usize] && { peering.created } < generation {
+                pairs.push([node_id, peer]);
+                pairs.extend((!cover.contains(peer.0)).then_some([peer, node_id]));
             }
         }
     }
+    pairs.sort_unstable_by_key(|[source, destination]| {
+        u64::from(source.0) << 32 | u64::from(destination.0)
+    });
     pairs
 }
 
@@ -149,17 +193,21 @@ fn compare_verdicts(
     }
     let mut classifier = Classifier::new(previous_rules.as_slice().iter().chain(rules.as_slice()));
     let mut classes = vec![[0; 2]; common.members.get_next_id().0 as usize];
-    for &[node_id, _] in pairs.chunk_by(|first, second| first[0] == second[0]).map(|it| &it[0]) {
+    let mut partition = classifier.partition_nodes(&common.members);
+    iter_retagged(changes).for_each(|node_id| partition.split_off([node_id]));
+    let mut classify = partition.memoize(|node_id| {
         let current = common.members[node_id].record.as_subject();
-        classes[node_id.0 as usize] = [changes, &changes[1..]].map(|changes| {
+        [changes, &changes[1..]].map(|changes| {
             let retagged =
                 changes.iter().find_map(|it| it.get_previous_identities()?.get(&node_id));
             classifier.classify(Subject {
                 identity: retagged.map_or(current.identity, Arc::as_ref),
                 ..current
             })
-        });
-    }
+        })
+    });
+    pairs.iter().for_each(|&[node_id, _]| classes[node_id.0 as usize] = classify(node_id));
+    drop(classify);
     let mut sets = ServiceSets::default();
     let relations = [previous_rules, rules]
         .map(|rules| Relations::new(&classifier, rules, |group| sets.intern_services(group)));

@@ -18,8 +18,8 @@ use crate::membership::Members;
 /// A node with more pairs of a lost and a kept selector has all of its rules replaced.
 const MAX_SELECTOR_PAIR_COUNT: usize = 64;
 
-/// A node as the previous rules saw it, and as the new rules see it.
-pub(crate) type Reclassified<'a> = (NodeId, Subject<'a>, Subject<'a>);
+/// Like nodes, as the previous rules saw them and as the new rules see them.
+pub(crate) type Reclassified<'a, Nodes> = (Nodes, Subject<'a>, Subject<'a>);
 
 /// Lists the selectors whose nodes hold `rule`.
 pub(crate) fn list_holders(rule: &Rule) -> impl Iterator<Item = &Selector> {
@@ -86,20 +86,20 @@ fn sort_covering_first(
 }
 
 /// Sends new rules to `nodes`, whose own attributes change along with the rules.
-pub(crate) fn draft_reclassified_rules<'a>(
+pub(crate) fn draft_reclassified_rules<'a, Nodes: IntoIterator<Item = NodeId>>(
     draft: &mut Draft,
     [previous_rules, rules]: [&RuleSet; 2],
     delta: &RuleDelta,
-    nodes: impl Iterator<Item = Reclassified<'a>>,
+    nodes: impl Iterator<Item = Reclassified<'a, Nodes>>,
 ) {
     let all_rules = previous_rules.as_slice().iter().chain(&delta.added);
     let mut classifier = Classifier::from_selectors(all_rules.flat_map(list_holders));
     let mut members: BTreeMap<[u32; 2], Vec<NodeId>> = BTreeMap::new();
-    for (node_id, previous, subject) in nodes {
+    for (node_ids, previous, subject) in nodes {
         members
             .entry([previous, subject].map(|it| classifier.classify(it)))
             .or_default()
-            .push(node_id);
+            .extend(node_ids);
     }
     let groups = members.into_iter().map(|(classes, node_ids)| {
         let [previous, selectors] = classes.map(|it| Vec::from_iter(classifier.iter_selectors(it)));

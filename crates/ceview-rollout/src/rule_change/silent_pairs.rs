@@ -104,31 +104,43 @@ impl SilentPairs {
         if flows.is_empty() {
             return;
         }
-        let to_pair = |flow: &OpenFlow| [flow.source, flow.destination];
-        let mut services_by_pair: HashMap<Pair, &Arc<[Service]>> =
-            flows.iter().map(|flow| (to_pair(flow), &flow.services)).collect();
-        let previous_groups = std::mem::take(&mut self.groups);
-        let mut split_group = |removals: &Arc<Vec<Removal>>, pairs: Vec<Pair>| {
-            let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
-            for pair in pairs {
-                let services = services_by_pair.remove(&pair);
-                if services.is_some() || !removals.is_empty() {
-                    parts.entry(services).or_default().push(pair);
-                }
+        let list_open = |group: &PairGroup| Vec::from_iter(group.iter_open(common).map(|it| it.0));
+        let previous_groups = std::mem::take(&mut self.groups).into_iter();
+        let previous_groups =
+            Vec::from_iter(previous_groups.map(|it| (list_open(&it), it.removals)));
+        let known_pairs = previous_groups.iter().flat_map(|(pairs, _)| pairs);
+        let mut services_by_pair = HashMap::from_iter(known_pairs.map(|&pair| (pair, None)));
+        let mut new_pairs = Vec::new();
+        for flow in flows {
+            let (pair, services) = ([flow.source, flow.destination], Some(&flow.services));
+            match services_by_pair.get_mut(&pair) {
+                Some(known_services) => *known_services = services,
+                None => new_pairs.push((pair, services)),
             }
-            self.groups.extend(parts.into_iter().map(|(services, pairs)| {
-                let mut removals = removals.clone();
-                if let Some(services) = services.cloned() {
-                    Arc::make_mut(&mut removals).push(Removal { generation, services });
-                }
-                PairGroup::new(removals, pairs)
-            }));
-        };
-        for group in previous_groups {
-            split_group(&group.removals, group.iter_open(common).map(|it| it.0).collect());
         }
-        // These are the pairs that were in no group.
-        split_group(&Arc::default(), flows.iter().map(to_pair).collect());
+        for (pairs, removals) in &previous_groups {
+            let pairs = pairs.iter().map(|&pair| (pair, services_by_pair[&pair]));
+            self.append_groups(removals, generation, pairs);
+        }
+        self.append_groups(&Arc::default(), generation, new_pairs.into_iter());
+    }
+
+    /// Groups `pairs`, which have the history `removals`, by what `generation` took from each.
+    fn append_groups<'a>(
+        &mut self,
+        removals: &Arc<Vec<Removal>>,
+        generation: Generation,
+        pairs: impl Iterator<Item = (Pair, Option<&'a Arc<[Service]>>)>,
+    ) {
+        let mut parts: BTreeMap<_, Vec<Pair>> = BTreeMap::new();
+        pairs.for_each(|(pair, services)| parts.entry(services).or_default().push(pair));
+        self.groups.extend(parts.into_iter().map(|(services, pairs)| {
+            let mut removals = removals.clone();
+            if let Some(services) = services.cloned() {
+                Arc::make_mut(&mut removals).push(Removal { generation, services });
+            }
+            PairGroup::new(removals, pairs)
+        }));
     }
 
     pub fn forget_closed(&mut self, common: &Common) {

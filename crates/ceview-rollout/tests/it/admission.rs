@@ -2,8 +2,9 @@ use std::time::Duration;
 
 use ceview_model::control::*;
 use ceview_model::{
-    AddressReport, Capability, Dependency, DependencyKind, Endpoints, FlowSummary, Generation,
-    Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId,
+    AddressReport, Capabilities, Capability, Dependency, DependencyKind, Endpoints, FlowSummary,
+    Generation, Head, HistoryHash, IdentityKey, InterfaceReport, Listener, NodeId, Operation,
+    Release,
 };
 use ceview_rollout::*;
 
@@ -42,6 +43,39 @@ fn a_returning_node_replays_400_generations_in_one_update() {
     assert_eq!(update.deltas.len(), 400);
     view.apply_update(update).unwrap();
     assert_eq!(view, fleet.mesh.build_view(view.local.id));
+}
+
+#[test]
+fn only_a_node_with_the_capability_gets_short_key_steps() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let (view, node_id) = (fleet.get_view("scanner-1").clone(), fleet.get_id("scanner-1"));
+    let sessions = [Capabilities::SUPPORTED, Capabilities::REQUIRED].map(|capabilities| {
+        let release = Release { capabilities, ..Release::CURRENT };
+        let hello = Hello { head: Some(view.head), release, ..Hello::default() };
+        let request = AdmissionRequest::new(hello, IdentityKey(view.local.keys.active().0));
+        let Admission::Accept(session, _) = request.admit(&fleet.mesh, REPLICA) else {
+            panic!("not accepted")
+        };
+        session
+    });
+    fleet.notices.clear();
+    let selection = NodeSelection::Node("server-1".into());
+    fleet.submit(Action::RotateKeys { selection, deadline: None });
+    fleet.run_for(Duration::from_secs(3));
+    for (mut session, expected_count) in sessions.into_iter().zip([2, 0]) {
+        let mut output = SessionOutput::default();
+        for (_, notice) in fleet.notices.iter().filter(|it| it.0 == node_id) {
+            session.handle_notice(notice.clone(), &mut output).unwrap();
+        }
+        let [ControllerMessage::Update(update)] = &output.messages[..] else { panic!("no update") };
+        let operations = update.deltas.iter().flat_map(|(_, delta)| delta.iter());
+        let short_count = operations.filter(|it| matches!(it, Operation::AdvanceKeys(..))).count();
+        assert_eq!(short_count, expected_count);
+        let mut view = view.clone();
+        view.apply_update(update).unwrap();
+        assert_eq!(view.peers, fleet.mesh.build_view(node_id).peers);
+    }
 }
 
 #[test]

@@ -332,3 +332,23 @@ fn an_outage_that_reaches_most_nodes_in_turn_cuts_off_none_without_approval() {
     assert_eq!(fleet.mesh.get_progress(id).hold, Some(Hold::CutOffApproval));
     assert!(list_cut_off(&fleet, id).is_empty());
 }
+
+#[test]
+fn the_delays_that_a_proxy_may_cause_use_up_no_grace_period() {
+    for is_proxied in [true, false] {
+        let mut fleet = Fleet::new_site();
+        let proxy_id = is_proxied.then(|| fleet.get_id("server-1"));
+        let path = ceview_model::ControlPath { proxy_id, has_frequent_heartbeats: true };
+        fleet.report("scanner-1", Report::Path(path));
+        for port in 1..=4 {
+            fleet.freeze("scanner-1");
+            fleet.apply_grants(&[("tag:scanner", "tag:server", &format!("udp:{port}"))]);
+            fleet.run_for(4 * SECOND);
+            fleet.bring_online("scanner-1");
+            fleet.run_for(SECOND);
+        }
+        let (mesh, node) = (&fleet.mesh, fleet.mesh.find_node("scanner-1").unwrap());
+        let has_whole_grace = mesh.predict_grace_end(node) == mesh.now() + mesh.settings().grace;
+        assert_eq!(has_whole_grace, is_proxied);
+    }
+}

@@ -17,6 +17,8 @@ pub struct Fleet {
     pub frozen: BTreeSet<NodeId>,
     /// No node confirms the switch of its own key.
     pub do_owners_keep_old_sessions: bool,
+    /// Every notice so far.
+    pub notices: Vec<(NodeId, Notice)>,
     unapplied: BTreeMap<NodeId, Vec<(Head, Delta)>>,
     pub now_ms: u64,
     counter: u128,
@@ -63,10 +65,12 @@ impl Fleet {
             user: None,
             remaining_uses: None,
         });
-        let enroll = |id: u32| Enrollment {
-            token_hash,
-            name: format!("scanner-{id}").into(),
-            keys: make_keys(u128::from(id) + 1),
+        let enroll = |id: u32| {
+            Enrollment::new(
+                token_hash,
+                format!("scanner-{id}").into(),
+                make_keys(u128::from(id) + 1),
+            )
         };
         fleet.apply(Command::Enroll((0..node_count).map(enroll).collect()));
         fleet
@@ -89,8 +93,13 @@ impl Fleet {
         let mut notices = Vec::new();
         let reply = self.mesh.apply(&Entry { stamp, command }, &mut notices);
         self.mesh.check_invariants().unwrap();
+        self.notices.extend(notices.iter().cloned());
         for (node_id, notice) in notices {
-            if let Notice::Delta { head, delta } = notice {
+            if let Notice::Delta { head, mut delta, has_key_steps } = notice {
+                // Every second node has the capability.
+                if has_key_steps && node_id.0 % 2 == 0 {
+                    delta = delta.iter().map(Operation::abbreviate).collect();
+                }
                 self.unapplied.entry(node_id).or_default().push((head, delta));
             }
         }
@@ -159,8 +168,7 @@ impl Fleet {
 
     pub fn enroll_with(&mut self, name: &str, token_hash: TokenHash) -> Result<NodeId, Refusal> {
         self.counter += 1;
-        let enrollment =
-            Enrollment { token_hash, name: name.into(), keys: make_keys(self.counter) };
+        let enrollment = Enrollment::new(token_hash, name.into(), make_keys(self.counter));
         let Reply::Enrolled(mut results) = self.apply(Command::Enroll(vec![enrollment])) else {
             unreachable!()
         };

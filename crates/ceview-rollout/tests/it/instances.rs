@@ -33,7 +33,7 @@ fn build_site() -> Fleet {
         remaining_uses: None,
         allows_other_names: false,
     });
-    let enrollment = Enrollment { token_hash, name: "server".into(), keys: get_server_keys(0) };
+    let enrollment = Enrollment::new(token_hash, "server".into(), get_server_keys(0));
     fleet.apply(Command::Enroll(vec![enrollment]));
     connect_server(&mut fleet, 1, 0).unwrap();
     fleet.apply_grants(&[("tag:scanner", "tag:server", "*")]);

@@ -6,6 +6,7 @@ mod enforcement;
 mod enrollment;
 mod fleet;
 mod instances;
+mod late_proposals;
 mod open_flows;
 mod peering;
 mod policy_store;

@@ -117,7 +117,7 @@ fn a_repeated_enrollment_does_not_undo_the_removal_of_a_node_without_a_lease() {
         allows_other_names: false,
     };
     let (token_hash, keys) = (fleet.create_token(scope), make_keys(u128::MAX));
-    let enroll = Command::Enroll(vec![Enrollment { token_hash, name: "job".into(), keys }]);
+    let enroll = Command::Enroll(vec![Enrollment::new(token_hash, "job".into(), keys)]);
     fleet.apply(enroll.clone());
     fleet.run_for(2 * LEASE);
     fleet.submit(Action::Remove("job".into()));

@@ -113,8 +113,7 @@ fn list_actions() -> Vec<Action> {
 
 fn list_entries() -> Vec<Entry> {
     let reports = list_reports().into_iter().map(|report| (NodeId(1), report)).collect();
-    let enrollment =
-        Enrollment { token_hash: TokenHash([1; 32]), name: "server-1".into(), keys: make_keys(1) };
+    let enrollment = Enrollment::new(TokenHash([1; 32]), "server-1".into(), make_keys(1));
     let commands = [
         Command::Tick,
         Command::Reports { replica: ReplicaId(1), sequence: 2, reports },

@@ -13,7 +13,7 @@ fn create_notice(priority: Priority) -> Notice {
         Priority::Transition => Operation::SetKeyRequest(Some(Generation(1))),
         _ => Operation::EditRules(Arc::new(RuleDelta::default())),
     };
-    Notice::Delta { head: Head::default(), delta: [operation].into() }
+    Notice::Delta { head: Head::default(), delta: [operation].into(), has_key_steps: false }
 }
 
 /// Returns the number of notices of a released mailbox, and their receipt.
@@ -77,6 +77,7 @@ fn a_rule_change_does_not_wait_behind_a_transition() {
     fan_out.finish_entry(false);
     fan_out.release_mailboxes(now);
     assert!(mailboxes[0].is_ready() && !mailboxes[4999].is_ready());
+    assert!(!mailboxes[0].is_held() && mailboxes[4999].is_held());
     fan_out.deliver_notice(&mailboxes[4999], create_notice(Priority::RuleChange));
     fan_out.release_mailboxes(now);
     assert_eq!(take_released(&mailboxes[4999]).map(|it| it.0), Some(2));
@@ -111,4 +112,36 @@ fn the_sessions_of_one_proxy_leave_together() {
     let counts = Vec::from_iter((0..400).map(count_released));
     assert!(counts.iter().filter(|&&count| count == 100).count() > 80, "counts={counts:?}");
     assert!(counts.iter().filter(|&&count| count % 100 != 0).count() <= 1, "counts={counts:?}");
+}
+
+#[test]
+fn a_request_for_keys_counts_as_a_whole_packet_also_through_a_proxy() {
+    let count_released = |operation: Operation| {
+        let (now, delta) = (Instant::now(), Arc::from([operation]));
+        let mut fan_out = FanOut::new(now);
+        let notice = Notice::Delta { head: Head::default(), delta, has_key_steps: false };
+        let mailboxes = Vec::from_iter((0..5000).map(|_| create_mailbox(Some(1))));
+        mailboxes.iter().for_each(|it| fan_out.deliver_notice(it, notice.clone()));
+        fan_out.finish_entry(false);
+        fan_out.release_mailboxes(now);
+        mailboxes.iter().filter(|it| it.is_ready()).count()
+    };
+    assert_eq!(count_released(Operation::SetKeyRequest(None)), 5000);
+    let count = count_released(Operation::SetKeyRequest(Some(Generation(1)))) as f64;
+    assert_eq!(count, TRANSITION_WINDOW);
+}
+
+#[test]
+fn only_transitions_wait_for_a_backlog_of_reports() {
+    let now = Instant::now();
+    let (mut fan_out, [first, second]) = (FanOut::new(now), [None, None].map(create_mailbox));
+    fan_out.set_report_backlog(true);
+    fan_out.deliver_notice(&first, create_notice(Priority::Transition));
+    fan_out.deliver_notice(&second, create_notice(Priority::RuleChange));
+    fan_out.finish_entry(false);
+    fan_out.release_mailboxes(now + MAX_HOLD_TIME);
+    assert!(first.is_held() && second.is_ready());
+    fan_out.set_report_backlog(false);
+    fan_out.release_mailboxes(now + MAX_HOLD_TIME);
+    assert!(first.is_ready());
 }

@@ -5,6 +5,7 @@
 
 mod agent;
 mod configurations;
+mod initial_state;
 mod state;
 mod steps;
 

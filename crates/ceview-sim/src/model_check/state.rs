@@ -5,8 +5,8 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ceview_model::control::{ControllerMessage, NodeMessage, PeerTarget, Rejection, ResyncReason};
-use ceview_model::{InstanceId, NodeId};
+use ceview_model::NodeId;
+use ceview_model::control::{ControllerMessage, NodeMessage, Rejection, ResyncReason};
 use ceview_node::StoredNode;
 use ceview_rollout::{
     Admission, AdmissionRequest, Command, Entry, Mesh, Notice, ReplicaId, Reply, Report,
@@ -15,11 +15,10 @@ use ceview_rollout::{
 use foldhash::quality::FixedState;
 
 use super::agent::Agent;
-use super::{Budget, Configuration, Step};
+use super::{Budget, Configuration};
 use crate::operation::create_proof;
 use crate::oracle::{Oracle, RunningNode, check_projection};
-use crate::policy::format_name;
-use crate::{Operation, RuleChange, Slot};
+use crate::{Operation, Slot};
 
 pub(super) const REPLICA: ReplicaId = ReplicaId(1);
 
@@ -97,49 +96,6 @@ impl Hash for StalledReports {
 }
 
 impl State {
-    /// Returns the state in which every node is enrolled, peered and current.
-    pub fn set_up(configuration: &Configuration) -> Result<Self> {
-        let start_agent =
-            |slot| Agent::start(slot, InstanceId(1), 0, StoredNode::default(), 0).map(Shared::new);
-        let mut state = Self {
-            controller: Shared::new(Controller::default()),
-            agents: (0..configuration.node_count).map(start_agent).collect::<Result<_>>()?,
-            backups: Shared::new(Vec::new()),
-            controller_backup: None,
-            now_ms: 0,
-            has_lost_keys: false,
-            clock_id: 1,
-            operation_count: 0,
-            budget: configuration.budget,
-            stalled: None,
-        };
-        let mut keys = 1000..;
-        for operation in Operation::list_setup(&configuration.settings) {
-            ensure!(
-                state.operate(configuration, &operation, keys.next().unwrap_or(0))?,
-                "{operation:?} was refused"
-            );
-        }
-        (0..configuration.node_count).try_for_each(|slot| state.connect(slot))?;
-        let policy = Operation::ChangeRules(RuleChange::from_grants(configuration.grants.clone()));
-        ensure!(state.operate(configuration, &policy, 2000)?, "the first policy was refused");
-        for &(slot, peer) in configuration.peerings.iter().filter(|_| configuration.is_peered) {
-            state.agents[slot]
-                .get_mut()
-                .client
-                .request_peering(PeerTarget::Name(format_name(peer)));
-        }
-        let is_routine = |step: &Step| matches!(step, Step::Receive(_) | Step::Report(_));
-        while let Some(step) = state.list_steps(configuration).into_iter().find(is_routine) {
-            state.take_step(configuration, step)?;
-        }
-        if configuration.has_initial_backup {
-            state.controller_backup = Some(state.controller.clone());
-        }
-        state.backups = Shared::new(state.agents.iter().map(|agent| agent.disk.clone()).collect());
-        Ok(state)
-    }
-
     pub fn get_fingerprint(&self) -> u64 {
         FixedState::default().hash_one(self)
     }

@@ -234,6 +234,10 @@ impl Machine {
         let now = self.get_now();
         if let Some(process) = &mut self.process {
             if self.is_hostile {
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "a hostile probe tests its receiver"
+                )]
                 process.node.handle_packet_ignoring_rules(packet, now, &mut self.output);
             } else {
                 process.node.handle_packet(packet, now, &mut self.output);

@@ -43,10 +43,14 @@ struct SentSegment {
     /// The latest transmission, and its position in the order of all transmissions.
     sent_at: Instant,
     send_index: u64,
-    is_retransmitted: bool,
+    first_send_index: u64,
 }
 
 impl SentSegment {
+    fn is_retransmitted(&self) -> bool {
+        self.send_index != self.first_send_index
+    }
+
     fn is_short(&self) -> bool {
         self.end - self.start <= MAX_SHORT_SEGMENT_LENGTH
     }
@@ -71,11 +75,14 @@ struct Deliveries {
 impl Deliveries {
     fn record_delivery(&mut self, segment: &SentSegment, now: Instant) {
         let rtt = now - segment.sent_at;
-        if !segment.is_retransmitted {
+        if !segment.is_retransmitted() {
             self.pending_sample = Some(self.pending_sample.map_or(rtt, |old| old.min(rtt)));
             self.min_rtt = Some(self.min_rtt.map_or(rtt, |old| old.min(rtt)));
-        } else if self.min_rtt.is_none_or(|min_rtt| rtt < min_rtt) {
-            // This acknowledges an earlier transmission.
+        } else if self.min_rtt.is_none_or(|min_rtt| rtt < min_rtt * 3 / 4) {
+            // This acknowledges an earlier transmission, or the path has become much shorter. Even the
+            // first one has overtaken the segments before it, which would otherwise take a probe each.
+            let first = self.min_rtt.map(|min_rtt| (segment.first_send_index, min_rtt));
+            self.newest = self.newest.max(first);
             return;
         }
         self.newest = self.newest.max(Some((segment.send_index, rtt)));
@@ -182,7 +189,7 @@ impl Recovery {
             status: Status::InFlight,
             sent_at: now,
             send_index: self.send_count,
-            is_retransmitted: false,
+            first_send_index: self.send_count,
         });
         true
     }
@@ -196,7 +203,6 @@ impl Recovery {
         }
         self.send_count += 1;
         (segment.sent_at, segment.send_index) = (now, self.send_count);
-        segment.is_retransmitted = true;
     }
 
     /// Applies the cumulative and selective acknowledgements of an inbound segment.
@@ -260,7 +266,10 @@ impl Recovery {
             Status::InFlight => {}
         }
         self.deliveries.record_delivery(segment, now);
-        self.retransmission_credit += 1;
+        // An outage leaves hundreds of short segments, which would take a round trip each. Their
+        // repair doubles with each round trip instead, like the slow start bound of RFC 6937.
+        self.retransmission_credit +=
+            1 + usize::from(segment.is_retransmitted() && segment.is_short());
         self.record_progress(now);
     }
 
@@ -270,7 +279,7 @@ impl Recovery {
         let Some((newest_index, rtt)) = self.deliveries.newest else { return };
         let max_age = rtt + self.deliveries.smoothed_rtt.unwrap_or_default() / 4;
         for segment in &mut self.segments {
-            if segment.send_index > newest_index && !segment.is_retransmitted {
+            if segment.send_index > newest_index && !segment.is_retransmitted() {
                 // Every later segment was sent later still.
                 break;
             }

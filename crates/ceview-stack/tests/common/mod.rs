@@ -34,6 +34,8 @@ pub struct Conditions {
 pub struct Link {
     pub conditions: Conditions,
     pub drivers: [Driver; 2],
+    /// Whether the link drops what the client sends, and what the server sends.
+    pub is_blocked: [bool; 2],
     pub packet_count: usize,
     /// Includes the packets that the link then dropped.
     pub byte_count: usize,
@@ -61,6 +63,7 @@ impl Network {
         let link = Arc::new(Mutex::new(Link {
             conditions,
             drivers: [client_driver, server_driver],
+            is_blocked: [false; 2],
             packet_count: 0,
             byte_count: 0,
             max_packet_length: 0,
@@ -124,6 +127,9 @@ impl Link {
     fn send_packet(&mut self, sender: usize, packet: Vec<u8>) {
         if let Some(packets) = &mut self.outage_packets {
             return packets.push((Instant::now(), sender, packet));
+        }
+        if self.is_blocked[sender] {
+            return;
         }
         self.packet_count += 1;
         self.byte_count += packet.len();

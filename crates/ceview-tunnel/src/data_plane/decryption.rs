@@ -25,6 +25,10 @@ pub struct DatagramBatch {
 pub struct DecryptedBatch(DatagramBatch);
 
 impl DecryptedBatch {
+    pub fn count_datagrams(&self) -> usize {
+        self.0.entries.len()
+    }
+
     /// Iterates over the datagrams that are not direct transport messages.
     pub fn iter_other_datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.0.entries.iter().filter_map(|(_, content)| match content {

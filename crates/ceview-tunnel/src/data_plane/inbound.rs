@@ -33,6 +33,12 @@ impl DataPlane {
         self.receive_datagram(context, Hop::Tls(remote), bytes);
     }
 
+    /// Must follow the failure of the TLS connection to the relay at `remote`, or its close by that end.
+    pub fn handle_stream_end(&mut self, context: &mut Context<'_>, remote: SocketAddr) {
+        self.shared.relays.handle_stream_end(remote, context.now);
+        self.poll_relays(context);
+    }
+
     fn receive_datagram(&mut self, context: &mut Context<'_>, source: Hop, bytes: &[u8]) {
         let relays = &mut self.shared.relays;
         let result = match (Frame::decode(bytes), source) {

@@ -10,8 +10,8 @@ mod server;
 
 use std::net::SocketAddr;
 
-pub(crate) use client::RelayClient;
 pub use client::{NetworkFault, Underlay};
+pub(crate) use client::{RelayCheck, RelayCheckResult, RelayClient};
 pub(crate) use frame::Frame;
 pub use frame::{decode_public_address, encode_query};
 pub use server::{RelayDirectory, RelayServer};

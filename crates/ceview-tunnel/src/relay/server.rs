@@ -1,5 +1,6 @@
 //! The relay's side of the protocol.
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,6 +25,11 @@ const REBOOT_TIME: Duration = Duration::from_secs(30);
 /// A node is not asked for a keepalive within this time of its last frame or the last request.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Bound the frames that wait for the directory.
+const MAX_DEFERRED_COUNT: usize = 4096;
+const MAX_DEFERRED_SIZE: usize = 2048;
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// What a relay needs from its controller.
 pub trait RelayDirectory {
     /// Returns `None` for a node that does not exist or is revoked.
@@ -34,12 +40,17 @@ pub trait RelayDirectory {
     fn is_live(&mut self, node_id: NodeId) -> Option<bool>;
     /// Asks the node for a keepalive over its control connection, if this controller has that.
     fn request_keepalive(&mut self, node_id: NodeId);
+    /// Returns whether the last key, peering or endpoints came from a cache, which may lack them.
+    fn is_stale(&self) -> bool;
 }
 
 /// Forwards datagrams between peered nodes. It holds at most one entry for each node of the mesh.
 pub struct RelayServer {
     private_key: PrivateKey,
     clients: HashMap<NodeId, Client>,
+    /// The frames that a stale directory would have rejected, with their arrival times. A failover
+    /// brings a relay the first frames of many pairs, just as its controller applies many entries.
+    deferred: VecDeque<(Hop, Box<[u8]>, Instant)>,
 }
 
 #[derive(Default)]
@@ -60,7 +71,7 @@ struct Location {
 impl RelayServer {
     /// `private_key` need not be stored. Nodes fetch the new public key after a restart.
     pub fn new(private_key: PrivateKey) -> Self {
-        Self { private_key, clients: HashMap::default() }
+        Self { private_key, clients: HashMap::default(), deferred: VecDeque::new() }
     }
 
     /// Calls [`Self::handle_frame`] for a UDP datagram.
@@ -100,31 +111,29 @@ impl RelayServer {
             | Frame::Presence { .. } => return None,
         };
         if !self.authenticate(directory, sender.get_address(), &header) {
-            output.send_frame(sender, &header.encode_refusal());
+            if !self.defer_frame(directory, sender, frame, now) {
+                output.send_frame(sender, &header.encode_refusal());
+            }
             return None;
         }
         if self.update_location(sender, &header, now)
             && header.destination != header.source
-            && directory.are_peered(header.source, header.destination)
+            && self.serve_pair(directory, sender, (&header, payload), now, output).is_none()
         {
-            match payload {
-                Some([]) => self.request_keepalive(directory, header.destination, now),
-                Some(payload) => {
-                    let location = self.find_location(header.destination, now);
-                    let target = location.map(|location| location.hop).or_else(|| {
-                        let endpoints = directory.get_endpoints(header.destination)?;
-                        select_published_address(&endpoints, sender).map(Hop::Udp)
-                    });
-                    target.inspect(|&target| deliver_payload(target, &header, payload, output));
-                }
-                None => {
-                    if let Some(is_live) = directory.is_live(header.destination) {
-                        output.send_frame(sender, &header.encode_presence(is_live));
-                    }
-                }
-            }
+            self.defer_frame(directory, sender, frame, now);
         }
         Some(header.source)
+    }
+
+    pub fn has_deferred_frames(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    /// Removes the frames that wait for the directory. The caller handles them again once that is
+    /// current.
+    pub fn take_deferred_frames(&mut self, now: Instant) -> Vec<(Hop, Box<[u8]>)> {
+        self.remove_expired_frames(now);
+        std::mem::take(&mut self.deferred).into_iter().map(|(hop, frame, _)| (hop, frame)).collect()
     }
 
     /// Sends a frame of the controller itself, whose relay is bound to `local`, to a node.
@@ -149,6 +158,58 @@ impl RelayServer {
         }
     }
 
+    /// Acts on an authentic frame for another node. Returns `None` if the two are not peered, or
+    /// if the destination of a payload has no known address.
+    fn serve_pair(
+        &mut self,
+        directory: &mut impl RelayDirectory,
+        sender: Hop,
+        (header, payload): (&Header, Option<&[u8]>),
+        now: Instant,
+        output: &mut Output,
+    ) -> Option<()> {
+        directory.are_peered(header.source, header.destination).then_some(())?;
+        match payload {
+            Some([]) => self.request_keepalive(directory, header.destination, now),
+            Some(payload) => {
+                let location = self.find_location(header.destination, now);
+                let target = location.map(|location| location.hop).or_else(|| {
+                    let endpoints = directory.get_endpoints(header.destination)?;
+                    select_published_address(&endpoints, sender).map(Hop::Udp)
+                })?;
+                deliver_payload(target, header, payload, output);
+            }
+            None => {
+                if let Some(is_live) = directory.is_live(header.destination) {
+                    output.send_frame(sender, &header.encode_presence(is_live));
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Keeps a rejected frame if `directory` is stale. Returns false if the rejection stands.
+    fn defer_frame(
+        &mut self,
+        directory: &impl RelayDirectory,
+        sender: Hop,
+        frame: &[u8],
+        now: Instant,
+    ) -> bool {
+        self.remove_expired_frames(now);
+        let is_deferred = directory.is_stale()
+            && frame.len() <= MAX_DEFERRED_SIZE
+            && self.deferred.len() < MAX_DEFERRED_COUNT;
+        if is_deferred {
+            self.deferred.push_back((sender, frame.into(), now));
+        }
+        is_deferred
+    }
+
+    fn remove_expired_frames(&mut self, now: Instant) {
+        while self.deferred.pop_front_if(|(.., at)| now >= *at + DEFERRAL_TIMEOUT).is_some() {}
+    }
+
     fn request_keepalive(
         &mut self,
         directory: &mut impl RelayDirectory,
@@ -171,7 +232,9 @@ impl RelayServer {
         header: &Header,
     ) -> bool {
         let Some(keys) = directory.get_keys(header.source) else {
-            self.clients.remove(&header.source);
+            if !directory.is_stale() {
+                self.clients.remove(&header.source);
+            }
             return false;
         };
         let frame_keys = &mut self.clients.entry(header.source).or_default().frame_keys;

@@ -128,7 +128,7 @@ impl Tunnel {
             return false;
         };
         let min_probe_interval = self.get_min_probe_interval(context);
-        self.needs_poll |= self.reachability.record_send(context.peer, now, min_probe_interval);
+        self.needs_poll |= self.reachability.record_send(context, min_probe_interval);
         let paths = self.reachability.list_packet_paths(context);
         let size = get_datagram_size(packet.len());
         let max_size = match self.accepts_fragments {

@@ -2,9 +2,9 @@
 //!
 //! Every message here is triggered by traffic, so an idle tunnel sends nothing.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::Peer;
 use smallvec::SmallVec;
 
 use super::message::TunnelMessage;
@@ -13,6 +13,7 @@ use super::session::{PathScope, State};
 use super::{MAX_RETRY_INTERVAL, Tunnel, TunnelContext};
 use crate::packet_queue::QUEUE_TIMEOUT;
 use crate::path::Path;
+use crate::relay::{RelayCheck, RelayCheckResult};
 use crate::time::{Backoff, Deadline};
 
 /// A packet that is sent after this much unanswered traffic starts a probe of all paths.
@@ -22,7 +23,8 @@ const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(100);
 
 /// If either end has many peers, unanswered traffic more likely means overload than a lost path.
-/// Probes are then this much further apart for each peer, which bounds their total rate.
+/// Probes are then this much further apart for each peer, which bounds their total rate. A failed
+/// relay is found by asking the relay itself, which costs the peer nothing.
 const PROBE_INTERVAL_PER_PEER: Duration = Duration::from_micros(500);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
@@ -63,6 +65,11 @@ pub(super) struct Reachability {
     /// When a probe starts even without another packet.
     probes_at: Option<Instant>,
     probe: Option<Probe>,
+    /// When the relay is checked, because a packet is unanswered or an inbound stream has stalled.
+    checks_relay_at: Option<Instant>,
+    last_relayed_send_at: Option<Instant>,
+    /// The relay explains the peer's silence, so the probe takes every relay without delay.
+    has_relay_failed: bool,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
     /// When an inbound stream counts as stalled, which can mean that the local NAT has rebound.
@@ -121,20 +128,79 @@ impl Reachability {
     }
 
     /// Returns whether the tunnel needs a poll.
-    pub fn record_send(&mut self, peer: &Peer, now: Instant, min_probe_interval: Duration) -> bool {
+    pub fn record_send(
+        &mut self,
+        context: &TunnelContext<'_, '_>,
+        min_probe_interval: Duration,
+    ) -> bool {
+        let now = context.node.now;
+        // A relay whose controller lags can refuse this node's new key and still deliver to it. The
+        // peer then finds the relay healthy, so this end has to leave it even if it only replies.
+        if let Some(Path::Relayed { relay, .. }) = self.path
+            && let Some(previous_at) = self.last_relayed_send_at.replace(now)
+            && !self.has_relay_failed
+            && context.shared.relays.has_refused_key_since(relay, previous_at)
+        {
+            self.leave_relay(now);
+            return true;
+        }
         let timeout = UNANSWERED_TIMEOUT.max(min_probe_interval);
         let due_at = *self.unanswered_since.get_or_insert(now) + timeout;
+        let is_request = self.path_heard_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY);
+        let starts_check = is_request
+            && self.checks_relay_at.is_none()
+            && !(self.has_relay_failed || self.is_peer_absent())
+            && self.find_required_relay(context).is_some();
+        if starts_check {
+            self.checks_relay_at = Some(now + UNANSWERED_TIMEOUT);
+        }
         if self.probe.is_some() {
-            return false;
+            return starts_check;
         }
         if now >= due_at {
             self.start_probe(now);
             return true;
         }
         // The way to a peer behind NAT takes longer to repair, so it cannot wait for TCP's backoff.
-        peer.endpoints.relay.is_some()
-            && self.path_heard_at.is_some_and(|at| now >= at + MAX_REPLY_DELAY)
-            && self.probes_at.replace(due_at).is_none()
+        let starts_timer = is_request
+            && context.peer.endpoints.relay.is_some()
+            && self.probes_at.replace(due_at).is_none();
+        starts_check || starts_timer
+    }
+
+    /// Returns the relay without which a packet may not reach the peer.
+    fn find_required_relay(&self, context: &TunnelContext<'_, '_>) -> Option<SocketAddr> {
+        let backup = (self.may_have_lost_mapping(context))
+            .then(|| context.shared.relays.select_relay(context.peer));
+        backup.flatten().or(self.path.filter(|path| path.is_relayed()).map(Path::get_next_hop))
+    }
+
+    /// Checks the relay if that is due, and leaves it if it has failed.
+    fn poll_relay_check(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
+        let Some((due_at, peer_heard_at)) = self.checks_relay_at.zip(self.path_heard_at) else {
+            return;
+        };
+        if !deadline.has_passed(due_at) {
+            return;
+        }
+        // A relay that was still up some time after a packet was due has forwarded it.
+        let up_at = due_at - UNANSWERED_TIMEOUT / 2;
+        let min_timeout = get_overload_interval(context) / 2;
+        let check = RelayCheck { peer_heard_at, up_at, min_timeout };
+        let result = self
+            .find_required_relay(context)
+            .map(|relay| context.shared.relays.check_relay(context.node, relay, check, deadline));
+        match result {
+            Some(RelayCheckResult::Pending) => return,
+            Some(RelayCheckResult::Passed) | None => {}
+            Some(RelayCheckResult::Failed) => self.leave_relay(deadline.now),
+        }
+        self.checks_relay_at = None;
+    }
+
+    fn leave_relay(&mut self, now: Instant) {
+        self.probe = Some(Probe { is_copy_due: true, ..Probe::new(now, false) });
+        self.has_relay_failed = true;
     }
 
     /// Records an authentic message. Returns whether the tunnel has entered or left a relay.
@@ -142,8 +208,11 @@ impl Reachability {
         let Arrival { path, is_newest, is_ping, is_traffic } = arrival;
         let probe = self.probe.take();
         (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
+        let has_relay_failed = std::mem::take(&mut self.has_relay_failed);
+        self.checks_relay_at = None;
         if let Some(probe) = probe.as_ref().filter(|probe| !probe.is_background) {
-            self.is_traffic_one_way = probe.pings.round <= 1 && self.path == Some(path);
+            self.is_traffic_one_way =
+                probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
         }
         self.is_traffic_one_way &= !is_traffic;
         let is_adopted = match (self.path, path) {
@@ -282,19 +351,23 @@ impl Tunnel {
             context.shared.relays.health.record_answer(context.peer.record.id, heard_at);
         }
         self.poll_confirmations(context, deadline);
-        self.poll_probe(context, deadline);
-        self.poll_hole_punch(context, deadline);
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
             context.shared.relays.expedite_keepalive();
             self.send_pong(context);
+            self.reachability.checks_relay_at.get_or_insert(deadline.now);
         }
+        self.reachability.poll_relay_check(context, deadline);
+        self.poll_probe(context, deadline);
+        self.poll_hole_punch(context, deadline);
     }
 
     pub(super) fn get_min_probe_interval(&self, context: &TunnelContext<'_, '_>) -> Duration {
-        let overload_interval = (4 * context.shared.scheduling_delay).min(MAX_PROBE_INTERVAL);
+        let overload_interval = get_overload_interval(context);
         // Between two NATs only a probe finds the relay. Otherwise packets repair the path.
-        if context.shared.relays.is_behind_nat() && context.peer.endpoints.relay.is_some() {
+        if self.reachability.has_relay_failed
+            || (context.shared.relays.is_behind_nat() && context.peer.endpoints.relay.is_some())
+        {
             return overload_interval;
         }
         let peer_count = self.local_peer_count.max(self.remote_peer_count.unwrap_or(0));
@@ -325,7 +398,12 @@ impl Tunnel {
 
     fn poll_probe(&mut self, context: &mut TunnelContext<'_, '_>, deadline: &mut Deadline) {
         let min_interval = self.get_min_probe_interval(context);
-        let first_interval = self.get_retry_interval().max(min_interval);
+        let first_interval = match self.reachability.has_relay_failed {
+            // A round trip that was measured in a rotation includes the wait for a handshake.
+            true => self.get_retry_interval().min(UNANSWERED_TIMEOUT),
+            false => self.get_retry_interval(),
+        };
+        let first_interval = first_interval.max(min_interval);
         let max_interval = self.get_max_retry_interval(deadline.now).max(min_interval);
         let index = self.find_sending_index(deadline.now);
         if self.reachability.probes_at.take_if(|at| deadline.has_passed(*at)).is_some() {
@@ -335,6 +413,7 @@ impl Tunnel {
         let is_expired = deadline.has_passed(probe.started_at + PROBE_TIMEOUT);
         let Some(index) = index.filter(|_| !is_expired) else {
             (self.reachability.probe, self.reachability.unanswered_since) = (None, None);
+            self.reachability.has_relay_failed = false;
             return self.remove_sessions(context.shared, |old| is_expired && old.is_live());
         };
         let is_background = probe.is_background;
@@ -348,6 +427,7 @@ impl Tunnel {
         let Some(max_scope) = self.admit_round(context, round) else { return };
         let scope = max_scope.min(match round {
             _ if is_background => self.reachability.select_background_scope(context),
+            _ if self.reachability.has_relay_failed => PathScope::AllRelays,
             // One-way traffic causes a first round twice a second, which has to stay cheap.
             0 if self.reachability.is_traffic_one_way => PathScope::Current,
             0 => PathScope::Published,
@@ -390,4 +470,9 @@ impl Tunnel {
             self.sessions[index].send_message(context, path, ping);
         }
     }
+}
+
+/// Returns how long this node's own backlog can make an answer seem lost.
+fn get_overload_interval(context: &TunnelContext<'_, '_>) -> Duration {
+    (4 * context.shared.scheduling_delay).min(MAX_PROBE_INTERVAL)
 }

@@ -5,6 +5,7 @@ mod filter;
 mod floods;
 mod handshakes;
 mod hub;
+mod hub_failover;
 mod keys;
 mod nat;
 mod overload;

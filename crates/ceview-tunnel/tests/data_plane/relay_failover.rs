@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use crate::hub::build_request;
 use crate::support::NatKind::Symmetric;
 use crate::support::packets::build_udp;
 use crate::support::{
-    ECHO_PORT, Nat, NatKind, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds,
+    Nat, NatKind, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds,
 };
 
 const MAX_GAP: Duration = seconds(2);
@@ -26,15 +27,19 @@ fn create_network(kinds: [Option<NatKind>; 2], is_metered: bool, delay: Duration
     network
 }
 
-/// Sends a request from node 0 and repeats it with TCP's backoff. Returns the time until the reply.
-fn measure_request(network: &mut Network, first_timeout: Duration) -> Duration {
-    let request = build_udp((get_old_address(0), 1), (get_old_address(1), ECHO_PORT), b"request");
+/// Sends a request and repeats it with TCP's backoff. Returns the time until the reply.
+pub fn measure_request(
+    network: &mut Network,
+    (client, server): (usize, usize),
+    first_timeout: Duration,
+) -> Duration {
+    let request = build_request(client, server);
     let started_at = network.now;
-    network[0].inbox.clear();
+    network[client].inbox.clear();
     for round in 0..8 {
-        network.send(0, &request);
+        network.send(client, &request);
         network.run_for(first_timeout * (1 << round));
-        if let Some(&(replied_at, _)) = network[0].inbox.first() {
+        if let Some(&(replied_at, _)) = network[client].inbox.first() {
             return replied_at - started_at;
         }
     }
@@ -52,11 +57,12 @@ fn relayed_traffic_moves_to_a_standby_without_a_controller() {
         };
         let stream_gap = create_failed_network().echo_for(seconds(5)).max_gap;
         // Linux waits 200 ms more than the round trip, which has four hops.
-        let tcp_gap = measure_request(&mut create_failed_network(), millis(200 + 4 * delay_ms));
+        let tcp_gap =
+            measure_request(&mut create_failed_network(), (0, 1), millis(200 + 4 * delay_ms));
         let idle_gaps = PAUSES.map(|pause| {
             let mut network = create_failed_network();
             network.run_for(pause);
-            measure_request(&mut network, seconds(1))
+            measure_request(&mut network, (0, 1), seconds(1))
         });
         let gaps = [&[stream_gap, tcp_gap][..], &idle_gaps].concat();
         println!("is_metered={is_metered} delay_ms={delay_ms} gaps={gaps:.2?}");
@@ -71,7 +77,7 @@ fn a_failed_standby_is_replaced() {
         network.relays.remove(&failed_standby);
         network.run_for(seconds(610));
         network.relays.remove(&RELAY);
-        let gap = measure_request(&mut network, seconds(1));
+        let gap = measure_request(&mut network, (0, 1), seconds(1));
         assert!(gap < MAX_GAP, "failed_standby={failed_standby} gap={gap:?}");
     }
 }
@@ -102,7 +108,7 @@ fn measure_rebinding(is_metered: bool, has_controller: bool, first_timeout: Dura
         if first_timeout.is_zero() {
             network.echo_for(seconds(30)).max_gap
         } else {
-            measure_request(&mut network, first_timeout)
+            measure_request(&mut network, (0, 1), first_timeout)
         }
     };
     let pauses =
@@ -144,5 +150,19 @@ fn a_packet_that_waits_for_a_relay_does_not_outlive_its_rule() {
         let is_packet = |bytes: &[u8]| bytes.len() == 32 + 32 + packet.len().next_multiple_of(16);
         let is_sent = network.capture.unwrap().iter().any(|sent| is_packet(&sent.bytes));
         assert_eq!(is_sent, !is_revoked);
+    }
+}
+
+#[test]
+fn a_frame_waits_for_a_busy_controller_for_a_limited_time() {
+    for (busy_time, expected_count) in [(millis(300), 1), (millis(600), 0)] {
+        let mut network = create_network([Some(Symmetric); 2], true, millis(20));
+        network[0].inbox.clear();
+        network.run_with_stale_directory(|network| {
+            network.send(0, &build_request(0, 1));
+            network.run_for(busy_time);
+        });
+        network.run_for(seconds(1));
+        assert_eq!(network[0].inbox.len(), expected_count, "busy_time={busy_time:?}");
     }
 }

@@ -242,7 +242,7 @@ async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Resul
     ask_confirmation("Apply the change?")
 }
 
-async fn print_preview(
+pub async fn print_preview(
     options: &GlobalOptions,
     client: &Client,
     operation: &Operation,

@@ -186,7 +186,10 @@ pub async fn wait_for_advance_and_print(
     timeout: Option<Duration>,
 ) -> anyhow::Result<()> {
     let wait = client.wait_for_live_nodes(change.id);
-    wait_with_progress(client, &mut change, wait, timeout).await?;
+    if let Err(failure) = wait_with_progress(client, &mut change, wait, timeout).await {
+        print_result(options.json, &change, render_headline)?;
+        return Err(failure.into());
+    }
     wait_and_print(options, client, change, Milestone::Enforced, None).await
 }
 

@@ -4,6 +4,7 @@ mod administration;
 mod bad_input;
 mod certificates;
 mod cluster;
+mod contention;
 mod faults;
 mod nodes;
 mod relay;

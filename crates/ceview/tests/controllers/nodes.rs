@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::thread::sleep;
+use std::time::Duration;
 
 use ceview_api::{Node, NodeFilter, NodeState};
 use ceview_model::control::{
-    ControllerMessage, EnrollmentRequest, Hello, NodeMessage, NodeStatus, PeerTarget,
+    ANSWER_TIMEOUT, ControllerMessage, EnrollmentRequest, Hello, NodeMessage, NodeStatus,
+    PeerTarget,
 };
 use ceview_model::{Generation, NodeId, WireguardKey};
 use ceview_proto::{EnrollmentToken, IdentityKeyPair, NodeConnector, NodeSideStream};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, wait_until};
@@ -104,6 +108,23 @@ fn nodes_enroll_through_a_renumber_and_failovers_and_no_address_is_issued_twice(
         let node = by_name[&original.name];
         assert_eq!((node.id, &node.public_keys), (original.id, &original.public_keys));
     }
+}
+
+#[test]
+fn a_pause_of_every_controller_counts_against_no_node() {
+    const FLEET_SIZE: usize = 20;
+    let mesh = Mesh::new(Cluster::start(3));
+    let mut agent = mesh.spawn_nodes("scanner", FLEET_SIZE);
+    mesh.wait_for_live_count(FLEET_SIZE);
+    VOTERS.into_iter().for_each(|machine| mesh.cluster.send_signal(machine, Signal::STOP));
+    // A running node could reconnect before the first read, and hide that it had been offline.
+    agent.kill();
+    sleep(ANSWER_TIMEOUT + Duration::from_secs(2));
+    VOTERS.into_iter().for_each(|machine| mesh.cluster.send_signal(machine, Signal::CONT));
+    sleep(Duration::from_secs(2));
+    let states = Vec::from_iter(mesh.list_nodes().into_iter().map(|node| node.state));
+    assert_eq!(states, [NodeState::Live; FLEET_SIZE]);
+    mesh.wait_for_live_count(0);
 }
 
 #[test]

@@ -1,3 +1,6 @@
+use std::io::{BufRead, BufReader, read_to_string};
+use std::process::Stdio;
+
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, assert_contains, run_command};
@@ -127,4 +130,38 @@ fn a_node_is_found_by_its_new_name_and_its_former_address() {
     );
     cluster.succeed("policy apply tested.hujson");
     cluster.refuse("node rename dock-7 dock-8", 1, "the policy would fail");
+}
+
+#[test]
+fn confirm_down_keeps_its_message_in_the_audit_log() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.succeed("node confirm-down scanner --message TICKET-1");
+    cluster.succeed("node confirm-down --state reserved --message TICKET-2");
+    let audit = cluster.succeed("audit");
+    assert_eq!(["TICKET-1", "TICKET-2"].map(|it| audit.matches(it).count()), [1, 2], "{audit}");
+}
+
+#[test]
+fn confirm_down_names_the_nodes_that_it_confirmed_before_a_refusal() {
+    let cluster = Cluster::start_with_inventory();
+    let rows = String::from_iter((1..=8).map(|index| format!("gate-{index},gate\n")));
+    cluster.write_file("gates.csv", format!("name,tags\n{rows}"));
+    cluster.succeed("inventory import gates.csv");
+    cluster.start_agent("server", "--tag server", "");
+    let names = String::from_iter((1..=8).map(|index| format!(" gate-{index}")));
+    let mut command =
+        cluster.build_command(&format!("node confirm-down --timeout 2m server{names}"));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut stderr, mut first_line) =
+        (BufReader::new(child.stderr.take().unwrap()), String::new());
+    stderr.read_line(&mut first_line).unwrap();
+    // The ninth check starts once the first has passed.
+    assert_contains(&first_line, &["server is live"]);
+    cluster.start_agent("gate-1", "--tag gate", "");
+    cluster.succeed("node revoke server");
+
+    assert_contains(&read_to_string(stderr).unwrap(), &["only 7 of 9 nodes", "gate-1 is live"]);
+    let output = child.wait_with_output().unwrap();
+    let stdout = String::from_utf8(output.stdout).unwrap();
+    assert_eq!((output.status.code(), stdout.lines().count()), (Some(3), 7), "{stdout}");
 }

@@ -115,6 +115,15 @@ fn each_stage_is_previewed_and_can_be_reverted() {
 }
 
 #[test]
+fn an_advance_that_times_out_prints_the_change() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.succeed("renumber 100.64.0.0/10 --staged");
+    let output = cluster.run("change advance 2 --all --wait-timeout 0s --json");
+    assert_eq!(output.status, 3, "{output:?}");
+    assert_contains(&output.stdout, &["renumber"]);
+}
+
+#[test]
 fn an_abort_returns_to_the_old_range() {
     let cluster = Cluster::start_with_nodes();
     cluster.succeed("renumber 100.64.0.0/10 --manual-retire");

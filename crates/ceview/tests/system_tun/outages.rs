@@ -1,13 +1,13 @@
 //! A connection that only receives resumes or fails after a restart or a cut-off.
 
 use std::io::{ErrorKind, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 
 use crate::app_support::{connect_tcp, read_array};
 use crate::nat_support::{Namespace, run_script};
 use crate::support::wait_until;
 use crate::tun_support::{Host, Testbed};
-use crate::{add_container, start_pair};
+use crate::{add_container, start_pair, wait_for_echo};
 
 const ONE_WAY_POLICY: &str = r#"{"grants": [{"src": ["client"], "dst": ["server"], "ip": ["*"]}]}"#;
 
@@ -97,4 +97,29 @@ fn a_connection_fails_after_a_cut_off() {
         run_script("nft delete table ip outage");
         assert_failed(&subscriptions);
     }
+}
+
+#[test]
+#[ignore = "needs root, iproute2, nftables and dig"]
+fn a_held_address_leaves_the_interface_before_its_new_owner_is_resolved() {
+    let (mut testbed, client, _server) = start_pair();
+    let _successor = testbed.add_host("successor", "node");
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+    let socket = client.namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+    socket.send_to(b"holds 10.10.0.1", "10.10.0.2:514").unwrap();
+    run_script("ip link set port1 down");
+    testbed.run_json("node confirm-down client");
+    testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    testbed.run_json(
+        "renumber 10.10.0.0/16 --node successor=10.10.0.1 --node client=10.10.0.3 --wait complete",
+    );
+    run_script("ip link set port1 up");
+    let list_addresses = || client.run_script("ip address show ceview0");
+    let addresses = wait_until(list_addresses, |it| it.contains(" 10.10.0.3 "));
+    assert!(addresses.contains(" 10.10.0.1 "), "{addresses}");
+    client.agent.wait_until_forwarding();
+
+    let route =
+        client.run_script("ip route get $(dig +short @127.0.0.1 successor.ceview.internal)");
+    assert!(route.starts_with("10.10.0.1 ") && route.contains("dev ceview0"), "{route}");
 }

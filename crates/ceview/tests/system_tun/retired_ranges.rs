@@ -49,6 +49,29 @@ fn a_node_that_missed_the_retirement_and_the_release_follows_both() {
 }
 
 #[test]
+#[ignore = "needs root and iproute2"]
+fn an_old_disk_does_not_release_a_range_that_it_lacks() {
+    let (testbed, mut client, _server) = start_pair();
+    let path = client.agent.data_directory.join("nodes.redb");
+    client.agent.kill();
+    let old_database = std::fs::read(&path).unwrap();
+    client.namespace.run(|| client.agent.restart());
+    testbed.run_json("renumber 100.64.0.0/24 --wait complete");
+    testbed.run_json("renumber 100.65.0.0/24 --wait complete");
+    client.agent.kill();
+    std::fs::write(&path, old_database).unwrap();
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    client.namespace.run(|| client.agent.restart());
+    wait_until(|| client.run_script("ip address"), |addresses| !addresses.contains("100.65.0.1"));
+    let list_leaks = || ["100.64.0.2", "100.65.0.2"].map(|address| is_leaked(&client, address));
+    assert_eq!(list_leaks(), [false, false]);
+
+    testbed.run_json("range release 100.64.0.0/24");
+    client.run_script("ip rule delete priority 1");
+    wait_until(list_leaks, |&leaks| leaks == [true, false]);
+}
+
+#[test]
 #[ignore = "needs root, iproute2 and mount"]
 fn a_resolver_in_a_retired_range_is_reachable_unless_it_was_a_node() {
     let (testbed, mut client, _server) = start_pair();

@@ -12,6 +12,7 @@ use ceview_model::control::PeerTarget;
 use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
 use ceview_node::Node;
 use ceview_tunnel::OldFlowScan;
+use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
@@ -37,6 +38,9 @@ pub struct Interface {
     controllers: BTreeSet<Ipv4Addr>,
     /// What the kernel has, or `None` if that has to be read again.
     installed: Option<Configuration>,
+    /// The networks that an earlier run routed. The disk can be older than that run's view, so
+    /// they stay routed until a controller has sent the ranges.
+    inherited_ranges: BTreeSet<Ipv4Net>,
     dependencies: BTreeSet<Dependency>,
     retired_resolvers: RetiredResolvers,
     links: LinkRoles,
@@ -67,6 +71,7 @@ impl Interface {
             wireguard_port,
             controllers: BTreeSet::new(),
             installed: None,
+            inherited_ranges: BTreeSet::new(),
             dependencies: BTreeSet::new(),
             links: LinkRoles::default(),
             filtered_addresses: None,
@@ -79,7 +84,7 @@ impl Interface {
             is_probed,
         };
         // An agent on a kernel without policy routing or nftables fails here, and not later.
-        interface.read_kernel_state()?;
+        interface.inherited_ranges = interface.read_kernel_state()?.fallbacks;
         Ok(interface)
     }
 
@@ -117,14 +122,8 @@ impl Interface {
 
     /// Follows the view and the flows of `node`, and gives it the interface's report.
     pub fn update_all(&mut self, node: &mut Node, now: Instant) -> anyhow::Result<()> {
-        let ambiguous_flows;
-        (self.old_flows, ambiguous_flows) = node.partition_old_flows(self.scan.take(), now);
+        self.old_flows = node.list_old_flows(self.scan.take(), now);
         let Some(view) = node.client().view() else { return Ok(()) };
-        if !ambiguous_flows.is_empty() {
-            tracing::warn!(flows = ?ambiguous_flows, "aborting flows whose address has a new owner");
-            let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
-            abort_or_warn(|local, remote| pairs.contains(&(local, remote)));
-        }
         let addresses = view.local.addresses;
         self.update_routes(node)?;
         let bindings = list_bindings().inspect_err(|_| self.installed = None);
@@ -137,12 +136,23 @@ impl Interface {
 
     /// Follows the view of `node`, in which only peerings have changed since the last update.
     pub fn update_routes(&mut self, node: &mut Node) -> anyhow::Result<()> {
+        // A node that was cut off can learn from a new peer's record that an address has moved.
+        let ambiguous_flows = node.remove_ambiguous_flows(&mut self.old_flows);
+        if !ambiguous_flows.is_empty() {
+            tracing::warn!(flows = ?ambiguous_flows, "aborting flows whose address has a new owner");
+            let pairs = BTreeSet::from_iter(ambiguous_flows.iter().map(|it| (it.local, it.remote)));
+            abort_or_warn(|local, remote| pairs.contains(&(local, remote)));
+        }
         let Some(view) = node.client().view() else { return Ok(()) };
         let installed = match self.installed.take() {
             Some(installed) => installed,
             None => self.read_kernel_state()?,
         };
-        let (own, ranges) = (view.local.addresses, node.client().get_ranges());
+        if node.client().is_established() {
+            self.inherited_ranges.clear();
+        }
+        let ranges = node.client().get_ranges().iter().chain(&self.inherited_ranges);
+        let (own, ranges) = (view.local.addresses, &Vec::from_iter(ranges.copied()));
         let resolvers = self.retired_resolvers.update_resolvers(own, ranges, &self.dependencies);
         let exempt = self.dependencies.iter().filter(|it| self.retired_resolvers.is_exempt(it));
         let mut expected = Configuration::plan(

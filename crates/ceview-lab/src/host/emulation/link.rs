@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use ceview_checker::{Event, HistoryWriter};
 use parking_lot::{Mutex, RwLock};
 
-use super::tcp;
 use crate::host::messages::{Impairment, PacketCounts};
 use crate::network::Network;
 use crate::plan::{Lan, Scope, Uplink};
@@ -37,6 +36,12 @@ pub struct Underlay {
     pub controller_packets: Mutex<PacketCounts>,
 }
 
+/// A connection that crosses the uplink.
+pub(super) trait CountedConnection: Send + Sync {
+    /// Counts what has crossed the uplink since the previous call.
+    fn count_traffic(&self);
+}
+
 /// One direction between this node and a controller or peer.
 #[derive(Clone, Copy)]
 pub struct Path {
@@ -52,8 +57,7 @@ pub struct EmulatedLink {
     impairments: RwLock<Vec<(u32, Impairment)>>,
     /// What the node does to the sessions that it carries, by the fault's occurrence.
     behaviors: RwLock<BTreeMap<u32, (ProxyBehavior, Duration)>>,
-    /// Those that cross the uplink.
-    connections: Mutex<Vec<Weak<tcp::Shared>>>,
+    connections: Mutex<Vec<Weak<dyn CountedConnection>>>,
     pub(super) control_byte_count: AtomicU64,
     pub(super) underlay: Arc<Underlay>,
     /// When the queue of the rate limit is empty, indexed by `is_inbound`. TCP and UDP share it.
@@ -76,10 +80,10 @@ impl EmulatedLink {
         }
     }
 
-    pub(super) fn add_connection(&self, connection: &Arc<tcp::Shared>) {
+    pub(super) fn add_connection(&self, connection: Weak<dyn CountedConnection>) {
         let mut connections = self.connections.lock();
         connections.retain(|connection| connection.strong_count() > 0);
-        connections.push(Arc::downgrade(connection));
+        connections.push(connection);
     }
 
     /// Adds the new segments of the open connections to [`Underlay::controller_packets`].

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::delay_queue::{DelayQueue, Timer};
-use super::link::{EmulatedLink, Path, get_max_segment_size};
+use super::link::{CountedConnection, EmulatedLink, Path, get_max_segment_size};
 use crate::scenario::{Link, Protocol};
 
 const SYN_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,7 +38,7 @@ pub struct EmulatedStream {
 
 /// What the stream shares with the task that sends its delayed segments. Like a kernel, that task
 /// keeps the connection open until they are sent.
-pub(super) struct Shared {
+struct Shared {
     link: Arc<EmulatedLink>,
     remote: SocketAddr,
     stream: Mutex<Pin<Box<dyn ByteStream>>>,
@@ -74,9 +74,8 @@ impl Drop for Shared {
     }
 }
 
-impl Shared {
-    /// Counts what has crossed the uplink since the previous call.
-    pub(super) fn count_traffic(&self) {
+impl CountedConnection for Shared {
+    fn count_traffic(&self) {
         let Some(counted) = &self.counted else { return };
         let (underlay, mut counted) = (&self.link.underlay, counted.lock());
         let Ok(statistics) = self.stream.lock().read_statistics() else { return };
@@ -97,7 +96,9 @@ impl Shared {
             self.link.control_byte_count.fetch_add(count, Ordering::Relaxed);
         }
     }
+}
 
+impl Shared {
     fn get_path(&self, is_inbound: bool) -> Path {
         Path { protocol: Protocol::Tcp, is_inbound, remote: self.remote }
     }
@@ -170,7 +171,7 @@ impl EmulatedStream {
         let (outbound, is_relay) = Default::default();
         let shared = Arc::new(Shared { link, remote, stream, outbound, counted, is_relay });
         if shared.counted.is_some() {
-            shared.link.add_connection(&shared);
+            shared.link.add_connection(Arc::<Shared>::downgrade(&shared));
         }
         Self {
             shared,

@@ -37,6 +37,10 @@ impl RelayDirectory for Directory<'_> {
     fn request_keepalive(&mut self, node_id: NodeId) {
         self.notices.push((node_id, Notice::Unreachable));
     }
+
+    fn is_stale(&self) -> bool {
+        false
+    }
 }
 
 impl Replica {

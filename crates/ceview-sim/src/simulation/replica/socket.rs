@@ -325,11 +325,12 @@ impl Replica {
             self.dispatch_output(environment, socket, connection);
             let Some(message) = socket.receive_message()? else { break };
             let Some(message) = message else { return Ok(false) };
-            if message == NodeMessage::Heartbeat {
+            let is_held = socket.mailbox.is_held();
+            if message == NodeMessage::Heartbeat && !is_held {
                 socket.pass_notices(connection, now)?;
             }
             let status = ReplicaStatus {
-                head: self.mesh.head(),
+                head: (!is_held).then(|| self.mesh.head()),
                 health: self.batcher.health(),
                 is_detached: self.is_detached,
                 proxies: &self.proxies,

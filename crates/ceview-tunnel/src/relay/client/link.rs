@@ -11,6 +11,7 @@ use super::table::RelayAddresses;
 use ceview_wireguard::get_datagram_size;
 
 use crate::fragment::Fragment;
+use crate::relay::Hop;
 use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header};
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, PrivateKey};
@@ -26,6 +27,9 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(120);
 
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
+/// A connection that ends again within this time is replaced only by the next frame.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(80);
+
 const MAX_WAITING_COUNT: usize = 64;
 const WAITING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,6 +39,22 @@ enum Derivation {
     Deferred,
     Needed,
     Done,
+}
+
+/// What a tunnel asks about the relay on which its traffic depends.
+pub(crate) struct RelayCheck {
+    /// The relay has to have kept its state since the peer was last heard.
+    pub peer_heard_at: Instant,
+    /// The relay has to have been up at this time or later.
+    pub up_at: Instant,
+    /// How long an answer may wait in this node's own backlog.
+    pub min_timeout: Duration,
+}
+
+pub(crate) enum RelayCheckResult {
+    Pending,
+    Passed,
+    Failed,
 }
 
 pub(super) struct Link {
@@ -47,6 +67,14 @@ pub(super) struct Link {
     derivation: Derivation,
     /// Spaces the queries after refusals that a new binding did not cure.
     last_refusal_at: Option<Instant>,
+    /// The time of the relay's newest delivery or binding.
+    heard_at: Option<Instant>,
+    /// When the relay last refused a frame, showed a new key or ended the connection. It may have
+    /// lost every location then.
+    reset_at: Option<Instant>,
+    /// When an unchanged binding last answered a refusal, which leaves only the key as its cause.
+    key_refused_at: Option<Instant>,
+    redialed_at: Option<Instant>,
     /// Payloads that wait for the binding and the key, with their destinations and deadlines.
     waiting: VecDeque<(NodeId, Box<[u8]>, Instant)>,
     /// `None` if no frame has been sent under the current binding.
@@ -66,6 +94,10 @@ impl Link {
             key: None,
             derivation: Derivation::Deferred,
             last_refusal_at: None,
+            heard_at: None,
+            reset_at: None,
+            key_refused_at: None,
+            redialed_at: None,
             waiting: VecDeque::new(),
             last_sent_at: None,
             last_used_at: now,
@@ -138,6 +170,46 @@ impl Link {
         }
     }
 
+    /// One query serves the checks of all tunnels, and a delivery makes it unnecessary.
+    pub fn check_relay(&mut self, check: RelayCheck, deadline: &mut Deadline) -> RelayCheckResult {
+        let RelayCheck { peer_heard_at, up_at, min_timeout } = check;
+        if self.reset_at > Some(peer_heard_at) {
+            RelayCheckResult::Failed
+        } else if self.heard_at >= Some(up_at) {
+            RelayCheckResult::Passed
+        } else if deadline.has_passed(self.selector.request_answer(deadline.now, min_timeout)) {
+            RelayCheckResult::Failed
+        } else {
+            RelayCheckResult::Pending
+        }
+    }
+
+    /// Returns whether the relay has turned out after `instant` to refuse this node's key.
+    pub fn has_refused_key_since(&self, instant: Instant) -> bool {
+        self.key_refused_at > Some(instant)
+    }
+
+    /// Handles the end of the TLS connection, at which the relay forgets this node's location.
+    pub fn handle_stream_end(&mut self, must_stay_reachable: bool, now: Instant) {
+        if !self.selector.record_stream_end() {
+            return;
+        }
+        self.reset_at = Some(now);
+        // A relay that closes connections for lack of descriptors must not cause dials without pause.
+        if must_stay_reachable && self.redialed_at.is_none_or(|at| now >= at + MIN_REDIAL_INTERVAL)
+        {
+            self.redialed_at = Some(now);
+            self.renew_binding();
+        }
+    }
+
+    pub fn record_delivery(&mut self, source: Hop, now: Instant) {
+        self.heard_at = Some(now);
+        if let Hop::Tls(_) = source {
+            self.selector.record_stream_frame(now);
+        }
+    }
+
     pub fn request_key(&mut self) {
         if !self.is_binding_stale && self.derivation == Derivation::Deferred {
             self.derivation = Derivation::Needed;
@@ -202,15 +274,20 @@ impl Link {
         let now = context.now;
         match *frame {
             Frame::Binding { nonce, binding } => {
+                let previous_answer_at = self.selector.answered_at;
                 if !self.selector.handle_answer(nonce, now, context.output) {
                     return false;
                 }
                 let previous = self.binding.replace(binding);
                 if previous != Some(binding) {
                     self.last_refusal_at = None;
+                } else if self.last_refusal_at >= Some(previous_answer_at) {
+                    self.key_refused_at = Some(now);
                 }
-                if previous.is_some_and(|previous| previous.relay_key != binding.relay_key) {
+                self.heard_at = Some(now);
+                if previous.is_none_or(|previous| previous.relay_key != binding.relay_key) {
                     (self.key, self.derivation) = (None, Derivation::Deferred);
+                    self.reset_at = Some(now);
                 }
                 if std::mem::take(&mut self.is_binding_stale) || previous != Some(binding) {
                     (self.last_sent_at, self.last_used_at) = (None, now);
@@ -218,6 +295,7 @@ impl Link {
                 true
             }
             Frame::Refusal(header) if self.has_sent(&header) => {
+                self.reset_at = Some(now);
                 if self.last_refusal_at.is_none_or(|at| now >= at + FIRST_QUERY_INTERVAL * 2) {
                     self.last_refusal_at = Some(now);
                     self.renew_binding();

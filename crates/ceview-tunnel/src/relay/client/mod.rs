@@ -18,6 +18,7 @@ use crate::{Context, Event};
 use health::Health;
 pub use health::NetworkFault;
 use link::Link;
+pub(crate) use link::{RelayCheck, RelayCheckResult};
 use route::{Route, RouteOptions};
 use standby::{CHECK_INTERVAL, Standby};
 pub use table::Underlay;
@@ -181,12 +182,19 @@ impl RelayClient {
     /// Returns the relay that sent a delivery from `source`, or `None` if the node uses no such relay.
     pub fn accept_delivery(&mut self, source: Hop, now: Instant) -> Option<SocketAddr> {
         let relay = self.table.resolve_address(source.get_address()).primary;
-        match (self.links.iter_mut().find(|link| link.get_relay() == relay), source) {
-            (Some(link), Hop::Tls(_)) => link.selector.record_stream_frame(now),
-            (Some(_), Hop::Udp(_)) => {}
-            (None, _) => return self.table.find_addresses(relay).map(|_| relay),
+        match self.links.iter_mut().find(|link| link.get_relay() == relay) {
+            Some(link) => link.record_delivery(source, now),
+            None => return self.table.find_addresses(relay).map(|_| relay),
         }
         Some(relay)
+    }
+
+    pub fn handle_stream_end(&mut self, remote: SocketAddr, now: Instant) {
+        let own_relays = [self.home, self.standby.relay];
+        for link in self.links.iter_mut().filter(|it| it.selector.addresses.fallback == remote) {
+            link.handle_stream_end(own_relays.contains(&Some(link.get_relay())), now);
+            self.needs_poll = true;
+        }
     }
 
     /// Returns whether an address of this node has changed since the previous call.
@@ -252,6 +260,26 @@ impl RelayClient {
         if is_due {
             self.check_route(now);
         }
+    }
+
+    /// See [`Link::has_refused_key_since`].
+    pub fn has_refused_key_since(&self, relay: SocketAddr, instant: Instant) -> bool {
+        self.links
+            .iter()
+            .any(|link| link.get_relay() == relay && link.has_refused_key_since(instant))
+    }
+
+    /// See [`Link::check_relay`].
+    pub fn check_relay(
+        &mut self,
+        context: &mut Context<'_>,
+        relay: SocketAddr,
+        check: RelayCheck,
+        deadline: &mut Deadline,
+    ) -> RelayCheckResult {
+        let result = self.get_link(context, relay).check_relay(check, deadline);
+        self.needs_poll |= !matches!(result, RelayCheckResult::Passed);
+        result
     }
 
     /// Records that traffic has waited for `peer_id` for several seconds.

@@ -60,6 +60,8 @@ pub(super) struct RouteSelector {
     /// A query on each route carries this number plus that of the route.
     nonce: Option<u64>,
     first_interval: Duration,
+    /// A relay that leaves a query unanswered for this long counts as failed.
+    answer_timeout: Duration,
     upgrades: Backoff,
     stream: Stream,
 }
@@ -74,6 +76,7 @@ impl RouteSelector {
             query: Some(Query::default()),
             nonce: None,
             first_interval: FIRST_QUERY_INTERVAL,
+            answer_timeout: FIRST_QUERY_INTERVAL,
             upgrades: Backoff::default(),
             stream: Stream::Closed,
         }
@@ -98,10 +101,26 @@ impl RouteSelector {
         }
     }
 
+    /// Starts a query unless one is open. Returns the time at which its answer is overdue.
+    pub fn request_answer(&mut self, now: Instant, min_timeout: Duration) -> Instant {
+        self.expedite_query();
+        let sent_at = self.query.get_or_insert_default().first_sent_at.unwrap_or(now);
+        sent_at + self.answer_timeout.max(min_timeout)
+    }
+
     pub fn record_stream_frame(&mut self, now: Instant) {
         if self.stream != Stream::Closed {
             self.stream = Stream::Open { heard_at: now };
         }
+    }
+
+    /// Returns whether the connection that has ended had worked.
+    pub fn record_stream_end(&mut self) -> bool {
+        let was_open = matches!(self.stream, Stream::Open { .. });
+        if was_open {
+            self.stream = Stream::Connecting;
+        }
+        was_open
     }
 
     pub fn close_stream(&mut self, output: &mut Output) {
@@ -119,8 +138,13 @@ impl RouteSelector {
             return false;
         };
         if let Some(sent_at) = self.query.take().and_then(|query| query.first_sent_at) {
-            self.first_interval = ((now - sent_at) * 5 / 4)
-                .clamp(FIRST_QUERY_INTERVAL, MAX_URGENT_QUERY_INTERVAL / 2);
+            let timeout = FIRST_QUERY_INTERVAL.max((now - sent_at) * 5 / 4);
+            self.first_interval = timeout.min(MAX_URGENT_QUERY_INTERVAL / 2);
+            // The time of a TLS handshake or of an outage is no sample of the round trip.
+            let has_dialed = route == Route::Tls && self.stream == Stream::Connecting;
+            if !has_dialed && timeout <= MAX_URGENT_QUERY_INTERVAL {
+                self.answer_timeout = timeout;
+            }
         }
         if route != self.route {
             self.upgrades = Backoff::default();

@@ -88,6 +88,12 @@ pub struct Network {
     pub capture: Option<Vec<Datagram>>,
     /// The relays that run.
     pub relays: BTreeMap<SocketAddr, RelayServer>,
+    /// The keys that a relay still has for a node, because its controller lags.
+    pub outdated_keys: BTreeMap<(SocketAddr, NodeId), Keys>,
+    /// The relay that reads the directory.
+    current_relay: SocketAddr,
+    /// While set, the relays' directory answers from an empty cache.
+    is_directory_stale: bool,
     pub rng: StdRng,
     started_at: Instant,
     in_flight: BTreeMap<(Instant, u64), Datagram>,
@@ -112,7 +118,9 @@ impl IndexMut<usize> for Network {
 
 impl RelayDirectory for Network {
     fn get_keys(&mut self, node_id: NodeId) -> Option<Keys> {
-        self.nodes.get(node_id.0 as usize).map(|node| node.view.local.keys)
+        let node = self.nodes.get(node_id.0 as usize).filter(|_| !self.is_directory_stale);
+        let outdated_keys = self.outdated_keys.get(&(self.current_relay, node_id)).copied();
+        outdated_keys.or(node.map(|node| node.view.local.keys))
     }
 
     fn are_peered(&mut self, first: NodeId, second: NodeId) -> bool {
@@ -131,6 +139,10 @@ impl RelayDirectory for Network {
         if self[node_id.0 as usize].has_controller {
             self.keepalive_requests.insert((self.now + self.delay, node_id.0 as usize));
         }
+    }
+
+    fn is_stale(&self) -> bool {
+        self.is_directory_stale
     }
 }
 
@@ -153,6 +165,9 @@ impl Network {
                 RELAY,
                 RelayServer::new(PrivateKey::from_bytes(rng.random())),
             )]),
+            outdated_keys: BTreeMap::new(),
+            current_relay: RELAY,
+            is_directory_stale: false,
             keepalive_requests: BTreeSet::new(),
             rng,
             started_at: now,
@@ -348,6 +363,23 @@ impl Network {
         self.relays.insert(address, RelayServer::new(PrivateKey::from_bytes(self.rng.random())));
     }
 
+    /// Runs `action` while the controllers apply an entry, and then hands the relays their deferred frames.
+    pub fn run_with_stale_directory(&mut self, action: impl FnOnce(&mut Self)) {
+        self.is_directory_stale = true;
+        action(self);
+        self.is_directory_stale = false;
+        for (&destination, relay) in &mut self.relays {
+            for (sender, frame) in relay.take_deferred_frames(self.now) {
+                let (source, is_stream_frame) =
+                    (sender.get_address(), matches!(sender, Hop::Tls(_)));
+                let datagram =
+                    Datagram { source, destination, bytes: frame.into(), is_stream_frame };
+                self.datagram_count += 1;
+                self.in_flight.insert((self.now, self.datagram_count), datagram);
+            }
+        }
+    }
+
     pub fn count_initiations(&self) -> u64 {
         self.nodes.iter().map(|node| node.data_plane.get_counters().initiation_count).sum()
     }
@@ -458,6 +490,7 @@ impl Network {
         if let Some(mut relay) = self.relays.remove(&to_ipv4(destination)) {
             let mut output = Output::default();
             let sender = if is_stream_frame { Hop::Tls(source) } else { Hop::Udp(source) };
+            self.current_relay = to_ipv4(destination);
             relay.handle_frame(self, sender, &bytes, now, &mut output);
             self.relays.insert(to_ipv4(destination), relay);
             let select_source = |node: SocketAddr| match node {

@@ -31,6 +31,14 @@ pub(super) fn to_ipv4(address: SocketAddr) -> SocketAddr {
 }
 
 impl Network {
+    /// Closes the node's connection to `relay` from the relay's end. Returns false if there is none.
+    pub fn end_stream(&mut self, index: usize, relay: SocketAddr) -> bool {
+        let was_open = self[index].streams.contains_key(&relay);
+        self.run_stream_command(index, StreamCommand::Close(relay));
+        self.call(index, |plane, context| plane.handle_stream_end(context, relay));
+        was_open
+    }
+
     pub(super) fn run_stream_command(&mut self, index: usize, command: StreamCommand<'_>) {
         let (now, delay, node) = (self.now, self.delay, &mut self.nodes[index]);
         match command {

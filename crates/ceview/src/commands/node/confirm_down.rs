@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ceview_api::{
-    Client, ClientError, NodeFilter, NodeState, Operation, Outcome, Problem, ProblemCode,
+    Client, ClientError, NodeFilter, NodeState, Operation, Problem, ProblemCode, WriteQuery,
 };
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::EARLIER_SUFFIX;
-use crate::operator::submit::{SubmitArguments, print_previews, report_warnings, submit_action};
+use crate::exit::Failure;
+use crate::operator::submit::{SubmitArguments, print_preview, print_previews, report_warnings};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
 
@@ -44,33 +46,63 @@ pub fn confirm_down(
     submit: SubmitArguments,
 ) -> Result<()> {
     let is_single = selection.names.len() == 1;
-    let names = options.run_with_client(async |client| list_names(client, selection).await)?;
-    let operations = Vec::from_iter(names.iter().cloned().map(Operation::ConfirmDown));
-    if !submit.preview.dry_run {
+    options.run_with_client(async |client| {
+        let query = WriteQuery { message: submit.message, ..WriteQuery::default() };
+        let client = &client.clone().with_write_query(query);
+        let names = list_names(client, selection).await?;
+        if submit.preview.dry_run {
+            let operations = Vec::from_iter(names.into_iter().map(Operation::ConfirmDown));
+            return match is_single {
+                true => print_preview(options, client, &operations[0]).await,
+                false => print_previews(options, client, &operations).await,
+            };
+        }
         // Also finds a mistyped name before any node is cut off.
         let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(OFFLINE_TIMEOUT));
-        options.run_with_client(async |client| {
-            let checks = names.iter().map(|name| wait_until_offline(client, name, start, timeout));
-            Ok(stream::iter(checks).buffered(MAX_CONCURRENT_REQUESTS).try_collect::<()>().await?)
-        })?;
-    }
-    if is_single {
-        return submit_action(options, &operations[0], submit.preview, describe_result(&names[0]));
-    }
-    options.run_with_client(async |client| {
-        if submit.preview.dry_run {
-            return print_previews(options, client, &operations).await;
+        let checks = names.iter().map(|name| wait_until_offline(client, name, start, timeout));
+        stream::iter(checks).buffered(MAX_CONCURRENT_REQUESTS).try_collect::<()>().await?;
+        let (confirmations, error) = submit_requests(client, &names).await;
+        match (confirmations.as_slice(), error) {
+            ([], Some(error)) => Err(error.into()),
+            ([only], _) if is_single => print_result(options.json, only, |it| it.message.clone()),
+            (all, error) => {
+                print_result(options.json, &all, |all| {
+                    Vec::from_iter(all.iter().map(|it| it.message.as_str())).join("\n")
+                })?;
+                let Some(error) = error else { return Ok(()) };
+                let (count, total_count) = (all.len(), names.len());
+                let message = format!("only {count} of {total_count} nodes are confirmed: {error}");
+                Err(Failure::unknown(message).with_help("the command can be repeated").into())
+            }
         }
-        let requests = stream::iter(&operations).map(|operation| client.submit(operation));
-        let outcomes: Vec<Outcome> =
-            requests.buffered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
-        outcomes.into_iter().for_each(|outcome| drop(report_warnings(outcome)));
-        let confirmations =
-            Vec::from_iter(names.iter().map(|it| Confirmation { message: describe_result(it) }));
-        print_result(options.json, &confirmations, |all| {
-            Vec::from_iter(all.iter().map(|it| it.message.as_str())).join("\n")
-        })
     })
+}
+
+/// Stops after the first batch with an error, but cancels no request. An unknown outcome takes
+/// precedence over other errors.
+async fn submit_requests(
+    client: &Client,
+    names: &[String],
+) -> (Vec<Confirmation>, Option<ClientError>) {
+    let submit = async |name: &String| {
+        report_warnings(client.submit(&Operation::ConfirmDown(name.clone())).await?);
+        Ok(Confirmation { message: describe_result(name) })
+    };
+    let (mut confirmations, mut errors) = (Vec::new(), Vec::new());
+    for batch in names.chunks(MAX_CONCURRENT_REQUESTS) {
+        for result in join_all(batch.iter().map(submit)).await {
+            match result {
+                Ok(confirmation) => confirmations.push(confirmation),
+                Err(error) => errors.push(error),
+            }
+        }
+        if !errors.is_empty() {
+            break;
+        }
+    }
+    let has_no_effect =
+        |error: &_| matches!(error, ClientError::Refused(_) | ClientError::Unreachable(_));
+    (confirmations, errors.into_iter().min_by_key(has_no_effect))
 }
 
 async fn list_names(client: &Client, selection: Selection) -> Result<Vec<String>> {

@@ -1,93 +1,17 @@
-//! UDP sockets.
+//! The application's end of a UDP binding.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddrV4};
-use std::task::{Context, Poll, Waker, ready};
+use std::net::SocketAddrV4;
+use std::task::{Context, Poll, ready};
 
-use foldhash::HashMap;
-use smoltcp::wire::{IpProtocol, Ipv4Packet, UDP_HEADER_LEN, UdpPacket};
+use smoltcp::wire::{IpProtocol, UDP_HEADER_LEN, UdpPacket};
 use tokio::task::coop;
 
-use crate::ip::{
-    Header, IDLE_QUEUE_CAPACITY, MAX_PAYLOAD_LENGTH, Outbox, PACKET_OVERHEAD, wake_task,
-};
-use crate::ports::PortAllocator;
+use super::table::{Binding, Datagram, UdpTable};
+use crate::Stack;
+use crate::ip::{Header, IDLE_QUEUE_CAPACITY, MAX_PAYLOAD_LENGTH, PACKET_OVERHEAD};
 use crate::stack::State;
-use crate::{Flow, SocketError, Stack, icmp};
-
-/// A socket drops datagrams while this many bytes wait to be read.
-const MAX_RECEIVED_BYTE_COUNT: usize = 4 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Datagram {
-    pub source: SocketAddrV4,
-    pub payload: Vec<u8>,
-}
-
-#[derive(Default)]
-struct Binding {
-    /// The local address and the remote end of a connected socket.
-    connection: Option<(Ipv4Addr, SocketAddrV4)>,
-    datagrams: VecDeque<Datagram>,
-    byte_count: usize,
-    error: Option<SocketError>,
-    waker: Option<Waker>,
-}
-
-#[derive(Default)]
-pub(crate) struct UdpTable {
-    bindings: HashMap<u16, Binding>,
-    ports: PortAllocator,
-}
-
-impl UdpTable {
-    pub fn handle_packet(&mut self, packet: &Ipv4Packet<&[u8]>, outbox: &mut Outbox) {
-        let Ok(datagram) = UdpPacket::new_checked(packet.payload()) else { return };
-        let has_checksum = datagram.checksum() != 0;
-        if has_checksum
-            && !datagram.verify_checksum(&packet.src_addr().into(), &packet.dst_addr().into())
-        {
-            return;
-        }
-        let source = SocketAddrV4::new(packet.src_addr(), datagram.src_port());
-        let binding = self.bindings.get_mut(&datagram.dst_port());
-        let Some(binding) = binding.filter(|binding| binding.accepts_source(source)) else {
-            return outbox.push_packet(icmp::build_port_unreachable(packet));
-        };
-        if binding.byte_count < MAX_RECEIVED_BYTE_COUNT {
-            binding.byte_count += datagram.payload().len() + PACKET_OVERHEAD;
-            binding.datagrams.push_back(Datagram { source, payload: datagram.payload().to_vec() });
-            wake_task(&mut binding.waker);
-        }
-    }
-
-    /// Reports `error` to a connected socket. One destination must not fail an unconnected one.
-    pub fn handle_refusal(&mut self, flow: Flow, error: SocketError) {
-        if let Some(binding) = self.bindings.get_mut(&flow.source.port())
-            && binding.connection.is_some_and(|(_, remote)| remote == flow.destination)
-        {
-            // The link's reason arrives before the ICMP error that it generates for the same packet.
-            binding.error.get_or_insert(error);
-            wake_task(&mut binding.waker);
-        }
-    }
-
-    pub fn wake_receivers(&mut self) {
-        self.bindings.values_mut().for_each(|binding| wake_task(&mut binding.waker));
-    }
-
-    fn get_binding(&mut self, port: u16) -> &mut Binding {
-        self.bindings.get_mut(&port).expect("a port is bound until its socket is dropped")
-    }
-}
-
-impl Binding {
-    fn accepts_source(&self, source: SocketAddrV4) -> bool {
-        self.connection.is_none_or(|(_, remote)| remote == source)
-    }
-}
 
 impl Stack {
     /// Binds a UDP socket to `port` on every address of the node. Port 0 selects a free one.

@@ -1,0 +1,244 @@
+//! Times the state machine alone on the freight workload:
+//! `cargo bench -p ceview-rollout --bench scale -- [NODES]`.
+//!
+//! Each step prints its longest entry, the time and number of its entries, their bytes for each node,
+//! and the mean bytes and messages that a node of each role receives, before framing and TLS.
+
+mod cluster;
+mod fleet;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use ceview_model::control::{ClusterInfo, Hello, NodeStatus, PeerTarget};
+use ceview_model::{
+    AddressReport, ControlPath, Endpoints, Identity, IdentityKey, Keys, NodeId, Release,
+    WireguardKey,
+};
+use ceview_rollout::*;
+
+use self::cluster::{Cluster, GROUP_LENGTH, measure_cpu_time};
+use self::fleet::Fleet;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const RANGE: &str = "10.0.0.0/12";
+const NEW_RANGE: &str = "100.64.0.0/10";
+const SECOND: Duration = Duration::from_secs(1);
+
+fn make_keys(node_id: NodeId, round: u8) -> PublicKeys {
+    let bytes = *blake3::hash(&[&node_id.0.to_le_bytes()[..], &[round]].concat()).as_bytes();
+    PublicKeys { wireguard: WireguardKey(bytes), identity: IdentityKey(bytes) }
+}
+
+fn measure_call<T>(label: &str, run: impl FnOnce() -> T) -> T {
+    let (result, time) = measure_cpu_time(run);
+    println!("{label:<26} {time:>9.2?}");
+    result
+}
+
+/// Equal digests show that two builds compute the same state.
+fn measure_snapshot(mesh: &Mesh) {
+    drop(measure_call("  clone", || mesh.clone()));
+    let bytes = measure_call("  encode", || mesh.encode());
+    measure_call("  decode", || Mesh::decode(&bytes)).unwrap();
+    println!("  {} bytes, digest {:.16}", bytes.len(), blake3::hash(&bytes).to_hex().as_str());
+}
+
+fn create_tokens(cluster: &mut Cluster) -> Vec<TokenHash> {
+    let mut hashes = BTreeMap::new();
+    let members = cluster.fleet.members.iter();
+    Vec::from_iter(members.map(|member| {
+        *hashes.entry(&member.tags).or_insert_with(|| {
+            let hash = TokenHash::from_secret(member.name.as_bytes());
+            let scope = TokenScope::Enroll {
+                tags: member.tags.clone(),
+                user: None,
+                remaining_uses: None,
+                allows_other_names: false,
+            };
+            let token = Token { scope, expires_unix_ms: None, is_revoked: false };
+            cluster.submit_action(Action::CreateToken { hash, token });
+            hash
+        })
+    }))
+}
+
+fn enroll_nodes(cluster: &mut Cluster, token_hashes: &[TokenHash]) {
+    let node_ids = Vec::from_iter((0..token_hashes.len() as u32).map(NodeId));
+    for group in node_ids.chunks(GROUP_LENGTH as usize) {
+        let enrollments = group.iter().map(|&node_id| {
+            let name = cluster.fleet.get_member(node_id).name.clone();
+            Enrollment::new(token_hashes[node_id.0 as usize], name, make_keys(node_id, 0))
+        });
+        cluster.apply_command(Command::Enroll(enrollments.collect()));
+        let mut reports = Vec::new();
+        for &node_id in group {
+            let hello = Hello { release: Release::CURRENT, ..Hello::default() };
+            let request = AdmissionRequest::new(hello, make_keys(node_id, 0).identity);
+            let address = SocketAddr::from((Ipv4Addr::from_bits(0xAC10_0000 + node_id.0), 40_000));
+            let later_reports = [
+                Report::Path(ControlPath::default()),
+                Report::SetEndpoints(
+                    Endpoints { direct: vec![address], ..Default::default() }.into(),
+                ),
+                Report::Ack { epoch: 0, generation: cluster.mesh.head().generation },
+                Report::RequestLease { request_id: u64::MAX },
+                Report::Status(NodeStatus { is_forwarding: true, error: None }),
+            ];
+            let node_reports =
+                cluster.admit_node(node_id, &request).into_iter().chain(later_reports);
+            reports.extend(node_reports.map(|report| (node_id, report)));
+        }
+        cluster.commit_reports(&reports);
+    }
+}
+
+fn apply_policy(cluster: &mut Cluster, legacy_port: usize) {
+    let range = cluster.mesh.get_range().unwrap().to_string();
+    let text = cluster.fleet.render_policy(&range, legacy_port);
+    let policy = Some(cluster.mesh.compile_policy(&text, &[]).unwrap());
+    cluster.submit_action(Action::ApplyPolicy(PolicyRequest { policy, ..Default::default() }));
+}
+
+fn acknowledge_all(cluster: &mut Cluster) -> bool {
+    cluster.commit_all(|mesh, node_id| {
+        let ack = Report::Ack { epoch: 0, generation: mesh.head().generation };
+        (mesh.count_backlog(node_id) > 0).then_some(ack)
+    })
+}
+
+fn reconcile_peerings(cluster: &mut Cluster) {
+    while cluster.mesh.is_reconciling_peerings() {
+        cluster.wait_for(SECOND);
+    }
+}
+
+/// Answers every step of a transition, until the online nodes have nothing more to report.
+fn answer_steps(cluster: &mut Cluster, confirmed: &mut BTreeSet<(NodeId, NodeId)>) {
+    loop {
+        let has_offers = cluster.commit_all(|mesh, node_id| {
+            let is_asked = mesh.get_rotation(node_id).is_some()
+                && mesh.iter_identity_keys(node_id).count() == 1;
+            let request =
+                mesh.get_rotation(node_id).and_then(|id| mesh.get_change(id).ok()?.generation);
+            let keys = || Box::new(make_keys(node_id, 1));
+            request.filter(|_| is_asked).map(|request| Report::OfferKeys { request, keys: keys() })
+        });
+        while cluster.mesh.has_unfinished_step() {
+            cluster.wait_for(SECOND / 100);
+        }
+        let has_acks = acknowledge_all(cluster);
+        let has_confirmations = cluster.commit_all(|mesh, node_id| {
+            let is_new = |&owner: &NodeId| {
+                matches!(mesh.get_node(owner).unwrap().record.keys, Keys::Switched { .. })
+                    && confirmed.insert((node_id, owner))
+            };
+            let owners = Vec::from_iter(mesh.iter_peers(node_id).chain([node_id]).filter(is_new));
+            let generation = mesh.head().generation;
+            let chunks = owners.chunks(Report::MAX_LIST_LENGTH).map(Vec::from);
+            Vec::from_iter(chunks.map(|owners| Report::ConfirmKeys { generation, owners }))
+        });
+        let head = cluster.mesh.head();
+        cluster.wait_for(SECOND * 3);
+        if !(has_offers || has_acks || has_confirmations) && cluster.mesh.head() == head {
+            return;
+        }
+    }
+}
+
+fn measure_setup(cluster: &mut Cluster) {
+    cluster.submit_action(Action::Initialize { range: RANGE.parse().unwrap() });
+    let controllers = (0..cluster.replica_count()).map(|index| format!("192.0.2.{index}:7443"));
+    cluster.submit_action(Action::SetCluster(ClusterInfo {
+        version: 0,
+        controllers: controllers.collect(),
+        trust_anchors: vec![vec![0; 350]],
+    }));
+    let token_hashes = create_tokens(cluster);
+    cluster.measure_step("enroll", |cluster| enroll_nodes(cluster, &token_hashes));
+    cluster.measure_step("first policy", |cluster| apply_policy(cluster, 1));
+    cluster.measure_step("peer ahead of use", reconcile_peerings);
+    let fleet = cluster.fleet;
+    cluster.measure_step("peer on demand", |cluster| {
+        cluster.commit_all(|_, node_id| {
+            let names = fleet.list_centrals(node_id).into_iter();
+            names.map(|name| Report::RequestPeering(PeerTarget::Name(name)))
+        });
+    });
+    cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+    let mesh = &cluster.mesh;
+    let peer_counts = Vec::from_iter(mesh.iter_nodes().map(|it| mesh.iter_peers(it.id()).count()));
+    let (end_count, max_count) = (peer_counts.iter().sum::<usize>(), peer_counts.iter().max());
+    println!("  {} peerings, at most {} of one node", end_count / 2, max_count.unwrap());
+    measure_call("1,000 views", || {
+        let node_ids = (0..peer_counts.len() as u32).step_by(peer_counts.len() / 1000);
+        node_ids.for_each(|index| drop(black_box(mesh.build_view(NodeId(index)))));
+    });
+    measure_snapshot(mesh);
+}
+
+fn measure_changes(cluster: &mut Cluster) {
+    let (fleet, mut confirmed) = (cluster.fleet, BTreeSet::new());
+    cluster.commit_all(|_, node_id| fleet.get_member(node_id).is_away.then_some(Report::Offline));
+    cluster.has_outage = true;
+    cluster.measure_step("idle for 15 s", |cluster| cluster.wait_for(SECOND * 15));
+    for port in 2..4 {
+        cluster.measure_step("rule change for all", |cluster| apply_policy(cluster, port));
+        cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+    }
+    let rotation = Action::RotateKeys { selection: NodeSelection::All, deadline: None };
+    cluster.measure_step("rotation: start", |cluster| cluster.submit_action(rotation));
+    cluster.measure_step("  other steps", |cluster| answer_steps(cluster, &mut confirmed));
+    let renumber = Action::Renumber(RenumberRequest {
+        range: NEW_RANGE.parse().unwrap(),
+        explicit_addresses: BTreeMap::new(),
+        is_retire_manual: false,
+        is_staged: false,
+        deadline: None,
+    });
+    cluster.measure_step("renumber: start", |cluster| cluster.submit_action(renumber));
+    cluster.measure_step("  a rule change", |cluster| apply_policy(cluster, 4));
+    cluster.measure_step("  check the peerings", reconcile_peerings);
+    measure_snapshot(&cluster.mesh);
+    cluster.measure_step("  other steps", |cluster| answer_steps(cluster, &mut confirmed));
+    cluster.measure_step("  address reports", |cluster| {
+        cluster.commit_all(|mesh, _| {
+            let report = AddressReport { generation: mesh.head().generation, ..Default::default() };
+            [Report::Addresses(report.into())]
+        });
+    });
+    measure_snapshot(&cluster.mesh);
+    cluster.has_outage = false;
+    cluster.measure_step("end of the outage", |cluster| {
+        cluster.commit_all(|_, id| fleet.get_member(id).is_away.then_some(Report::Online));
+        answer_steps(cluster, &mut confirmed);
+    });
+    assert_eq!(cluster.mesh.iter_open_changes().count(), 0);
+
+    let retags = Vec::from_iter(cluster.mesh.iter_nodes().map(|node| {
+        let mut identity = Identity::clone(&node.record.identity);
+        identity.tags.push("tag:audited".into());
+        identity
+    }));
+    let retag = Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() });
+    cluster.measure_step("retag all", |cluster| cluster.submit_action(retag));
+    cluster.measure_step("  acks", |cluster| _ = acknowledge_all(cluster));
+    cluster.measure_step("  check the peerings", reconcile_peerings);
+    measure_snapshot(&cluster.mesh);
+}
+
+fn main() {
+    let node_count = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(40_000);
+    let fleet = Fleet::new(node_count);
+    let mut cluster = Cluster::new(&fleet);
+    println!(
+        "{:<26} {:>9} {:>9} {:>7} {:>5} {:>15}{:>15}{:>15}{:>15}",
+        "step", "longest", "total", "entries", "log", "central", "server", "gateway", "scanner"
+    );
+    measure_setup(&mut cluster);
+    measure_changes(&mut cluster);
+}

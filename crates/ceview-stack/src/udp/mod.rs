@@ -1,0 +1,8 @@
+//! UDP sockets.
+
+mod socket;
+mod table;
+
+pub use socket::UdpSocket;
+pub use table::Datagram;
+pub(crate) use table::UdpTable;
