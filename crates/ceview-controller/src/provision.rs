@@ -98,7 +98,7 @@ impl NewCluster {
         let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
         let new_cluster = Self::new(config, id, saved.cluster.authority, saved.mesh)?;
         new_cluster.apply_as(actor, Action::Audit(message))?;
-        new_cluster.apply(Action::UpgradeToVersion4)?;
+        new_cluster.apply(Action::UpgradeToVersion5)?;
         new_cluster.apply(Action::StartRecoveryEpoch)?;
         Ok(new_cluster)
     }

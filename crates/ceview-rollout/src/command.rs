@@ -282,6 +282,8 @@ pub enum Action {
     },
     /// Lets nodes route a retired range to their other networks again (R27).
     ReleaseRange(Ipv4Net),
+    /// Makes the state version 5, from version 3 or 4. Every controller must support that version.
+    UpgradeToVersion5,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@
 //!   send their sessions [`crate::Notice::StateUpgraded`] in the conversion.
 
 mod lateness;
+mod version_4;
 
 use ceview_model::Capability;
 use ceview_model::encoding::{Encoding, encode_for_previous_release};
@@ -143,8 +144,8 @@ impl Command {
     /// Returns the command as it may enter the log of a state at `version`.
     pub fn restrict_to(mut self, version: FormatVersion) -> Result<Self, Refusal> {
         // The leader proposes the upgrade once every controller can read it.
-        let is_upgrade =
-            matches!(&self, Self::Operate(it) if it.action == Action::UpgradeToVersion4);
+        let upgrades = [Action::UpgradeToVersion4, Action::UpgradeToVersion5];
+        let is_upgrade = matches!(&self, Self::Operate(it) if upgrades.contains(&it.action));
         if !version.has_restricted_log() || is_upgrade {
             return Ok(self);
         }

@@ -86,7 +86,7 @@ fn has_entry(log: &LogContents, log_id: LogId) -> bool {
 fn start_epoch(cluster: &ClusterState, mut mesh: Mesh) -> Vec<u8> {
     let stamp =
         Stamp { clock_id: rand::random(), monotonic_ms: 0, unix_ms: to_unix_ms(SystemTime::now()) };
-    for action in [Action::UpgradeToVersion4, Action::StartRecoveryEpoch] {
+    for action in [Action::UpgradeToVersion5, Action::StartRecoveryEpoch] {
         let request = ceview_rollout::Request::new(rand::random(), "controller", action);
         mesh.apply(&Entry { stamp, command: Command::Operate(request.into()) }, &mut ());
     }

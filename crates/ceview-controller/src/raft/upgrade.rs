@@ -17,7 +17,7 @@ impl Replica {
         while self.get_format_version() < FormatVersion::LATEST {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
-                && let Err(error) = self.propose_action(Action::UpgradeToVersion4).await
+                && let Err(error) = self.propose_action(Action::UpgradeToVersion5).await
             {
                 tracing::info!("the upgrade of the mesh failed and will be repeated: {error:#}");
             }

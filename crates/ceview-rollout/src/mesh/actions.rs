@@ -106,6 +106,12 @@ impl Mesh {
                 }
                 (None, "upgrade the mesh state to version 4".into())
             }
+            Action::UpgradeToVersion5 => {
+                if !self.upgrade_to_version_5(observer) {
+                    return Ok(None);
+                }
+                (None, "upgrade the mesh state to version 5".into())
+            }
             Action::Refuse(refusal) => return Err(refusal.clone()),
             Action::Audit(message) => (None, message.clone()),
             Action::Abort(id) => {

@@ -49,7 +49,8 @@ impl FormatVersion {
     pub const V2: Self = Self(2);
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
-    pub const LATEST: Self = Self::V4;
+    pub const V5: Self = Self(5);
+    pub const LATEST: Self = Self::V5;
 }
 
 impl Default for FormatVersion {
@@ -80,7 +81,9 @@ impl Mesh {
         let mut mesh: Self = match version {
             FormatVersion(1) => return Err(DecodeError::ObsoleteVersion),
             FormatVersion::V2 => return Err(DecodeError::NeedsMigration),
-            FormatVersion::V3 | FormatVersion::V4 => Encoding::V2.decode(body)?,
+            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
+                Encoding::V2.decode(body)?
+            }
             FormatVersion(unknown) => return Err(DecodeError::UnknownVersion(unknown)),
         };
         mesh.common.version = version;

@@ -1,0 +1,23 @@
+//! State version 4, that of release 0.3.0, and the upgrade from it.
+
+use crate::{FormatVersion, Mesh, Observer};
+
+impl FormatVersion {
+    /// Returns whether [`Mesh::apply`] must decide as release 0.3.0 does, down to the texts of
+    /// events. Every decision that version 5 corrects depends on this predicate.
+    pub fn precedes_version_5(self) -> bool {
+        self <= Self::V4
+    }
+}
+
+impl Mesh {
+    /// Returns whether the state had an earlier version.
+    pub(crate) fn upgrade_to_version_5(&mut self, observer: &mut dyn Observer) -> bool {
+        if !self.common.version.precedes_version_5() {
+            return false;
+        }
+        self.upgrade_to_version_4(observer);
+        self.common.version = FormatVersion::V5;
+        true
+    }
+}
