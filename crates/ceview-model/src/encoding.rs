@@ -15,6 +15,8 @@ mod previous_release;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::previous_release::PreviousRelease;
+
 /// The newtype name by which [`added`] marks a field. Other formats, such as JSON, ignore it.
 const ADDED_FIELD: &str = "CeviewAddedField";
 const END_OF_STRUCT: u8 = 0;
@@ -70,7 +72,7 @@ impl Encoding {
     /// # Panics
     /// If the `Serialize` implementation of `value` fails, or gives a sequence no length.
     pub fn encode_into(self, value: &impl Serialize, sink: &mut impl Extend<u8>) {
-        let mut encoder = encoder::Encoder::new(self, sink, false);
+        let mut encoder = encoder::Encoder::new(self, sink, None);
         value.serialize(&mut encoder).expect("message types serialize infallibly");
     }
 
@@ -92,11 +94,16 @@ impl Encoding {
     }
 }
 
-/// Returns the bytes that the previous release writes for a log entry or a part of the mesh state:
+/// Returns the bytes that `release` writes for a log entry or a part of the mesh state:
 /// later added fields are omitted, and a later variant is an error.
-pub fn encode_for_previous_release(value: &impl Serialize) -> Result<Vec<u8>, Error> {
+pub fn encode_for_previous_release(
+    value: &impl Serialize,
+    release: PreviousRelease,
+) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::new();
-    value.serialize(&mut encoder::Encoder::new(Encoding::V2, &mut bytes, true)).map(|()| bytes)
+    value
+        .serialize(&mut encoder::Encoder::new(Encoding::V2, &mut bytes, Some(release)))
+        .map(|()| bytes)
 }
 
 /// For `#[serde(with)]` on a field that an earlier release does not have.

@@ -93,7 +93,10 @@ fn new_variant_is_reported_to_the_reader_and_to_a_version_1_writer() {
     assert_eq!(nested, Err(Error::UnknownVariant { name, index }));
     let whole = Encoding::V2.decode::<control::PeerTarget>(&bytes[1..]);
     assert_eq!(whole, Err(Error::UnknownMessage { name, index }));
-    let written = ceview_model::encoding::encode_for_previous_release(&PeerTarget::Added);
+    let written = ceview_model::encoding::encode_for_previous_release(
+        &PeerTarget::Added,
+        ceview_model::encoding::PreviousRelease::V0_2,
+    );
     assert_eq!(written, Err(Error::UnknownVariant { name, index }));
 }
 

@@ -1,27 +1,27 @@
-//! Everything that only state version 3, that of release 0.2.0, needs: the behavior in which it
-//! differs, the limits on its log, and the upgrade from it. The next release can delete this module.
+//! Everything that only the state versions of earlier releases need: the behavior in which they
+//! differ, the limits on their logs, and the upgrades from them. Release 0.2.0 has version 3, and
+//! 0.3.0 has version 4.
 //!
-//! Controllers of both releases apply one log until [`Action::UpgradeToVersion4`]. So at version 3
-//! [`Mesh::apply`] does exactly what 0.2.0 does, down to the texts of events, and
+//! Controllers of two releases apply one log until an entry upgrades the state. So at an earlier
+//! version [`Mesh::apply`] does exactly what that release does, down to the texts of events, and
 //! `tests/it/replay.rs` compares the two.
 //!
-//! - **A changed behavior** gets a predicate on [`FormatVersion`] here, named for what version 3
-//!   does. It holds for `self <= Self::V3`, which includes the migration of version 2. Call it as
+//! - **A changed behavior** depends on a predicate on [`FormatVersion`] in this module. Call it as
 //!   `common.version.predicate()`, and compare versions nowhere else.
-//! - **A new field of the state** is an `added` field that keeps its default at version 3, because a
-//!   replica can have its state from 0.2.0. [`Mesh::convert_to_version_4`] fills it.
+//! - **A new field of the state** is an `added` field that keeps its default at earlier versions,
+//!   because a replica can have its state from their releases. The upgrade fills it.
 //! - **A new request, report or field of either** is a last variant or an `added` field, and needs no
-//!   check: every proposal passes [`Command::restrict_to`]. At version 3 that refuses a request with a
-//!   new variant, or with a new field that is not at its default. It drops a report with a new
-//!   variant, and resets the new fields of other reports. So [`Mesh::prepare_request`] and the API
-//!   must not set a new field by themselves at version 3. If nodes have to repeat what was dropped,
-//!   send their sessions [`crate::Notice::StateUpgraded`] in the conversion.
+//!   check: every proposal passes [`Command::restrict_to`]. At an earlier version that refuses a
+//!   request with a new variant, or with a new field that is not at its default. It drops a report
+//!   with a new variant, and resets the new fields of other reports. So [`Mesh::prepare_request`] and
+//!   the API must not set a new field by themselves at such a version. If nodes have to repeat what
+//!   was dropped, send their sessions [`crate::Notice::StateUpgraded`] in the upgrade.
 
 mod lateness;
 mod version_4;
 
 use ceview_model::Capability;
-use ceview_model::encoding::{Encoding, encode_for_previous_release};
+use ceview_model::encoding::{Encoding, PreviousRelease, encode_for_previous_release};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -82,7 +82,7 @@ impl FormatVersion {
 
     /// An enrollment that commits late can bring back a retired key or a removed name.
     pub(crate) fn accepts_stale_enrollments(self) -> bool {
-        self <= Self::V3
+        self.precedes_version_5()
     }
 
     /// One entry plans and makes up to 50,000 edits of peerings, and the next pass plans again.
@@ -102,14 +102,32 @@ impl FormatVersion {
     }
 }
 
+impl FormatVersion {
+    /// Returns the earliest release that may share the log, unless that is this one.
+    pub fn get_previous_release(self) -> Option<PreviousRelease> {
+        match self {
+            Self::V2 | Self::V3 => Some(PreviousRelease::V0_2),
+            Self::V4 => Some(PreviousRelease::V0_3),
+            _ => None,
+        }
+    }
+}
+
 impl Mesh {
     /// Returns what release 0.2.0 stores of this state, for tests of the upgrade.
     ///
     /// # Panics
     /// If the state has a variant that 0.2.0 lacks.
     pub fn to_version_3(&self) -> Self {
-        let mut mesh: Self = convert_to_previous_release(self).expect("0.2.0 has every variant");
-        mesh.common.version = FormatVersion::V3;
+        self.to_previous_version(FormatVersion::V3)
+    }
+
+    /// Like [`Self::to_version_3`], for any earlier `version`.
+    pub fn to_previous_version(&self, version: FormatVersion) -> Self {
+        let release = version.get_previous_release().expect("the version is an earlier one");
+        let mut mesh: Self =
+            convert_to_previous_release(self, release).expect("the release has every variant");
+        mesh.common.version = version;
         mesh
     }
 
@@ -126,7 +144,6 @@ impl Mesh {
     /// Derives what version 4 adds from nothing but what version 3 stores.
     fn convert_to_version_4(&mut self, observer: &mut dyn Observer) {
         self.hold_listening_nodes();
-        self.common.members.expire_enrollments_before(self.head().generation);
         let members = &self.common.members;
         self.tokens.revoke_replace_tokens(|name| members.find(name).is_err());
         // Only a new `Welcome` lets a node acknowledge early.
@@ -144,25 +161,28 @@ impl Command {
     /// Returns the command as it may enter the log of a state at `version`.
     pub fn restrict_to(mut self, version: FormatVersion) -> Result<Self, Refusal> {
         // The leader proposes the upgrade once every controller can read it.
-        let upgrades = [Action::UpgradeToVersion4, Action::UpgradeToVersion5];
-        let is_upgrade = matches!(&self, Self::Operate(it) if upgrades.contains(&it.action));
-        if !version.has_restricted_log() || is_upgrade {
+        let is_upgrade =
+            matches!(&self, Self::Operate(it) if it.action == Action::UpgradeToVersion5);
+        let Some(release) = version.get_previous_release().filter(|_| !is_upgrade) else {
             return Ok(self);
-        }
+        };
         if let Self::Reports { reports, .. } = &mut self {
-            reports.retain(|report| encode_for_previous_release(report).is_ok());
+            reports.retain(|report| encode_for_previous_release(report, release).is_ok());
         }
         let is_request = matches!(self, Self::Operate(_));
-        convert_to_previous_release(&self).filter(|it| !is_request || *it == self).ok_or_else(
-            || {
-                Refusal::conflict("this request needs every controller to run release 0.3.0")
+        convert_to_previous_release(&self, release)
+            .filter(|it| !is_request || *it == self)
+            .ok_or_else(|| {
+                Refusal::conflict("this request needs every controller to run release 0.4.0")
                     .with_help("`ceview controller status` names those that are not upgraded")
-            },
-        )
+            })
     }
 }
 
-/// Resets the fields of `value` that release 0.2.0 lacks. Returns `None` for a variant that it lacks.
-fn convert_to_previous_release<T: Serialize + DeserializeOwned>(value: &T) -> Option<T> {
-    Encoding::V2.decode(&encode_for_previous_release(value).ok()?).ok()
+/// Resets the fields of `value` that `release` lacks. Returns `None` for a variant that it lacks.
+fn convert_to_previous_release<T: Serialize + DeserializeOwned>(
+    value: &T,
+    release: PreviousRelease,
+) -> Option<T> {
+    Encoding::V2.decode(&encode_for_previous_release(value, release).ok()?).ok()
 }

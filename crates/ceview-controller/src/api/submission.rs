@@ -356,7 +356,7 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         &self,
         mut request: Request,
     ) -> Result<Result<Option<ChangeId>, Refusal>, ApiError> {
-        if !self.api.state.get_format_version().has_restricted_log() {
+        if !self.api.state.get_format_version().precedes_version_5() {
             request.token_hash = Some(self.caller.token_hash);
         }
         match self.api.replica.propose(Command::Operate(Box::new(request))).await? {

@@ -25,7 +25,9 @@ use super::messages::{AppendResponse, Greeting, Request, Response};
 use super::snapshot::ClusterState;
 use super::types::TypeConfig;
 
-const RELEASES: [&str; 2] = ["0.2.0", env!("CARGO_PKG_VERSION")];
+const RELEASES: [&str; 3] = ["0.2.0", "0.3.0", env!("CARGO_PKG_VERSION")];
+const SAMPLES_0_2: &str = include_str!("../../tests/samples/messages-0.2.0.tsv");
+const SAMPLES_0_3: &str = include_str!("../../tests/samples/messages-0.3.0.tsv");
 const SEED_COUNT: u64 = 1000;
 
 /// A type that is encoded by itself.
@@ -126,23 +128,39 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
 
 #[test]
 fn only_what_release_0_2_0_decodes_enters_the_log_at_version_3() {
-    let samples = include_str!("../../tests/samples/messages-0.2.0.tsv").lines();
-    let samples = Vec::from_iter(samples.map(|line| Vec::from_iter(line.split('\t'))));
-    for sample in samples.iter().filter(|sample| sample[0] == "Command") {
+    check_restricted_log(FormatVersion::V3, &[], SAMPLES_0_2);
+}
+
+#[test]
+fn only_what_release_0_3_0_decodes_enters_the_log_at_version_4() {
+    check_restricted_log(FormatVersion::V4, &[SAMPLES_0_2], SAMPLES_0_3);
+}
+
+fn check_restricted_log(
+    version: FormatVersion,
+    earlier_files: &[&'static str],
+    file: &'static str,
+) {
+    let parse = |file: &'static str| file.lines().map(|line| Vec::from_iter(line.split('\t')));
+    for sample in parse(file).filter(|sample| sample[0] == "Command") {
         let bytes = hex::decode(sample[2]).unwrap();
         let command: Command = Encoding::V2.decode(&bytes).unwrap();
-        assert_eq!(encode_for_previous_release(&command), Ok(bytes));
-        assert_eq!(command.clone().restrict_to(FormatVersion::V3), Ok(command));
+        assert_eq!(
+            encode_for_previous_release(&command, version.get_previous_release().unwrap()),
+            Ok(bytes)
+        );
+        assert_eq!(command.clone().restrict_to(version), Ok(command));
     }
-    let known = BTreeSet::from_iter(samples.iter().flat_map(|sample| sample[1].split(' ')));
+    let samples = earlier_files.iter().copied().chain([file]).flat_map(parse);
+    let known = BTreeSet::from_iter(samples.flat_map(|sample| sample[1].split(' ')));
     for seed in 0..SEED_COUNT {
         let mut generator = Generator::new(seed);
         let command = Command::deserialize(&mut generator).unwrap();
-        assert_eq!(command.clone().restrict_to(FormatVersion::V4).as_ref(), Ok(&command));
+        assert_eq!(command.clone().restrict_to(FormatVersion::LATEST).as_ref(), Ok(&command));
         // The upgrade is proposed only once every controller can read it.
-        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion4");
+        let is_upgrade = generator.visited.contains("Action::UpgradeToVersion5");
         let later = generator.visited.iter().find(|it| !is_upgrade && !known.contains(it.as_str()));
-        match (later, command.clone().restrict_to(FormatVersion::V3)) {
+        match (later, command.clone().restrict_to(version)) {
             (None, restricted) => assert_eq!(restricted, Ok(command)),
             (Some(_), Err(refusal)) => assert!(refusal.message.contains("every controller")),
             (Some(label), Ok(restricted)) => {

@@ -14,7 +14,14 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 impl Replica {
     /// Returns once the mesh has the newest version.
     pub(super) async fn upgrade_mesh(&self, raft: &Raft) -> Result<()> {
-        while self.get_format_version() < FormatVersion::LATEST {
+        self.upgrade_mesh_until(raft, FormatVersion::V4).await;
+        self.log.enable_tail().await;
+        self.upgrade_mesh_until(raft, FormatVersion::LATEST).await;
+        Ok(())
+    }
+
+    async fn upgrade_mesh_until(&self, raft: &Raft, min_version: FormatVersion) {
+        while self.get_format_version() < min_version {
             if raft.is_leader()
                 && self.list_unconfirmed_controllers().await.is_empty()
                 && let Err(error) = self.propose_action(Action::UpgradeToVersion5).await
@@ -23,8 +30,6 @@ impl Replica {
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
-        self.log.enable_tail().await;
-        Ok(())
     }
 
     pub(super) async fn get_upgrade_warning(&self) -> Option<String> {

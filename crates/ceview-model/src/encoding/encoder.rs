@@ -4,25 +4,20 @@ use serde::Serialize;
 use serde::ser::{self, Serializer};
 use smallvec::SmallVec;
 
-use super::{ADDED_FIELD, END_OF_STRUCT, Encoding, Error, previous_release};
+use super::{ADDED_FIELD, END_OF_STRUCT, Encoding, Error, PreviousRelease};
 
 pub struct Encoder<'a, W> {
     encoding: Encoding,
     sink: &'a mut W,
-    /// Omit the added fields that the previous release lacks, and fail at a variant that it lacks.
-    is_for_previous_release: bool,
+    /// Omit the added fields that this release lacks, and fail at a variant that it lacks.
+    reader: Option<PreviousRelease>,
     /// Applies to the next value, if it is an added field.
     omits_added_field: bool,
 }
 
 impl<'a, W> Encoder<'a, W> {
-    pub fn new(encoding: Encoding, sink: &'a mut W, is_for_previous_release: bool) -> Self {
-        Self {
-            encoding,
-            sink,
-            is_for_previous_release,
-            omits_added_field: encoding == Encoding::V1,
-        }
+    pub fn new(encoding: Encoding, sink: &'a mut W, reader: Option<PreviousRelease>) -> Self {
+        Self { encoding, sink, reader, omits_added_field: encoding == Encoding::V1 }
     }
 }
 
@@ -33,7 +28,7 @@ impl<W: Extend<u8>> Encoder<'_, W> {
     }
 
     fn write_variant(&mut self, name: &'static str, index: u32) -> Result<&mut Self, Error> {
-        if self.is_for_previous_release && !previous_release::has_variant(name, index) {
+        if self.reader.is_some_and(|release| !release.has_variant(name, index)) {
             return Err(Error::UnknownVariant { name, index });
         }
         self.write_primitive(index).map(|()| self)
@@ -49,11 +44,7 @@ impl<W: Extend<u8>> Encoder<'_, W> {
             return Ok(());
         }
         let mut bytes = SmallVec::<[u8; 64]>::new();
-        value.serialize(&mut Encoder::new(
-            self.encoding,
-            &mut bytes,
-            self.is_for_previous_release,
-        ))?;
+        value.serialize(&mut Encoder::new(self.encoding, &mut bytes, self.reader))?;
         self.write_primitive(bytes.len() + 1)?;
         self.sink.extend(bytes.iter().copied());
         Ok(())
@@ -218,9 +209,9 @@ macro_rules! implement_structs {
             where
                 T: Serialize + ?Sized,
             {
-                if self.encoder.is_for_previous_release {
+                if let Some(release) = self.encoder.reader {
                     self.encoder.omits_added_field =
-                        !previous_release::has_added_field(self.name, field);
+                        !release.has_added_field(self.name, field);
                 }
                 value.serialize(&mut *self.encoder)
             }

@@ -18,6 +18,7 @@ impl Mesh {
         }
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
+        self.common.members.expire_enrollments_before(self.head().generation);
         true
     }
 }

@@ -1,8 +1,6 @@
-//! Applies logs that release 0.2.0 applied, and requires the same results at state version 3.
+//! Applies logs that earlier releases applied, and requires the same results at their state versions.
 //!
-//! `journal/state-versions.md` says how the sample was recorded.
-
-use std::sync::LazyLock;
+//! `journal/state-versions.md` says how the samples were recorded.
 
 use ceview_model::Head;
 use ceview_model::encoding::{Encoding, encode_for_previous_release};
@@ -15,10 +13,13 @@ type Log = (String, Vec<u8>, Vec<Step>, Vec<u8>);
 /// An entry and its reply. Some also have the head and a digest of the state after them.
 type Step = (Entry, Reply, Option<(Head, [u8; 3])>);
 
-static LOGS: LazyLock<Vec<Log>> = LazyLock::new(|| {
-    let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&read_sample("replay-v3.zlib"));
-    Encoding::V2.decode(&bytes.unwrap()).unwrap()
-});
+fn read_logs(version: FormatVersion) -> Vec<Log> {
+    let sample = read_sample(&format!("replay-v{version}.zlib"));
+    let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&sample).unwrap();
+    let logs: Vec<Log> = Encoding::V2.decode(&bytes).unwrap();
+    assert!(logs.len() > 100);
+    logs
+}
 
 /// The wording of a refusal is not part of the state.
 fn remove_messages(mut reply: Reply) -> Reply {
@@ -42,17 +43,15 @@ fn describe_difference(actual: &Mesh, expected: &Mesh) -> String {
     format!("actual:\n{}\nexpected:\n{}", quote(&actual), quote(&expected))
 }
 
-fn check_log((name, initial, steps, expected): &Log) {
+fn check_log((name, initial, steps, expected): &Log, version: FormatVersion) {
+    let release = version.get_previous_release().unwrap();
     let (mut mesh, mut first_difference) = (Mesh::decode(initial).unwrap(), None);
     for (index, (entry, reply, checkpoint)) in steps.iter().enumerate() {
-        assert_eq!(
-            entry.command.clone().restrict_to(FormatVersion::V3).as_ref(),
-            Ok(&entry.command)
-        );
+        assert_eq!(entry.command.clone().restrict_to(version).as_ref(), Ok(&entry.command));
         let is_same_reply =
             remove_messages(mesh.apply(entry, &mut ())) == remove_messages(reply.clone());
         let is_same_state = checkpoint.is_none_or(|(head, digest)| {
-            let bytes = encode_for_previous_release(&mesh).unwrap();
+            let bytes = encode_for_previous_release(&mesh, release).unwrap();
             mesh.head() == head && blake3::hash(&bytes).as_bytes().starts_with(&digest)
         });
         if !(is_same_reply && is_same_state) {
@@ -71,14 +70,27 @@ fn check_log((name, initial, steps, expected): &Log) {
 
 #[test]
 fn a_version_3_log_gives_the_replies_hashes_and_state_that_release_0_2_0_gave() {
-    assert!(LOGS.len() > 100);
-    LOGS.iter().for_each(check_log);
+    read_logs(FormatVersion::V3).iter().for_each(|log| check_log(log, FormatVersion::V3));
 }
 
-/// One replica has applied the log itself, and the other has its state from release 0.2.0.
+#[test]
+fn a_version_4_log_gives_the_replies_hashes_and_state_that_release_0_3_0_gave() {
+    read_logs(FormatVersion::V4).iter().for_each(|log| check_log(log, FormatVersion::V4));
+}
+
 #[test]
 fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
-    for (name, initial, steps, _) in LOGS.iter() {
+    check_upgrades(FormatVersion::V3);
+}
+
+#[test]
+fn an_upgrade_in_the_middle_of_a_version_4_log_depends_only_on_stored_state() {
+    check_upgrades(FormatVersion::V4);
+}
+
+/// One replica has applied the log itself, and the other has its state from the release of `version`.
+fn check_upgrades(version: FormatVersion) {
+    for (name, initial, steps, _) in &read_logs(version) {
         let mut mesh = Mesh::decode(initial).unwrap();
         for part in steps.chunks(steps.len().div_ceil(4)) {
             let (before, after) = part.split_at(part.len().div_ceil(2));
@@ -86,23 +98,26 @@ fn an_upgrade_in_the_middle_of_a_log_depends_only_on_stored_state() {
             let stamp = before[before.len() - 1].0.stamp;
             let upgrade = |mut mesh: Mesh| {
                 for idempotency_key in [u128::MAX, u128::MAX - 1] {
-                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion4);
+                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion5);
                     mesh.apply(
                         &Entry { stamp, command: Command::Operate(request.into()) },
                         &mut (),
                     );
                 }
                 assert_eq!(
-                    mesh.iter_audit().filter(|it| it.message.contains("upgrade")).count(),
+                    mesh.iter_audit()
+                        .filter(|it| it.message.contains("state to version 5"))
+                        .count(),
                     1
                 );
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
                 after.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
                 mesh.check_invariants().unwrap_or_else(|error| panic!("log={name:?}: {error}"));
-                assert_eq!(mesh.format_version(), FormatVersion::V4);
+                assert_eq!(mesh.format_version(), FormatVersion::LATEST);
                 mesh
             };
-            let (first, second) = (upgrade(mesh.clone()), upgrade(mesh.to_version_3()));
+            let (first, second) =
+                (upgrade(mesh.clone()), upgrade(mesh.to_previous_version(mesh.format_version())));
             assert!(
                 first.encode() == second.encode(),
                 "log={name:?}: {}",

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ceview_model::ChangeId;
-use ceview_model::encoding::{Encoding, encode_for_previous_release};
+use ceview_model::encoding::{Encoding, PreviousRelease, encode_for_previous_release};
 use ceview_rollout::*;
 
 use crate::fleet::Fleet;
@@ -79,7 +79,10 @@ fn the_version_3_sample_opens_with_its_changes_in_progress() {
     mesh.check_invariants().unwrap();
     assert_eq!(mesh.format_version(), FormatVersion::V3);
     assert!(mesh.iter_open_changes().count() >= 5);
-    assert!(encode_for_previous_release(&(FormatVersion::V3, &mesh)).unwrap() == sample);
+    assert!(
+        encode_for_previous_release(&(FormatVersion::V3, &mesh), PreviousRelease::V0_2).unwrap()
+            == sample
+    );
 }
 
 /// Lists what operators and nodes have saved, and every decision that a later entry depends on.
