@@ -1,12 +1,12 @@
 //! The path of a datagram from the socket to a local application or to the handshake queue.
 
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use ceview_model::NodeId;
+use ceview_model::{NodeId, TCP};
 use ceview_wireguard::{Message, SessionIndex, TransportHeader};
 
-use super::{Context, DataPlane};
+use super::{Context, DataPlane, PeerState};
 use crate::filter::{Denial, Direction, FilterContext};
 use crate::fragment::Fragment;
 use crate::packet::{Packet, Payload, build_rejection};
@@ -15,7 +15,33 @@ use crate::path::Path;
 use crate::relay::{Frame, Hop};
 use crate::shared_state::parse_unknown_session;
 use crate::tunnel::{Plaintext, TransportPayload, TunnelContext};
-use crate::{DropReason, RefusalReason};
+use crate::{DropReason, Event, HashMap, RefusalReason};
+
+/// For this long after a flow's last datagram, its application may be about to reply.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Keeps `packet` from opening a flow that looks to the application like an open one with one of
+/// the `former_owners` of its source, because a reply could then reach either node.
+///
+/// An open TCP connection stays, and the new one is refused. A datagram flow is removed, which makes
+/// its sender move it to the addresses in use.
+fn resolve_conflicts(
+    peers: &mut HashMap<NodeId, Box<PeerState>>,
+    former_owners: &[NodeId],
+    context: &FilterContext<'_>,
+    events: &mut Vec<Event>,
+    packet: &Packet,
+) -> Result<(), Denial> {
+    let others = former_owners.iter().filter(|&&owner| owner != context.peer.id);
+    let uses = others.take_while(|_| context.can_open_inbound(packet)).filter_map(|owner| {
+        peers.get_mut(owner)?.filter.resolve_conflict(context.now, events, packet)
+    });
+    match uses.max() {
+        Some(_) if packet.protocol == TCP => Err(Denial::InvalidAddress),
+        Some(used_at) if context.now < used_at + REPLY_TIMEOUT => Err(Denial::Consumed),
+        _ => Ok(()),
+    }
+}
 
 impl DataPlane {
     /// Handles one UDP datagram. The driver splits a GRO buffer into its segments.
@@ -155,37 +181,40 @@ impl DataPlane {
         expires_at: Instant,
     ) -> Result<(), DropReason> {
         let (view, now, output) = (context.view, context.now, &mut *context.output);
-        let (state, peer) = (self.peers.get_mut(&peer_id))
-            .zip(view.peers.get(&peer_id))
-            .ok_or(DropReason::UnknownSession)?;
+        let peer = view.peers.get(&peer_id).ok_or(DropReason::UnknownSession)?;
         let packet = Packet::parse(&output.get_staged_packet()[..length])
             .ok_or(DropReason::MalformedPacket)?;
         let filter_context =
             FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
+        let conflict = self.former_owners.get(&packet.source).map_or(Ok(()), |owners| {
+            resolve_conflicts(&mut self.peers, owners, &filter_context, &mut output.events, &packet)
+        });
+        let state = self.peers.get_mut(&peer_id).ok_or(DropReason::UnknownSession)?;
         // The filter writes to `output` only when it denies, so a packet that passes is intact.
-        let addresses =
-            match state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet) {
-                Ok(addresses) => addresses,
-                Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
-                Err(Denial::Consumed) => return Ok(()),
-                Err(Denial::InvalidAddress) => {
-                    // The peer may continue a flow on retired addresses that this node has lost.
-                    let bytes = output.get_staged_packet();
-                    let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);
-                    if let Some((_, answer)) = rejection {
-                        let shared = &mut self.shared;
-                        let context = &mut TunnelContext { node: context, shared, peer };
-                        state.tunnel.send_packet(context, &answer);
-                    }
-                    return Err(DropReason::InvalidAddress);
+        let verdict = conflict.and_then(|()| {
+            state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
+        });
+        let addresses = match verdict {
+            Ok(addresses) => addresses,
+            Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
+            Err(Denial::Consumed) => return Ok(()),
+            Err(Denial::InvalidAddress) => {
+                // The peer may continue a flow on retired addresses that this node has lost.
+                let bytes = output.get_staged_packet();
+                let rejection = build_rejection(&packet, bytes, RefusalReason::AddressRetired);
+                if let Some((_, answer)) = rejection {
+                    let shared = &mut self.shared;
+                    let context = &mut TunnelContext { node: context, shared, peer };
+                    state.tunnel.send_packet(context, &answer);
                 }
-                Err(Denial::OrphanFragment) => {
-                    let bytes = &output.get_staged_packet()[..packet.length];
-                    let is_queued =
-                        state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
-                    return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
-                }
-            };
+                return Err(DropReason::InvalidAddress);
+            }
+            Err(Denial::OrphanFragment) => {
+                let bytes = &output.get_staged_packet()[..packet.length];
+                let is_queued = state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
+                return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
+            }
+        };
         if packet.needs_translation(addresses.remote, addresses.local) {
             packet.translate(
                 &mut output.get_staged_packet()[..length],

@@ -16,7 +16,7 @@ use ceview_model::NodeId;
 use ceview_model::control::PeeringRefusal;
 
 use super::{Context, DataPlane, PeerState};
-use crate::filter::{AddressPair, Denial, Direction, FilterContext};
+use crate::filter::{AddressPair, Denial, Direction, FilterContext, FlowMatch};
 use crate::packet::{Packet, write_rejection};
 use crate::packet_queue::{PacketQueue, QUEUE_TIMEOUT, QueueBudget};
 use crate::tunnel::TunnelContext;
@@ -127,15 +127,14 @@ impl DataPlane {
 
     /// An existing flow keeps its peer even if its address now belongs to another node, or to this one.
     fn find_former_owner(&self, context: &Context<'_>, packet: &Packet) -> Option<NodeId> {
-        let former_owners = self.former_owners.get(&packet.destination).into_iter().flatten();
-        let mut flow_owners = former_owners.copied().filter(|owner| {
-            let is_unowned = self.directory.find_by_address(packet.destination).is_none()
-                && !context.view.local.addresses.contains(packet.destination);
-            self.peers
-                .get(owner)
-                .is_some_and(|state| state.filter.has_flow_for(context.now, packet, is_unowned))
+        let former_owners = self.former_owners.get(&packet.destination)?;
+        let owner = self.directory.find_by_address(packet.destination);
+        let matches = former_owners.iter().copied().chain(owner).filter_map(|peer_id| {
+            Some((self.peers.get(&peer_id)?.filter.match_flow(context.now, packet)?, peer_id))
         });
-        flow_owners.next()
+        let ((quality, _), peer_id) = matches.max_by_key(|&(rank, _)| rank)?;
+        let is_owned = owner.is_some() || context.view.local.addresses.contains(packet.destination);
+        (quality > FlowMatch::Ambiguous || !is_owned).then_some(peer_id)
     }
 
     fn wait_for_peering(

@@ -51,7 +51,7 @@ impl Suspensions {
     /// Returns the address whose peering the outbound `packet` waits for, if its flow is suspended.
     pub fn find_request_address(&self, now: Instant, packet: &Packet) -> Option<Ipv4Addr> {
         let peer = &self.peers[self.by_address.get(&packet.destination)?];
-        peer.filter.has_flow_for(now, packet, true).then_some(peer.request_address)
+        peer.filter.match_flow(now, packet).map(|_| peer.request_address)
     }
 
     /// Resets the connections that wait for a peering with `address`.

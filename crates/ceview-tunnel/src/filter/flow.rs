@@ -56,6 +56,10 @@ pub(super) struct Flow {
     /// When the last packet passed.
     pub used_at: Instant,
     pub origin: Direction,
+    /// The application has sent to the remote address after the peer lost it.
+    pub has_outlived_address: bool,
+    /// The application's last packet came from another address than the one in use.
+    pub is_bound: bool,
     verdict: Verdict,
     /// The version under which `verdict` was computed.
     rule_version: u64,
@@ -82,6 +86,8 @@ impl Flow {
             expires_at: context.now,
             used_at: context.now,
             origin,
+            has_outlived_address: false,
+            is_bound: false,
             verdict: Verdict::Allowed,
             rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
@@ -159,17 +165,21 @@ impl Flow {
         is_unreported
     }
 
+    pub fn to_refusal(&self, ports: FlowPorts, reason: RefusalReason) -> FlowRefusal {
+        FlowRefusal {
+            protocol: ports.protocol,
+            local: SocketAddrV4::new(self.addresses.application.local, ports.local_port as u16),
+            remote: SocketAddrV4::new(self.addresses.application.remote, ports.remote_port as u16),
+            reason,
+        }
+    }
+
     /// Tells the local application that the flow has ended, unless it has closed the flow itself.
     pub fn report_end(&self, output: &mut Output, ports: FlowPorts, reason: RefusalReason) {
         if ports.protocol == TCP && self.tcp.is_closed() {
             return;
         }
-        let refusal = FlowRefusal {
-            protocol: ports.protocol,
-            local: SocketAddrV4::new(self.addresses.application.local, ports.local_port as u16),
-            remote: SocketAddrV4::new(self.addresses.application.remote, ports.remote_port as u16),
-            reason,
-        };
+        let refusal = self.to_refusal(ports, reason);
         if let Some((sent, expected)) = self.tcp.local_numbers {
             write_reset(output, &refusal, expected, sent);
         }

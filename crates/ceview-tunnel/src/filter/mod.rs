@@ -22,7 +22,7 @@ use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{Output, RefusalReason};
+use crate::{Event, Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
@@ -82,6 +82,23 @@ impl FilterContext<'_> {
             )
     }
 
+    /// Returns whether the inbound `packet` may open a flow.
+    pub fn can_open_inbound(&self, packet: &Packet) -> bool {
+        let Payload::Segment(Segment { source_port, destination_port, kind }) = packet.payload
+        else {
+            return false;
+        };
+        let is_opening = match kind {
+            SegmentKind::Tcp(tcp) => tcp.is_opening(),
+            SegmentKind::Datagram | SegmentKind::IcmpRequest => true,
+            SegmentKind::EchoReply => false,
+        };
+        let ports = Direction::Inbound.build_ports(packet.protocol, source_port, destination_port);
+        is_opening
+            && self.peer.addresses.contains(packet.source)
+            && self.allows(Direction::Inbound, ports)
+    }
+
     fn get_addresses(&self) -> TunnelAddresses {
         TunnelAddresses { own: self.view.local.addresses, peer: self.peer.addresses }
     }
@@ -99,6 +116,16 @@ pub(crate) enum Denial {
     /// The filter has acted on the inbound packet, and the application does not get it.
     Consumed,
     OrphanFragment,
+}
+
+/// How well an outbound packet fits a flow that has its ports and its destination, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FlowMatch {
+    /// The source differs, so the datagram can also open a flow to the address's next owner.
+    Ambiguous,
+    /// The source differs, but the application replies, or has kept to the address after its retirement.
+    ChangedSource,
+    Exact,
 }
 
 pub(crate) struct Filter {
@@ -158,17 +185,51 @@ impl Filter {
         Ok(addresses.get_output(direction))
     }
 
-    /// Returns whether the outbound `packet` belongs to a flow with exactly its addresses, or, with
-    /// `allows_other_source`, to a datagram flow with its destination address.
-    pub fn has_flow_for(&self, now: Instant, packet: &Packet, allows_other_source: bool) -> bool {
+    /// Finds the flow that the outbound `packet` fits best, and returns also when it was last used.
+    pub fn match_flow(&self, now: Instant, packet: &Packet) -> Option<(FlowMatch, Instant)> {
         let direction = Direction::Outbound;
-        let Some(ports) = self.find_ports(now, direction, packet) else { return false };
-        self.flows.get(ports).iter().any(|flow| {
+        let ports = self.find_ports(now, direction, packet)?;
+        let matches = self.flows.get(ports).iter().filter_map(|flow| {
             let AddressPair { local, remote } = flow.addresses.application;
-            can_continue(flow, now, direction, packet)
-                && remote == packet.destination
-                && (local == packet.source || allows_other_source && ports.protocol != TCP)
-        })
+            let quality = if local == packet.source {
+                FlowMatch::Exact
+            } else if ports.protocol == TCP {
+                return None;
+            } else if flow.origin == Direction::Inbound || flow.has_outlived_address {
+                FlowMatch::ChangedSource
+            } else {
+                FlowMatch::Ambiguous
+            };
+            (remote == packet.destination && can_continue(flow, now, direction, packet))
+                .then_some((quality, flow.used_at))
+        });
+        matches.max()
+    }
+
+    /// Finds the open flows that the application cannot tell from that of `packet`, which comes from
+    /// another peer, and returns when one was last used. Removes them unless they are TCP.
+    pub fn resolve_conflict(
+        &mut self,
+        now: Instant,
+        events: &mut Vec<Event>,
+        packet: &Packet,
+    ) -> Option<Instant> {
+        let ports = self.find_ports(now, Direction::Inbound, packet)?;
+        // An unbound datagram socket does not see the local address.
+        let is_conflicting = |flow: &Flow| {
+            let AddressPair { local, remote } = flow.addresses.application;
+            flow.is_open(now)
+                && remote == packet.source
+                && (local == packet.destination || ports.protocol != TCP && !flow.is_bound)
+        };
+        let conflicting = self.flows.get(ports).iter().filter(|flow| is_conflicting(flow));
+        let flow = conflicting.max_by_key(|flow| flow.used_at)?;
+        let used_at = flow.used_at;
+        if ports.protocol != TCP {
+            events.push(Event::FlowRefused(flow.to_refusal(ports, RefusalReason::AddressRetired)));
+            self.flows.retain(|other, flow| other != ports || !is_conflicting(flow));
+        }
+        Some(used_at)
     }
 
     /// Iterates over the flows that can still carry data.
@@ -328,7 +389,7 @@ impl Filter {
         {
             let (protocol, port) = (ports.protocol, ports.get_service_port(Direction::Outbound));
             let old_use = OldAddressUse { peer: peer.id, protocol, port };
-            output.events.push(crate::Event::OldAddressUsed(old_use));
+            output.events.push(Event::OldAddressUsed(old_use));
         }
         let (min_limit, max_limit) = FLOW_LIMIT_RANGE;
         let share = NODE_FLOW_BUDGET / context.view.peers.len().max(1);
@@ -399,6 +460,8 @@ fn continue_flow(
     }
     if direction == Direction::Outbound {
         flow.addresses.application = input;
+        flow.has_outlived_address = !context.peer.addresses.contains(input.remote);
+        flow.is_bound = input.local != context.view.local.addresses.active();
     }
     is_allowed.then_some(flow.addresses).ok_or(Denial::NotAllowed)
 }

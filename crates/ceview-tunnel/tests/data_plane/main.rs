@@ -14,6 +14,7 @@ mod relay_failover;
 mod relay_load;
 mod relay_trust;
 mod retries;
+mod reused_addresses;
 mod robustness;
 mod support;
 mod translation;
