@@ -1,5 +1,6 @@
 //! ICMP echo, and the error for a closed UDP port.
 
+use std::collections::hash_map::Entry;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use foldhash::HashMap;
@@ -20,11 +21,11 @@ struct PendingEcho {
     reply_sender: oneshot::Sender<Result<Instant, SocketError>>,
 }
 
-/// Echo requests that await a reply. All use one identifier, and so one conntrack entry per peer.
+/// Echo requests that await a reply, by identifier. Each has its own, because a request that joined
+/// an earlier one's flow would keep that flow's peer after their address has got another owner.
 #[derive(Default)]
 pub(crate) struct EchoTable {
-    identifier: Option<u16>,
-    sequence_number: u16,
+    previous_identifier: Option<u16>,
     pending: HashMap<u16, PendingEcho>,
 }
 
@@ -39,13 +40,13 @@ impl EchoTable {
     ) -> oneshot::Receiver<Result<Instant, SocketError>> {
         let (reply_sender, reply_receiver) = oneshot::channel();
         self.pending.retain(|_, echo| !echo.reply_sender.is_closed());
-        self.sequence_number = self.sequence_number.wrapping_add(1);
-        self.pending.insert(self.sequence_number, PendingEcho { destination, reply_sender });
+        let identifier = self.previous_identifier.unwrap_or_else(rand::random).wrapping_add(1);
+        self.previous_identifier = Some(identifier);
+        self.pending.insert(identifier, PendingEcho { destination, reply_sender });
         let header = Header { source, destination, protocol: IpProtocol::Icmp };
         outbox.push_packet(build_message(header, HEADER_LENGTH + payload_length, |request| {
             request.set_msg_type(Icmpv4Message::EchoRequest);
-            request.set_echo_ident(*self.identifier.get_or_insert_with(rand::random));
-            request.set_echo_seq_no(self.sequence_number);
+            request.set_echo_ident(identifier);
         }));
         reply_receiver
     }
@@ -62,9 +63,11 @@ impl EchoTable {
                     reply.data_mut().copy_from_slice(message.data());
                 }));
             }
-            Icmpv4Message::EchoReply if Some(message.echo_ident()) == self.identifier => {
-                if let Some(echo) = self.pending.remove(&message.echo_seq_no()) {
-                    let _ = echo.reply_sender.send(Ok(Instant::now()));
+            Icmpv4Message::EchoReply => {
+                if let Entry::Occupied(echo) = self.pending.entry(message.echo_ident())
+                    && echo.get().destination == packet.src_addr()
+                {
+                    let _ = echo.remove().reply_sender.send(Ok(Instant::now()));
                 }
             }
             _ => {}

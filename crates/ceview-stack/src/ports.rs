@@ -27,7 +27,7 @@ impl PortAllocator {
         self.previous_port = later_ports.chain(earlier_ports).find(|&port| !is_used(port));
         self.previous_port.ok_or_else(|| {
             let message = format!("every ephemeral port in {EPHEMERAL_PORTS:?} is in use");
-            io::Error::new(ErrorKind::AddrNotAvailable, message)
+            io::Error::new(ErrorKind::QuotaExceeded, message)
         })
     }
 }

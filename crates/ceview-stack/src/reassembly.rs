@@ -1,17 +1,21 @@
 //! Reassembly of IPv4 fragments.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use smoltcp::wire::Ipv4Packet;
 use tokio::time::Instant;
 
-use crate::ip::{Header, MAX_PAYLOAD_LENGTH};
+use crate::ip::{Header, MAX_PAYLOAD_LENGTH, PACKET_OVERHEAD};
 
 /// Short, so that a lost fragment is not replaced by one of a later datagram with the same ID.
 const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(3);
-/// Beyond this count the oldest incomplete datagram is dropped.
+/// Beyond this count, a source's oldest incomplete datagram is dropped.
 const MAX_DATAGRAM_COUNT: usize = 64;
+/// Beyond this total, the sources that hold more than an equal share lose their oldest datagrams.
+const MAX_BYTE_COUNT: usize = 8 << 20;
 /// Enough for the largest datagram at the smallest MTU that IPv4 hosts must accept, 576.
 const MAX_FRAGMENT_COUNT: usize = 128;
 
@@ -25,6 +29,10 @@ struct PartialDatagram {
 }
 
 impl PartialDatagram {
+    fn count_bytes(&self) -> usize {
+        self.received_length + self.fragments_by_offset.len() * PACKET_OVERHEAD
+    }
+
     /// Stores a fragment. Returns `false` if it contradicts the stored ones.
     fn insert_fragment(&mut self, offset: usize, payload: &[u8], is_last: bool) -> bool {
         if self.fragments_by_offset.get(&offset).is_some_and(|stored| stored == payload) {
@@ -48,15 +56,64 @@ impl PartialDatagram {
     }
 }
 
-/// Incomplete datagrams, oldest first. They expire when the next fragment arrives, without a timer.
+/// The incomplete datagrams of each source. They expire when a fragment arrives, without a timer.
 #[derive(Default)]
 pub(crate) struct Reassembler {
-    datagrams: VecDeque<PartialDatagram>,
+    sources: HashMap<Ipv4Addr, SourceDatagrams>,
+    /// What `sources` held after the last eviction, plus every fragment since.
+    max_byte_count: usize,
 }
 
 impl Reassembler {
     /// Returns the whole packet once `fragment` completes it. Overlapping fragments discard it.
     pub fn handle_fragment(&mut self, fragment: &Ipv4Packet<&[u8]>) -> Option<Vec<u8>> {
+        if self.max_byte_count > MAX_BYTE_COUNT {
+            self.evict_datagrams();
+        }
+        self.max_byte_count += fragment.payload().len() + PACKET_OVERHEAD;
+        let source = self.sources.entry(fragment.src_addr()).or_default();
+        let packet = source.handle_fragment(fragment);
+        if source.datagrams.is_empty() {
+            self.sources.remove(&fragment.src_addr());
+        }
+        packet
+    }
+
+    /// Frees at least a quarter of `MAX_BYTE_COUNT`, which amortizes the scan. What a source leaves
+    /// of its share goes to the larger ones.
+    fn evict_datagrams(&mut self) {
+        let now = Instant::now();
+        let mut sources = Vec::from_iter(self.sources.values_mut());
+        sources.iter_mut().for_each(|source| source.remove_expired(now));
+        sources.sort_by_cached_key(|source| source.count_bytes());
+        self.max_byte_count = 0;
+        for (remaining_count, source) in (1..=sources.len()).rev().zip(sources) {
+            let share = (MAX_BYTE_COUNT / 4 * 3 - self.max_byte_count) / remaining_count;
+            while source.count_bytes() > share {
+                source.datagrams.pop_front();
+            }
+            self.max_byte_count += source.count_bytes();
+        }
+        self.sources.retain(|_, source| !source.datagrams.is_empty());
+    }
+}
+
+#[derive(Default)]
+struct SourceDatagrams {
+    /// Oldest first.
+    datagrams: VecDeque<PartialDatagram>,
+}
+
+impl SourceDatagrams {
+    fn count_bytes(&self) -> usize {
+        self.datagrams.iter().map(PartialDatagram::count_bytes).sum()
+    }
+
+    fn remove_expired(&mut self, now: Instant) {
+        self.datagrams.retain(|datagram| datagram.expires_at > now);
+    }
+
+    fn handle_fragment(&mut self, fragment: &Ipv4Packet<&[u8]>) -> Option<Vec<u8>> {
         let index = self.find_or_insert_datagram(Header::parse(fragment), fragment.ident());
         let datagram = &mut self.datagrams[index];
         let offset = usize::from(fragment.frag_offset());
@@ -77,7 +134,7 @@ impl Reassembler {
 
     fn find_or_insert_datagram(&mut self, header: Header, id: u16) -> usize {
         let now = Instant::now();
-        self.datagrams.retain(|datagram| datagram.expires_at > now);
+        self.remove_expired(now);
         let is_match = |datagram: &PartialDatagram| datagram.header == header && datagram.id == id;
         self.datagrams.iter().position(is_match).unwrap_or_else(|| {
             if self.datagrams.len() == MAX_DATAGRAM_COUNT {

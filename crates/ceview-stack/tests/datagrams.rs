@@ -2,9 +2,10 @@ mod common;
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
-use ceview_stack::{Stack, UdpSocket};
+use ceview_stack::{Driver, Stack, UdpSocket};
 use common::{CLIENT_ADDRESS, Conditions, MTU, Network, SERVER_ADDRESS, generate_bytes};
 use tokio::time::timeout;
 
@@ -88,4 +89,53 @@ async fn ping_measures_the_round_trip() {
     for payload_length in [0, 56, 8000] {
         assert_eq!(network.client.ping(SERVER_ADDRESS, payload_length).await.unwrap(), 2 * delay);
     }
+}
+
+fn take_packets(driver: &mut Driver) -> Vec<Vec<u8>> {
+    let mut packets = Vec::new();
+    let _ = driver.poll_transmit(&mut Context::from_waker(Waker::noop()), &mut packets, 128);
+    packets
+}
+
+/// A filter keeps the requests that share an identifier on one peer, whoever has their address now.
+#[tokio::test(start_paused = true)]
+async fn each_ping_has_its_own_identifier() {
+    let (stack, mut driver) = Stack::new(MTU);
+    stack.set_address(CLIENT_ADDRESS);
+    for _ in 0..2 {
+        timeout(Duration::from_secs(1), stack.ping(SERVER_ADDRESS, 0)).await.unwrap_err();
+    }
+    let requests = take_packets(&mut driver);
+    assert_ne!(requests[0][24..26], requests[1][24..26]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_datagrams_of_other_peers_evict_no_fragment() {
+    let (server, mut server_driver) = Stack::new(MTU);
+    let service = server.bind_udp(SERVER.port()).unwrap();
+    let build_datagrams = |source, count| {
+        let (stack, mut driver) = Stack::new(MTU);
+        stack.set_address(source);
+        let socket = stack.bind_udp(0).unwrap();
+        (0..count).map(move |_| {
+            socket.try_send_to(&[7; 30_000], SERVER).unwrap();
+            take_packets(&mut driver)
+        })
+    };
+    let fragments = build_datagrams(CLIENT_ADDRESS, 1).next().unwrap();
+    let lossy = (0..8).flat_map(|index| build_datagrams(Ipv4Addr::new(10, 10, 1, index), 100));
+    for datagram in [fragments.clone()].into_iter().chain(lossy) {
+        server_driver.handle_packets(datagram[1..].iter().map(Vec::as_slice));
+    }
+    server_driver.handle_packets([&fragments[0][..]]);
+    let datagram = timeout(Duration::from_secs(1), service.recv_from()).await.unwrap().unwrap();
+    assert_eq!(*datagram.source.ip(), CLIENT_ADDRESS);
+}
+
+#[test]
+fn port_exhaustion_is_a_quota_error() {
+    let (stack, _driver) = Stack::new(MTU);
+    let sockets = Vec::from_iter(std::iter::from_fn(|| stack.bind_udp(0).ok()));
+    let kind = stack.bind_udp(0).err().map(|error| error.kind());
+    assert_eq!((sockets.len(), kind), (32_768, Some(ErrorKind::QuotaExceeded)));
 }

@@ -1,6 +1,8 @@
 //! What lies between the link and smoltcp's socket: loss recovery, and corrections to inbound
 //! segments that smoltcp 0.14 would mishandle.
 
+use std::time::Duration;
+
 use smoltcp::socket::tcp::{RecvError, Socket, State};
 use smoltcp::wire::{Ipv4Packet, TcpControl, TcpPacket, TcpRepr, TcpSeqNumber};
 use tokio::io::ReadBuf;
@@ -8,18 +10,27 @@ use tokio::time::Instant;
 
 use super::engine::Engine;
 use super::recovery::Recovery;
-use super::segment::{Tuple, build_empty_segment, extract_byte};
+use super::segment::{Tuple, build_empty_segment, extract_byte, reduce_window};
 use crate::ip::Outbox;
 
 /// smoltcp reduces its window and retransmits on this many duplicate acknowledgements.
 const DUPLICATE_ACK_THRESHOLD: usize = 3;
 /// The most acknowledgements that one is split into, which bounds the cost on a fast link.
 const MAX_ACK_SPLIT_COUNT: usize = 16;
+/// The shortest time between two answers to rejected segments (RFC 5961, section 7).
+const CHALLENGE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Acknowledgement {
     number: TcpSeqNumber,
     window: u16,
+}
+
+impl Acknowledgement {
+    fn to_segment(self, seq_number: TcpSeqNumber) -> TcpRepr<'static> {
+        let segment = build_empty_segment(TcpControl::None, seq_number, Some(self.number));
+        TcpRepr { window_len: self.window, ..segment }
+    }
 }
 
 pub(super) struct SocketAdapter {
@@ -33,6 +44,9 @@ pub(super) struct SocketAdapter {
     last_sent_ack: Option<Acknowledgement>,
     /// The acknowledgement number at which smoltcp last entered fast recovery.
     fast_recovery_ack: Option<TcpSeqNumber>,
+    next_challenge_at: Instant,
+    /// The application has closed its direction, and smoltcp does not know yet.
+    is_close_pending: bool,
 }
 
 impl SocketAdapter {
@@ -46,6 +60,8 @@ impl SocketAdapter {
             last_received_ack: None,
             last_sent_ack: None,
             fast_recovery_ack: None,
+            next_challenge_at: now,
+            is_close_pending: false,
         }
     }
 
@@ -69,6 +85,47 @@ impl SocketAdapter {
         Ok(length)
     }
 
+    /// Sends a FIN after the buffered data. smoltcp ignores window updates in LAST-ACK, so it stays
+    /// in CLOSE-WAIT until it has sent that data.
+    pub fn close(&mut self) {
+        let sent_length =
+            self.recovery.get_unacknowledged_range().map_or(0, |it| it.end - it.start);
+        let socket = self.engine.get_socket_mut();
+        self.is_close_pending =
+            socket.state() == State::CloseWait && socket.send_queue() > sent_length;
+        if !self.is_close_pending {
+            socket.close();
+        }
+    }
+
+    pub fn is_close_pending(&self) -> bool {
+        self.is_close_pending
+    }
+
+    /// Returns an empty segment from before the peer's window, which the peer must acknowledge.
+    pub fn build_keepalive(&self) -> Option<Vec<u8>> {
+        self.build_acknowledgement(self.recovery.get_unacknowledged_range()?.start - 1)
+    }
+
+    fn build_acknowledgement(&self, seq_number: TcpSeqNumber) -> Option<Vec<u8>> {
+        Some(self.tuple.build_packet(&self.last_sent_ack?.to_segment(seq_number)))
+    }
+
+    /// Answers a rejected segment. A peer that has lost the connection then resets it, which frees
+    /// its ports (RFC 9293, section 3.5.1).
+    fn send_challenge_ack(&mut self, outbox: &mut Outbox, now: Instant) {
+        let is_synchronized =
+            !matches!(self.get_socket().state(), State::SynReceived | State::Closed);
+        if is_synchronized
+            && self.next_challenge_at <= now
+            && let Some(range) = self.recovery.get_unacknowledged_range()
+            && let Some(packet) = self.build_acknowledgement(range.end)
+        {
+            self.next_challenge_at = now + CHALLENGE_ACK_INTERVAL;
+            outbox.push_packet(packet);
+        }
+    }
+
     /// Returns the sequence number that the socket expects next.
     fn get_receive_position(&self) -> TcpSeqNumber {
         self.read_position + self.get_socket().recv_queue() + usize::from(self.has_received_fin())
@@ -79,27 +136,29 @@ impl SocketAdapter {
         matches!(state, State::CloseWait | State::LastAck | State::Closing | State::TimeWait)
     }
 
-    /// Processes `segment`, which was parsed from `packet`.
+    /// Processes `segment`, which was parsed from `packet`. Returns whether it shows that the peer
+    /// still has the connection.
     pub fn handle_segment(
         &mut self,
         packet: &[u8],
         segment: &TcpRepr,
         outbox: &mut Outbox,
         now: Instant,
-    ) {
+    ) -> bool {
         if segment.control == TcpControl::Rst {
-            return self.feed_packet(packet, outbox, now);
+            self.feed_packet(packet, outbox, now);
+            return false;
         }
         if matches!(self.get_socket().state(), State::Listen | State::SynSent) {
-            return self.handle_opening_segment(packet, segment, outbox, now);
+            self.handle_opening_segment(packet, segment, outbox, now);
+            return true;
         }
-        let (Some(number), Some(sent_ack)) = (segment.ack_number, self.last_sent_ack) else {
-            return;
+        let sent_ack = self.last_sent_ack.filter(|&sent_ack| self.is_plausible(segment, sent_ack));
+        let (Some(number), Some(sent_ack)) = (segment.ack_number, sent_ack) else {
+            self.send_challenge_ack(outbox, now);
+            return false;
         };
         let end = segment.seq_number + segment.payload.len();
-        if !self.is_plausible(segment, sent_ack) {
-            return;
-        }
         if end > self.highest_received_end && !segment.payload.is_empty() {
             self.highest_received_end = end;
         }
@@ -109,7 +168,7 @@ impl SocketAdapter {
         }
         self.recovery.handle_acknowledgement(segment, now);
         if self.is_hidden_duplicate(segment, ack) {
-            return;
+            return true;
         }
         let previous_ack = self.last_received_ack;
         let corrected = self.correct_segment(segment, ack);
@@ -127,6 +186,20 @@ impl SocketAdapter {
             let fin =
                 TcpRepr { control: TcpControl::Fin, seq_number: end, payload: &[], ..corrected };
             self.feed_segment(&fin, outbox, now);
+        }
+        if segment.window_len == 0 {
+            self.stop_window_probes(now);
+        }
+        true
+    }
+
+    /// Only an open window stops smoltcp's probe timer, which in FIN-WAIT-2 expires without a pause.
+    /// Nothing is left to send in that state, so the true window does not matter.
+    fn stop_window_probes(&mut self, now: Instant) {
+        if self.get_socket().state() == State::FinWait2
+            && let Some(range) = self.recovery.get_unacknowledged_range()
+        {
+            self.feed_acknowledgement(Acknowledgement { number: range.end, window: 1 }, now);
         }
     }
 
@@ -206,7 +279,8 @@ impl SocketAdapter {
     }
 
     fn feed_packet(&mut self, packet: &[u8], outbox: &mut Outbox, now: Instant) {
-        if let Some(reply) = self.engine.handle_packet(packet, now) {
+        if let Some(mut reply) = self.engine.handle_packet(packet, now) {
+            reduce_window(&mut reply);
             self.record_packet(&reply, now);
             outbox.push_packet(reply);
         }
@@ -230,9 +304,13 @@ impl SocketAdapter {
     }
 
     fn transmit_next_packet(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) -> bool {
+        if self.is_close_pending {
+            self.close();
+        }
         let index = output.len();
         self.engine.transmit(output, now);
-        let Some(packet) = output.get(index) else { return false };
+        let Some(packet) = output.get_mut(index) else { return false };
+        reduce_window(packet);
         let previous_ack = self.last_sent_ack;
         if !self.record_packet(packet, now) {
             let packet = output.remove(index);
@@ -277,11 +355,7 @@ impl SocketAdapter {
     }
 
     fn feed_acknowledgement(&mut self, ack: Acknowledgement, now: Instant) {
-        let position = self.get_receive_position();
-        let segment = TcpRepr {
-            window_len: ack.window,
-            ..build_empty_segment(TcpControl::None, position, Some(ack.number))
-        };
+        let segment = ack.to_segment(self.get_receive_position());
         self.engine.handle_packet(&self.tuple.reverse().build_packet(&segment), now);
     }
 

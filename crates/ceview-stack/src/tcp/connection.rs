@@ -1,7 +1,7 @@
 //! The life cycle of one TCP connection.
 
 use std::io::{self, ErrorKind};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use smoltcp::socket::tcp::{RecvError, State};
@@ -13,7 +13,7 @@ use super::adapter::SocketAdapter;
 use super::engine::Engine;
 use super::segment::Tuple;
 use crate::SocketError;
-use crate::ip::Outbox;
+use crate::ip::{Outbox, wake_task};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(120);
@@ -43,12 +43,17 @@ pub(super) struct Connection {
     adapter: SocketAdapter,
     is_established: bool,
     error: Option<SocketError>,
+    error_waker: Option<Waker>,
     abort_at: Option<Instant>,
     /// Data has passed through the buffers since their memory was last released.
     has_used_buffers: bool,
     release_at: Option<Instant>,
     /// Meaningful only in TIME-WAIT.
     time_wait_started_at: Instant,
+    /// The time of the peer's last segment. smoltcp does not see every segment, so its own timeout
+    /// serves only the handshake. Its keepalive has a byte that can replace a lost one.
+    received_at: Instant,
+    keepalive_at: Instant,
 }
 
 impl Connection {
@@ -60,17 +65,19 @@ impl Connection {
             Owner::Stream => engine.connect(tuple)?,
             _ => socket.listen(tuple.local).map_err(io::Error::other)?,
         }
-        engine.get_socket_mut().set_keep_alive(Some(KEEPALIVE_INTERVAL.into()));
         Ok(Self {
             tuple,
             owner,
             adapter: SocketAdapter::new(tuple, engine, now),
             is_established: false,
             error: None,
+            error_waker: None,
             abort_at: None,
             has_used_buffers: false,
             release_at: None,
             time_wait_started_at: now,
+            received_at: now,
+            keepalive_at: now + KEEPALIVE_INTERVAL,
         })
     }
 
@@ -104,7 +111,9 @@ impl Connection {
         if previous_state != State::TimeWait {
             self.time_wait_started_at = now;
         }
-        self.adapter.handle_segment(packet, segment, outbox, now);
+        if self.adapter.handle_segment(packet, segment, outbox, now) {
+            (self.received_at, self.keepalive_at) = (now, now + KEEPALIVE_INTERVAL);
+        }
         self.handle_transition(previous_state, segment.control == TcpControl::Rst);
     }
 
@@ -113,6 +122,7 @@ impl Connection {
         self.abort_if_abandoned(now);
         self.release_idle_memory(now);
         let previous_state = self.get_state();
+        self.handle_silence(output, now);
         if !self.is_suspended(now) {
             self.adapter.transmit(output, max_count, now);
         }
@@ -123,7 +133,28 @@ impl Connection {
     pub fn get_deadline(&mut self, now: Instant) -> Option<Instant> {
         let abort_at = self.abort_at.filter(|_| self.get_state() == State::FinWait2);
         let deadline = self.adapter.get_deadline(now).filter(|_| !self.is_suspended(now));
-        [deadline, abort_at, self.release_at].into_iter().flatten().min()
+        [deadline, abort_at, self.release_at, self.get_silence_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn get_silence_deadline(&self) -> Option<Instant> {
+        (self.is_established && self.adapter.get_socket().is_active())
+            .then(|| self.keepalive_at.min(self.received_at + SILENCE_TIMEOUT))
+    }
+
+    /// Appends a keepalive to `output` or aborts the connection, if either is due.
+    fn handle_silence(&mut self, output: &mut Vec<Vec<u8>>, now: Instant) {
+        if self.get_silence_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        if now < self.received_at + SILENCE_TIMEOUT {
+            self.keepalive_at = now + KEEPALIVE_INTERVAL;
+            output.extend(self.adapter.build_keepalive());
+        } else {
+            self.adapter.get_socket_mut().abort();
+        }
     }
 
     /// smoltcp discards unread data when TIME-WAIT ends, so its timers stop until the stream is dropped.
@@ -145,7 +176,7 @@ impl Connection {
         let state = self.get_state();
         if !self.is_established && matches!(state, State::Established | State::CloseWait) {
             self.is_established = true;
-            self.adapter.get_socket_mut().set_timeout(Some(SILENCE_TIMEOUT.into()));
+            self.adapter.get_socket_mut().set_timeout(None);
         }
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
         if was_open && state == State::Closed {
@@ -155,7 +186,7 @@ impl Connection {
                 (true, true) => (ErrorKind::ConnectionReset, "reset the connection"),
                 (false, _) => (ErrorKind::TimedOut, "did not answer before the timeout"),
             };
-            self.error = Some(SocketError::new(kind, format_args!("{remote} {reason}")));
+            self.set_error(SocketError::new(kind, format_args!("{remote} {reason}")));
         }
     }
 
@@ -174,14 +205,24 @@ impl Connection {
     /// Sends a reset, and reports `error` to the stream.
     pub fn abort(&mut self, error: SocketError) {
         if !matches!(self.get_state(), State::Closed | State::TimeWait) {
-            self.error = Some(error);
+            self.set_error(error);
             self.adapter.get_socket_mut().abort();
         }
     }
 
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
-        self.adapter.get_socket_mut().close();
+        self.adapter.close();
+    }
+
+    fn set_error(&mut self, error: SocketError) {
+        self.error = Some(error);
+        wake_task(&mut self.error_waker);
+    }
+
+    pub fn poll_error(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        self.error_waker = Some(context.waker().clone());
+        self.check_error().err().map_or(Poll::Pending, Poll::Ready)
     }
 
     pub fn check_error(&self) -> io::Result<()> {
@@ -245,6 +286,9 @@ impl Connection {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.check_error()?;
+        if self.adapter.is_close_pending() {
+            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+        }
         let socket = self.adapter.get_socket_mut();
         let length = socket.send_slice(bytes).map_err(|_| ErrorKind::BrokenPipe)?;
         if length == 0 && !bytes.is_empty() {

@@ -6,6 +6,7 @@
 //! window. `journal/tcp-stack.md` has the measurements.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use smoltcp::wire::{TcpRepr, TcpSeqNumber};
@@ -147,6 +148,12 @@ impl Recovery {
     /// Returns whether everything before `seq_number` has been sent.
     pub fn was_sent(&self, seq_number: TcpSeqNumber) -> bool {
         self.highest_end.is_some_and(|highest_end| seq_number <= highest_end)
+    }
+
+    /// Returns the sequence numbers that are sent and not acknowledged, or `None` before the SYN.
+    pub fn get_unacknowledged_range(&self) -> Option<Range<TcpSeqNumber>> {
+        let end = self.highest_end?;
+        Some(self.segments.front().map_or(end, |first| first.start)..end)
     }
 
     /// Returns the end of the unacknowledged segment at `index`, or `None` during loss recovery.

@@ -52,6 +52,21 @@ pub(super) fn extract_byte(packet: &[u8], seq_number: Option<TcpSeqNumber>) -> V
     tuple.build_packet(&TcpRepr { control: TcpControl::None, seq_number, payload, ..segment })
 }
 
+/// Subtracts one unit from the window that this stack's `packet` advertises.
+///
+/// smoltcp rounds its scaled window down, which moves the right edge back by up to a unit, and it
+/// drops what the peer has already sent beyond that edge. No reduced window reaches that far.
+pub(super) fn reduce_window(packet: &mut [u8]) {
+    let mut packet = Ipv4Packet::new_unchecked(packet);
+    let mut segment = TcpPacket::new_unchecked(packet.payload_mut());
+    if let Some(window) = segment.window_len().checked_sub(1).filter(|_| !segment.syn()) {
+        segment.set_window_len(window);
+        // The incremental update of RFC 1624.
+        let (checksum, has_carry) = segment.checksum().overflowing_add(1);
+        segment.set_checksum(checksum + u16::from(has_carry));
+    }
+}
+
 /// Returns a segment without payload or options. [`Tuple::build_packet`] sets its ports.
 pub(super) fn build_empty_segment(
     control: TcpControl,

@@ -115,6 +115,12 @@ impl TcpStream {
         poll_fn(|context| self.poll_connection(context, Connection::poll_acknowledged)).await
     }
 
+    /// Waits until the connection is reset, refused or timed out. A read does not report that once
+    /// the peer has closed its direction. One task at a time can wait.
+    pub async fn wait_for_error(&self) -> io::Error {
+        poll_fn(|context| self.poll_connection(context, Connection::poll_error)).await
+    }
+
     /// Discards unsent data and resets the connection.
     pub fn abort(&self) {
         let error = SocketError::new(ErrorKind::ConnectionAborted, "the connection was aborted");
@@ -151,11 +157,39 @@ impl AsyncRead for TcpStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        Pin::new(&mut &*self).poll_read(context, buffer)
+    }
+}
+
+impl AsyncRead for &TcpStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         self.poll_connection(context, |connection, context| connection.poll_read(context, buffer))
     }
 }
 
 impl AsyncWrite for TcpStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut &*self).poll_write(context, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut &*self).poll_shutdown(context)
+    }
+}
+
+impl AsyncWrite for &TcpStream {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
