@@ -1,6 +1,7 @@
 //! The typed calls of the API.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use base64::Engine;
@@ -11,7 +12,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::controllers::{ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest};
+use crate::controllers::{
+    ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest, SavedAuthority,
+};
 use crate::failover::Failover;
 use crate::operation::{encode_segment, to_json};
 use crate::transport::{Call, Transport};
@@ -36,6 +39,7 @@ pub struct Client {
     is_stale_allowed: bool,
     write_query: WriteQuery,
     known_policy: Arc<Mutex<KnownPolicy>>,
+    has_saved_write: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -51,6 +55,7 @@ impl Client {
             is_stale_allowed: false,
             write_query: WriteQuery::default(),
             known_policy: Arc::default(),
+            has_saved_write: Arc::default(),
         })
     }
 
@@ -67,6 +72,11 @@ impl Client {
     /// Sets the `message`, `force` and `max_ended` of each submitted or previewed operation.
     pub fn with_write_query(self, write_query: WriteQuery) -> Self {
         Self { write_query, ..self }
+    }
+
+    /// Returns whether a controller has confirmed a write of this client or of a clone.
+    pub fn has_saved_write(&self) -> bool {
+        self.has_saved_write.load(Ordering::Relaxed)
     }
 
     pub fn get_known_policy(&self) -> KnownPolicy {
@@ -304,6 +314,10 @@ impl Client {
         self.post(&format!("/v1/controllers/{id}/lead"), &()).await
     }
 
+    pub async fn get_authority(&self) -> Result<SavedAuthority, ClientError> {
+        self.get("/v1/authority", &()).await
+    }
+
     pub async fn rotate_authority(
         &self,
         request: &RotateAuthorityRequest,
@@ -411,7 +425,9 @@ impl Client {
 
     async fn send(&self, call: &Call) -> Result<Bytes, ClientError> {
         let send = |index, is_final| self.transport.send(index, call, is_final);
-        self.failover.run(&self.transport.addresses, call, self.timeout, send).await
+        let body = self.failover.run(&self.transport.addresses, call, self.timeout, send).await?;
+        self.has_saved_write.fetch_or(call.idempotency_key.is_some(), Ordering::Relaxed);
+        Ok(body)
     }
 }
 

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 
 /// The `host:port` at which others reach each listener of a controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ControllerAddresses {
     pub node_address: String,
     pub peer_address: String,
@@ -92,6 +93,7 @@ pub struct ClusterStatus {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct JoinRequest {
     pub addresses: ControllerAddresses,
     pub is_voting: bool,
@@ -105,9 +107,16 @@ pub struct JoinResponse {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RotateAuthorityRequest {
-    /// The name of the current authority. Nothing changes if it has already been replaced.
+    /// The name from `GET /v1/authority`. Nothing changes if it has already been replaced.
     pub replaces: String,
     /// Defaults to the lifetime of the current authority.
     pub lifetime_seconds: Option<u64>,
+}
+
+/// The newest saved authority. A controller's certificates can still be from the one before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SavedAuthority {
+    pub name: String,
 }

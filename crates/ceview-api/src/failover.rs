@@ -55,6 +55,8 @@ struct Attempts {
     is_write: bool,
     /// An attempt ended without an answer.
     has_lost_attempt: bool,
+    /// A refusal that no controller can commit. It is definite once every other attempt has failed.
+    uncommitted_refusal: Option<Problem>,
 }
 
 impl Attempts {
@@ -65,6 +67,9 @@ impl Attempts {
 
     /// Returns the next idle controller, and when to ask it.
     fn select_next(&self) -> Option<(usize, Instant)> {
+        if self.uncommitted_refusal.is_some() {
+            return None;
+        }
         let count = self.candidates.len();
         let mut indexes = (0..count).map(|offset| (self.next_index + offset) % count);
         let index = indexes
@@ -94,11 +99,15 @@ impl Attempts {
                 return Some(ClientError::Refused(problem));
             }
             Failure::Refused(problem) if !is_final => problem.message,
-            // The token ended after an earlier attempt, and cannot commit a refusal.
-            Failure::Refused(problem)
-                if problem.code == ProblemCode::Unauthenticated && self.has_lost_attempt =>
-            {
-                return Some(ClientError::OutcomeUnknown(format!("  {problem}")));
+            // A token that is refused cannot commit anything.
+            Failure::Refused(
+                problem @ Problem {
+                    code: ProblemCode::Unauthenticated | ProblemCode::Forbidden,
+                    ..
+                },
+            )
+            | Failure::AttemptRefused(problem) => {
+                self.uncommitted_refusal.insert(problem).message.clone()
             }
             Failure::Refused(problem) => return Some(ClientError::Refused(problem)),
             Failure::Unavailable(cause) => cause,
@@ -125,6 +134,8 @@ impl Attempts {
         let report = lines.collect::<Vec<_>>().join("\n");
         if self.is_in_doubt() {
             ClientError::OutcomeUnknown(report)
+        } else if let Some(problem) = &self.uncommitted_refusal {
+            ClientError::Refused(problem.clone())
         } else {
             ClientError::Unreachable(report)
         }
@@ -153,6 +164,7 @@ impl Failover {
             hedge_at: Instant::now(),
             is_write: call.idempotency_key.is_some(),
             has_lost_attempt: false,
+            uncommitted_refusal: None,
         };
         let mut pending = FuturesUnordered::new();
         loop {

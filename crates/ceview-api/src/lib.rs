@@ -15,6 +15,7 @@
 mod client;
 mod config;
 pub mod controllers;
+pub mod duration;
 mod failover;
 mod known_policy;
 mod operation;
@@ -23,6 +24,7 @@ mod types;
 
 pub use client::Client;
 pub use config::{Config, ConfigError, format_operator_token};
+pub use duration::parse_duration;
 pub use failover::ClientError;
 pub use known_policy::KnownPolicy;
 pub use operation::Operation;
@@ -33,6 +35,10 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
 /// Asks the controller to commit a refusal, so that a delayed earlier attempt cannot take effect.
 pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
+
+/// On a 504 that answers a final attempt: the status with which this attempt was refused. The refusal
+/// is not committed, so an earlier attempt can still take effect.
+pub const ATTEMPT_REFUSAL_HEADER: &str = "ceview-attempt-refusal";
 
 /// The size limit of a request body that carries a policy or a list of nodes.
 pub const MAX_BULK_BODY_BYTES: usize = 64 << 20;

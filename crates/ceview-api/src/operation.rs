@@ -4,8 +4,9 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use crate::{
-    DeadlineRequest, Inventory, NodeSelection, PolicyRequest, ReleaseRangeRequest, RenameRequest,
-    RenumberRequest, RollbackRequest, RotationRequest, TagRequest,
+    ConfirmDownRequest, DeadlineRequest, Inventory, NodeSelection, PolicyRequest,
+    ReleaseRangeRequest, RenameRequest, RenumberRequest, RollbackRequest, RotationRequest,
+    TagRequest,
 };
 
 /// A write. Each one can be submitted or previewed.
@@ -25,6 +26,8 @@ pub enum Operation {
     TagNode(String, TagRequest),
     RenameNode(String, RenameRequest),
     ConfirmDown(String),
+    /// Confirms all of the nodes, or none.
+    ConfirmAllDown(ConfirmDownRequest),
     RevokeNode(String),
     RemoveNode(String),
     ImportInventory(Inventory),
@@ -51,6 +54,7 @@ impl Operation {
             Self::TagNode(name, body) => (to_node_path(name, "tags"), to_json(body)),
             Self::RenameNode(name, body) => (to_node_path(name, "rename"), to_json(body)),
             Self::ConfirmDown(name) => (to_node_path(name, "confirm-down"), Vec::new()),
+            Self::ConfirmAllDown(body) => ("/v1/inventory/confirm-down".into(), to_json(body)),
             Self::RevokeNode(name) => (to_node_path(name, "revoke"), Vec::new()),
             Self::RemoveNode(name) => (to_node_path(name, "remove"), Vec::new()),
             Self::ImportInventory(body) => ("/v1/inventory".into(), to_json(body)),

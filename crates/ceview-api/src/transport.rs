@@ -15,7 +15,8 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 
 use crate::{
-    Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode,
+    ATTEMPT_REFUSAL_HEADER, Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER,
+    Problem, ProblemCode,
 };
 
 /// Shorter than the controller's own, so that the client closes an idle connection first.
@@ -36,6 +37,8 @@ pub(crate) struct Call {
 #[derive(Debug)]
 pub(crate) enum Failure {
     Refused(Problem),
+    /// This attempt changed nothing, but the controller cannot stop an earlier one.
+    AttemptRefused(Problem),
     /// The controller did not act on the request.
     Unavailable(String),
     /// The controller's certificate does not verify, which no retry can change.
@@ -111,12 +114,17 @@ impl Transport {
             }
         })?;
         let status = response.status();
+        let refusal_code = (response.headers().get(ATTEMPT_REFUSAL_HEADER))
+            .and_then(|value| ProblemCode::from_http_status(value.to_str().ok()?.parse().ok()?));
         let body = response.into_body().collect().await;
         let body = body.map_err(|error| Failure::InDoubt(describe_cause(&error)))?.to_bytes();
         if status.is_success() {
             return Ok(body);
         }
         Err(match serde_json::from_slice::<Problem>(&body) {
+            Ok(problem) if let Some(code) = refusal_code => {
+                Failure::AttemptRefused(Problem { code, ..problem })
+            }
             Ok(Problem { code: ProblemCode::Unavailable, message, .. }) => {
                 Failure::Unavailable(message)
             }

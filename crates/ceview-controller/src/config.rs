@@ -24,7 +24,7 @@ const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct ControllerConfig {
     version: u32,
     /// A follower campaigns after between 1 and 4/3 of this time without a leader.
-    #[serde(default = "get_default_election_timeout", with = "humantime_serde")]
+    #[serde(default = "get_default_election_timeout", with = "ceview_api::duration")]
     pub election_timeout: Duration,
     /// Control connections on TCP, and the relay on UDP.
     pub node: Listener,

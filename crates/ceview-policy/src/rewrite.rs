@@ -1,5 +1,7 @@
 //! Rewrites the address literals of a policy for a renumber (R10).
 
+use std::collections::HashMap;
+
 use ipnet::Ipv4Net;
 
 use crate::address::Literal;
@@ -13,6 +15,10 @@ pub fn rewrite_literals(
 ) -> Result<Option<String>, PolicyErrors> {
     let (mut output, mut copied_length) = (String::new(), 0);
     let mut diagnostics = Diagnostics::default();
+    // One translation can read every node, and a policy can repeat a literal many times.
+    let mut results = HashMap::new();
+    let mut translate =
+        |network| results.entry(network).or_insert_with(|| translate(network)).clone();
     for literal in literals {
         if diagnostics.is_stopped() {
             break;
@@ -54,4 +60,20 @@ fn translate_literal(
         _ if first == last => first.to_string(),
         _ => format!("{first}-{last}"),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_repeated_literal_is_translated_once() {
+        let grant = r#"{"src": ["10.10.0.0/17"], "dst": ["10.10.0.0/17"], "ip": ["tcp:443"]}"#;
+        let policy = crate::Policy::parse(&format!(r#"{{"grants": [{grant}, {grant}]}}"#)).unwrap();
+        let mut call_count = 0;
+        let translate = |network| {
+            call_count += 1;
+            Ok(network)
+        };
+        assert_eq!(policy.rewrite_networks(translate).unwrap(), None);
+        assert_eq!(call_count, 1);
+    }
 }

@@ -284,6 +284,8 @@ pub enum Action {
     ReleaseRange(Ipv4Net),
     /// Makes the state version 5, from version 3 or 4. Every controller must support that version.
     UpgradeToVersion5,
+    /// `ConfirmDown` for each name, or for none if one is refused.
+    ConfirmAllDown(Vec<SmolStr>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

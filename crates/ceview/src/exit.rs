@@ -2,12 +2,14 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ceview_api::ClientError;
 
 use crate::output::escape_lines;
 
 pub const HELP: &str = "Exit status: 0 success, 1 refused or failed, 2 usage error, 3 outcome unknown or wait timed out.";
+const AUDIT_HELP: &str = "check `ceview audit` before you repeat the command";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Status {
@@ -44,10 +46,19 @@ impl Failure {
     }
 }
 
+static HAS_SAVED_WRITE: AtomicBool = AtomicBool::new(false);
+
+/// From now on, no error reads as if the command had changed nothing.
+pub fn record_saved_write() {
+    HAS_SAVED_WRITE.store(true, Ordering::Relaxed);
+}
+
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
+    let has_saved_write = HAS_SAVED_WRITE.load(Ordering::Relaxed);
     let (status, help) = match (error.downcast_ref::<Failure>(), error.downcast_ref()) {
         (Some(failure), _) => (failure.status, failure.help.as_deref()),
+        _ if has_saved_write => (Status::Unknown, Some(AUDIT_HELP)),
         (_, Some(ClientError::Refused(problem))) => (Status::Failed, problem.help.as_deref()),
         (_, Some(ClientError::Unreachable(_))) => (
             Status::Failed,
@@ -56,12 +67,14 @@ pub fn report(result: anyhow::Result<()>) -> ExitCode {
             ),
         ),
         (_, Some(ClientError::OutcomeUnknown(_) | ClientError::Response(_))) => {
-            (Status::Unknown, Some("check `ceview audit` before you repeat the command"))
+            (Status::Unknown, Some(AUDIT_HELP))
         }
         (None, None) => (Status::Failed, None),
     };
     let help = help.map(|help| format!("help: {help}\n")).unwrap_or_default();
+    let note = if has_saved_write { "note: a write was saved before this error\n" } else { "" };
     // Nothing is left to do if stderr is closed too.
-    let _ = io::stderr().write_all(escape_lines(&format!("error: {error:#}\n{help}")).as_bytes());
+    let _ =
+        io::stderr().write_all(escape_lines(&format!("error: {error:#}\n{note}{help}")).as_bytes());
     ExitCode::from(status as u8)
 }

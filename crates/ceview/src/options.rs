@@ -20,7 +20,7 @@ pub struct GlobalOptions {
     #[arg(long, global = true)]
     pub json: bool,
     /// How long to keep trying to reach the cluster [default: 30s]
-    #[arg(long, global = true, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, global = true, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
     pub timeout: Option<Duration>,
     /// Read from one controller without asking a majority
     #[arg(long, global = true)]
@@ -70,6 +70,9 @@ impl GlobalOptions {
             .with_stale_reads(self.stale);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(command(&client));
+        if client.has_saved_write() {
+            crate::exit::record_saved_write();
+        }
         // Dropping the runtime would wait for a host name lookup that has not returned.
         runtime.shutdown_background();
         result

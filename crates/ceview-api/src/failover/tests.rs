@@ -15,6 +15,8 @@ enum Behavior {
     Refuse,
     RefuseSlowly,
     RefuseToken,
+    RefuseScope,
+    RefuseAttempt,
     Down,
     Untrusted,
     DropConnection,
@@ -24,7 +26,8 @@ enum Behavior {
 use Behavior::*;
 
 async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
-    let refuse = |code| Failure::Refused(Problem { code, message: "no".into(), help: None });
+    let build_problem = |code| Problem { code, message: "no".into(), help: None };
+    let refuse = |code| Failure::Refused(build_problem(code));
     if matches!(behavior, AcceptSlowly | RefuseSlowly) {
         tokio::time::sleep(Duration::from_millis(700)).await;
     }
@@ -32,6 +35,8 @@ async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
         Accept | AcceptSlowly => Ok(Bytes::new()),
         Refuse | RefuseSlowly => Err(refuse(ProblemCode::Conflict)),
         RefuseToken => Err(refuse(ProblemCode::Unauthenticated)),
+        RefuseScope => Err(refuse(ProblemCode::Forbidden)),
+        RefuseAttempt => Err(Failure::AttemptRefused(build_problem(ProblemCode::Conflict))),
         Down => Err(Failure::Unavailable("connection refused".into())),
         Untrusted => Err(Failure::Untrusted("unknown issuer".into())),
         DropConnection => Err(Failure::InDoubt("connection reset".into())),
@@ -69,13 +74,19 @@ async fn run_call(
 
 #[tokio::test(start_paused = true)]
 async fn a_write_is_refused_only_when_no_attempt_can_still_take_effect() {
-    let test_cases: [(&[Behavior], _, _, &[_]); 10] = [
+    let test_cases: [(&[Behavior], _, _, &[_]); 16] = [
         (&[Accept, Accept], "accepted", 0, &[(0, false)]),
         (&[Down, Refuse], "refused", 0, &[(0, false), (1, false)]),
         (&[Paused, Accept], "accepted", 500, &[(0, false), (1, true)]),
         (&[Paused, Refuse], "refused", 500, &[(0, false), (1, true)]),
         (&[DropConnection, Refuse], "refused", 0, &[(0, false), (1, true)]),
         (&[DropConnection, RefuseToken], "unknown", 0, &[(0, false), (1, true)]),
+        (&[Paused, RefuseToken], "unknown", 3000, &[(0, false), (1, true)]),
+        (&[Paused, RefuseScope], "unknown", 3000, &[(0, false), (1, true)]),
+        (&[Paused, RefuseAttempt], "unknown", 3000, &[(0, false), (1, true)]),
+        (&[DropConnection, RefuseAttempt], "unknown", 0, &[(0, false), (1, true)]),
+        (&[AcceptSlowly, RefuseToken], "accepted", 700, &[(0, false), (1, true)]),
+        (&[RefuseSlowly, RefuseAttempt], "refused", 700, &[(0, false), (1, true)]),
         (&[AcceptSlowly, Paused], "accepted", 700, &[(0, false), (1, true)]),
         (&[RefuseSlowly, Paused], "refused", 1450, &[(0, false), (1, true), (0, true)]),
         (&[Paused, Paused], "unknown", 3000, &[(0, false), (1, true)]),

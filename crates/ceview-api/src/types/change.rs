@@ -105,7 +105,7 @@ pub struct OldKey {
 #[serde(deny_unknown_fields)]
 pub struct DeadlineRequest {
     /// The time from now until the new deadline.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String, example = "30m")]
     pub deadline: Duration,
 }
@@ -219,7 +219,7 @@ pub struct RenumberRequest {
     /// Switch only the nodes that `advance` selects. It implies `manual_retire`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub staged: bool,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,
 }
@@ -228,7 +228,7 @@ pub struct RenumberRequest {
 #[serde(deny_unknown_fields)]
 pub struct RotationRequest {
     pub nodes: NodeSelection,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,
 }

@@ -56,10 +56,11 @@ impl Overview {
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     /// How long a node forwards without a controller, and the default deadline of a change.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub offline_deadline: Duration,
     /// Overrides `offline_deadline`. A node with several of these tags gets the longest.
+    #[serde(deserialize_with = "crate::duration::deserialize")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub offline_deadline_by_tag: BTreeMap<String, humantime_serde::Serde<Duration>>,
     /// Nodes with these tags resume from disk without a controller.
@@ -67,23 +68,23 @@ pub struct Settings {
     /// Rule changes never wait for earlier ones.
     pub overlap: bool,
     /// How long a wave waits for live nodes that have not acknowledged.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub step_timeout: Duration,
     /// The time between the last switch and the retirement of old addresses.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub drain: Duration,
     /// How long a node may leave a change unanswered after its deadline before it is cut off.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub grace: Duration,
     /// How long a node counts as live after its controller stopped reporting.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub replica_timeout: Duration,
     /// Peerings without traffic for this long are dropped.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = String)]
     pub peering_idle_timeout: Duration,
     /// A rule's two groups are peered ahead of use if the smaller has at most this many nodes.
@@ -91,7 +92,7 @@ pub struct Settings {
     /// The same limit for the larger group.
     pub prepeer_large_group_size: u32,
     /// Keys older than this are rotated without an operator.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "crate::duration")]
     #[schema(value_type = Option<String>)]
     pub key_lifetime: Option<Duration>,
     /// Nodes with these tags carry other nodes' control sessions.

@@ -52,6 +52,27 @@ pub enum ProblemCode {
     OutcomeUnknown,
 }
 
+impl ProblemCode {
+    const HTTP_STATUSES: [(Self, u16); 8] = [
+        (Self::Invalid, 400),
+        (Self::Unauthenticated, 401),
+        (Self::Forbidden, 403),
+        (Self::NotFound, 404),
+        (Self::Conflict, 409),
+        (Self::TooLarge, 413),
+        (Self::Unavailable, 503),
+        (Self::OutcomeUnknown, 504),
+    ];
+
+    pub fn to_http_status(self) -> u16 {
+        Self::HTTP_STATUSES.iter().find(|it| it.0 == self).expect("each code has a status").1
+    }
+
+    pub fn from_http_status(status: u16) -> Option<Self> {
+        Self::HTTP_STATUSES.iter().find(|it| it.1 == status).map(|it| it.0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Page<T> {
     pub items: Vec<T>,

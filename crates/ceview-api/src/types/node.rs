@@ -149,3 +149,9 @@ pub struct TagRequest {
 pub struct RenameRequest {
     pub new_name: String,
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmDownRequest {
+    pub names: Vec<String>,
+}

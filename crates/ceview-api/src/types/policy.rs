@@ -17,7 +17,7 @@ pub struct RuleChangeOptions {
     /// Start only once no flow that an earlier rule change removed can pass.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub no_overlap: bool,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     #[schema(value_type = Option<String>, example = "24h")]
     pub deadline: Option<Duration>,
 }

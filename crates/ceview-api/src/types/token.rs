@@ -68,16 +68,16 @@ pub struct TokenRequest {
     )]
     #[schema(value_type = Option<String>, example = "30d")]
     pub expires_in: Option<humantime_serde::Serde<Option<Duration>>>,
-    /// 32 random bytes in base64. Without it the controller generates the secret, which it does
-    /// not store and so cannot return to a retry.
+    /// 32 random bytes in base64. Without it the controller generates the secret, which it can
+    /// return to a retry only until the certificate authority changes.
     pub secret: Option<String>,
 }
 
 /// Distinguishes a field that is null from one that is absent.
-fn deserialize_present<'a, D: Deserializer<'a>, T: Deserialize<'a>>(
+fn deserialize_present<'a, D: Deserializer<'a>, T: crate::duration::FromText>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
-    T::deserialize(deserializer).map(Some)
+    crate::duration::deserialize(deserializer).map(Some)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, Serialize, Deserialize, ToSchema)]

@@ -13,7 +13,7 @@ use smol_str::SmolStr;
 use super::connections::Connection;
 use super::context::{Api, get_unix_ms};
 use super::error::ApiError;
-use super::scopes::list_required_scopes;
+use super::scopes::{list_required_scopes, list_route_scopes};
 
 const MAX_POLL_DURATION: Duration = Duration::from_secs(60);
 
@@ -65,8 +65,8 @@ impl Caller {
 
     /// Returns as soon as an applied entry makes `condition` true, or else after `timeout`.
     ///
-    /// A timeout is confirmed with a majority, so that the client leaves a partitioned replica.
-    /// It tests `condition` again only after an event.
+    /// The start and a timeout are confirmed with a majority, so that the client leaves a partitioned
+    /// replica. It tests `condition` again only after an event.
     pub async fn long_poll(
         &self,
         api: &Api,
@@ -77,15 +77,15 @@ impl Caller {
         let mut events = api.state.subscribe_to_events();
         let await_condition =
             async { while !condition(&api.read_state()) && events.changed().await.is_ok() {} };
-        let await_timeout = async {
-            tokio::time::sleep(timeout.min(MAX_POLL_DURATION)).await;
-            if read.stale { Ok(()) } else { self.linearize(api).await }
+        let confirm = async || if read.stale { Ok(()) } else { self.linearize(api).await };
+        let await_result = async {
+            match tokio::time::timeout(timeout.min(MAX_POLL_DURATION), await_condition).await {
+                Ok(()) => Ok(()),
+                Err(_) => confirm().await,
+            }
         };
-        tokio::select! {
-            biased;
-            () = await_condition => self.revalidate(&api.read_state()),
-            result = await_timeout => result,
-        }
+        tokio::try_join!(confirm(), await_result)?;
+        self.revalidate(&api.read_state())
     }
 
     pub fn require_admin(&self) -> Result<(), ApiError> {
@@ -95,6 +95,11 @@ impl Caller {
     /// Refuses a read-only token, before its request costs any work.
     pub fn require_writer(&self) -> Result<(), ApiError> {
         self.require_scopes(Some(&[]))
+    }
+
+    /// Refuses a token that can submit nothing to `path`, before its request is prepared.
+    pub fn authorize_route(&self, path: &str) -> Result<(), ApiError> {
+        self.require_scopes(Some(list_route_scopes(path)))
     }
 
     pub fn authorize_action(&self, api: &Api, action: &Action) -> Result<(), ApiError> {

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::extract::{FromRequest, Request};
+use axum::extract::Request;
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
-use ceview_api::{MAX_BODY_BYTES, ProblemCode};
+use ceview_api::ProblemCode;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 
@@ -57,7 +57,7 @@ impl RequestBody {
             Ok(Err(error)) => format!("cannot read the request body: {error}"),
             Err(_) => format!("the request body took over {BODY_TIMEOUT:?}"),
         };
-        result.and(Err(ApiError::invalid(cause)))
+        result.and(Err(ApiError::new(ProblemCode::Invalid, cause)))
     }
 
     /// Reserves memory for the bytes that have arrived, never for the size that a header claims.
@@ -85,6 +85,14 @@ impl RequestBody {
         &self.bytes
     }
 
+    /// For a route without a body. An option in a body must not go unnoticed.
+    pub fn ensure_empty(&self) -> Result<(), ApiError> {
+        match self.bytes.trim_ascii() {
+            b"" | b"{}" | b"null" => Ok(()),
+            _ => Err(ApiError::invalid("this route takes no body")),
+        }
+    }
+
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
         let mut deserializer = serde_json::Deserializer::from_slice(&self.bytes);
         let to_error = |cause: String| ApiError::invalid(format!("invalid request body: {cause}"));
@@ -92,14 +100,6 @@ impl RequestBody {
             .map_err(|error| to_error(error.to_string()))?;
         deserializer.end().map_err(|error| to_error(error.to_string()))?;
         Ok(body)
-    }
-}
-
-impl<State: Sync> FromRequest<State> for RequestBody {
-    type Rejection = ApiError;
-
-    async fn from_request(request: Request, _: &State) -> Result<Self, ApiError> {
-        Self::read(request, MAX_BODY_BYTES).await
     }
 }
 
@@ -131,7 +131,7 @@ pub async fn reserve_response_memory(
     let _reservation =
         reserve_memory(&connection, BodyKind::Response, size).map_err(|mut error| {
             if is_write {
-                error.0.code = ProblemCode::OutcomeUnknown;
+                error.problem.code = ProblemCode::OutcomeUnknown;
             }
             error
         })?;

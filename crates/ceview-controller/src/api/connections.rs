@@ -77,17 +77,18 @@ impl Entries {
     }
 
     /// Chooses the connection that gives up its memory for `requester_id`: the least recently used
-    /// one of the owner with the most. A request in progress yields only to an owner with less, or
-    /// concurrent uploads would evict each other and none would finish.
+    /// one of the owner with the most. It yields only to an owner with less, or as a response to its
+    /// own owner. Otherwise concurrent uploads would evict each other and none would finish.
     fn select_memory_victim(&self, requester_id: u64) -> Option<u64> {
         let mut totals = HashMap::<Owner, usize>::new();
         for entry in self.by_id.values() {
             *totals.entry(entry.owner).or_default() += entry.count_reserved_bytes();
         }
-        let requester_total = totals[&self.by_id.get(&requester_id)?.owner];
+        let requester = self.by_id.get(&requester_id)?.owner;
         let candidates = self.by_id.iter().filter(|&(&id, entry)| {
-            let has_more = totals[&entry.owner] > requester_total;
-            id != requester_id && (entry.response_bytes > 0 || entry.request_bytes > 0 && has_more)
+            let has_more = totals[&entry.owner] > totals[&requester];
+            let is_own_response = entry.owner == requester && entry.response_bytes > 0;
+            id != requester_id && (is_own_response || has_more && entry.count_reserved_bytes() > 0)
         });
         let victim =
             candidates.min_by_key(|(_, it)| (Reverse(totals[&it.owner]), it.used_sequence));
@@ -264,6 +265,19 @@ mod tests {
         assert!(admin.reserve_memory(BodyKind::Request, 1).is_some());
         assert!(first.eviction.is_cancelled());
         assert!(second.reserve_memory(BodyKind::Request, MAX_BYTES).is_some());
+    }
+
+    #[test]
+    fn the_token_that_holds_the_most_evicts_no_response_of_another() {
+        let table = ConnectionTable::new(MAX_COUNT, MAX_BYTES);
+        let [admin, first, second] =
+            ["admin", "leaky", "leaky"].map(|token| connect(&table, "192.0.2.1", Some(token)));
+        let _download = admin.reserve_memory(BodyKind::Response, 10).unwrap();
+        let _upload = first.reserve_memory(BodyKind::Request, 60).unwrap();
+        for kind in [BodyKind::Request, BodyKind::Response] {
+            assert!(second.reserve_memory(kind, 35).is_none());
+        }
+        assert!(!admin.eviction.is_cancelled());
     }
 
     #[test]

@@ -1,9 +1,11 @@
 //! The controllers themselves: status, membership, leadership, certificates and backups.
 
 use axum::Json;
-use axum::extract::{FromRequestParts, State};
-use axum::http::request::Parts;
-use ceview_api::controllers::{ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest};
+use axum::extract::{FromRequest, FromRequestParts, State};
+use ceview_api::MAX_BODY_BYTES;
+use ceview_api::controllers::{
+    ClusterStatus, JoinRequest, JoinResponse, RotateAuthorityRequest, SavedAuthority,
+};
 use ceview_rollout::{Action, Command, Request};
 use utoipa_axum::routes;
 
@@ -13,7 +15,6 @@ use super::context::{Api, JsonResult, Routes};
 use super::error::ApiError;
 use super::extract::Path;
 use super::scan_permits::ScanKind;
-use super::submission::derive_idempotency_key;
 use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
 
@@ -22,6 +23,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(get_status, add_controller))
         .routes(routes!(remove_controller))
         .routes(routes!(transfer_leadership))
+        .routes(routes!(get_authority))
         .routes(routes!(rotate_authority))
         .routes(routes!(retire_authorities))
         .routes(routes!(create_backup))
@@ -32,20 +34,25 @@ pub fn build_routes() -> Routes {
 struct AdminRequest {
     api: Api,
     caller: Caller,
-    parts: Parts,
+    body: RequestBody,
 }
 
-impl FromRequestParts<Api> for AdminRequest {
+impl FromRequest<Api> for AdminRequest {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Self, ApiError> {
-        let caller = Caller::from_request_parts(parts, api).await?;
+    async fn from_request(request: axum::extract::Request, api: &Api) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        let caller = Caller::from_request_parts(&mut parts, api).await?;
+        let uri = parts.uri.clone();
+        // The token can end while the body arrives.
+        let request = axum::extract::Request::from_parts(parts, body);
+        let body = RequestBody::read(request, MAX_BODY_BYTES).await?;
         caller.linearize(api).await?;
         caller.require_admin()?;
-        if let Some(query) = parts.uri.query().filter(|query| !query.is_empty()) {
+        if let Some(query) = uri.query().filter(|query| !query.is_empty()) {
             return Err(ApiError::invalid(format!("this route takes no query, and got {query:?}")));
         }
-        Ok(Self { api: api.clone(), caller, parts: parts.clone() })
+        Ok(Self { api: api.clone(), caller, body })
     }
 }
 
@@ -68,12 +75,12 @@ impl AdminRequest {
         Ok(result?)
     }
 
-    /// A retry of the request adds no second entry with the same `message`.
-    async fn write_audit_entry(&self, message: String) -> Result<(), AdminError> {
-        let key = derive_idempotency_key(&self.caller, &self.parts, message.as_bytes());
-        let request = Request::new(key, &self.caller.name, Action::Audit(message));
+    /// Each attempt has its own entry, because each one runs the operation.
+    async fn write_audit_entry(&self, message: String) -> Result<(), ApiError> {
+        let request = Request::new(rand::random(), &self.caller.name, Action::Audit(message));
         let result = self.api.replica.propose(Command::Operate(request.into())).await;
-        result.map(drop).map_err(|error| AdminError::NotSaved(error.to_string()))
+        result.map_err(|error| AdminError::NotSaved(error.to_string()))?;
+        self.caller.revalidate(&self.api.read_state())
     }
 }
 
@@ -96,8 +103,8 @@ async fn get_status(_: Caller, State(api): State<Api>) -> Json<ClusterStatus> {
 /// Add a controller under a new ID
 #[utoipa::path(post, path = "/v1/controllers", tag = "controllers", request_body = JoinRequest,
     responses((status = OK, body = JoinResponse)))]
-async fn add_controller(admin: AdminRequest, body: RequestBody) -> JsonResult<JoinResponse> {
-    let request: JoinRequest = body.parse()?;
+async fn add_controller(admin: AdminRequest) -> JsonResult<JoinResponse> {
+    let request: JoinRequest = admin.body.parse()?;
     validate_addresses(&request.addresses).map_err(|error| ApiError::invalid(error.to_string()))?;
     let role = if request.is_voting { "voting" } else { "non-voting" };
     let description = format!("add a {role} controller at {}", request.addresses.peer_address);
@@ -108,7 +115,8 @@ async fn add_controller(admin: AdminRequest, body: RequestBody) -> JsonResult<Jo
 /// Remove a controller
 #[utoipa::path(post, path = "/v1/controllers/{id}/remove", tag = "controllers", params(("id" = u64, Path)),
     responses((status = OK)))]
-async fn remove_controller(admin: AdminRequest, Path(id): Path<u64>) -> JsonResult<()> {
+async fn remove_controller(Path(id): Path<u64>, admin: AdminRequest) -> JsonResult<()> {
+    admin.body.ensure_empty()?;
     let operation = admin.api.replica.remove_controller(ControllerId(id));
     admin.run_audited(&format!("remove controller {id}"), operation).await.map(Json)
 }
@@ -116,22 +124,31 @@ async fn remove_controller(admin: AdminRequest, Path(id): Path<u64>) -> JsonResu
 /// Make a controller the leader
 #[utoipa::path(post, path = "/v1/controllers/{id}/lead", tag = "controllers", params(("id" = u64, Path)),
     responses((status = OK)))]
-async fn transfer_leadership(admin: AdminRequest, Path(id): Path<u64>) -> JsonResult<()> {
+async fn transfer_leadership(Path(id): Path<u64>, admin: AdminRequest) -> JsonResult<()> {
+    admin.body.ensure_empty()?;
     let operation = admin.api.replica.transfer_leadership(ControllerId(id));
     admin.run_audited(&format!("make controller {id} the leader"), operation).await.map(Json)
+}
+
+/// Get the name of the newest saved certificate authority
+#[utoipa::path(get, path = "/v1/authority", tag = "controllers", responses((status = OK, body = SavedAuthority)))]
+async fn get_authority(caller: Caller, State(api): State<Api>) -> JsonResult<SavedAuthority> {
+    caller.linearize(&api).await?;
+    Ok(Json(SavedAuthority { name: api.replica.get_authority_name() }))
 }
 
 /// Replace the certificate authority and every controller's certificates
 #[utoipa::path(post, path = "/v1/authority/rotate", tag = "controllers", request_body = RotateAuthorityRequest,
     responses((status = OK)))]
-async fn rotate_authority(admin: AdminRequest, body: RequestBody) -> JsonResult<()> {
-    let operation = admin.api.replica.rotate_authority(body.parse()?);
+async fn rotate_authority(admin: AdminRequest) -> JsonResult<()> {
+    let operation = admin.api.replica.rotate_authority(admin.body.parse()?);
     admin.run_audited("rotate the certificate authority", operation).await.map(Json)
 }
 
 /// Stop trusting the certificate authorities before the current one
 #[utoipa::path(post, path = "/v1/authority/retire", tag = "controllers", responses((status = OK)))]
 async fn retire_authorities(admin: AdminRequest) -> JsonResult<()> {
+    admin.body.ensure_empty()?;
     let operation = admin.api.replica.retire_authorities();
     admin.run_audited("retire the earlier certificate authorities", operation).await.map(Json)
 }

@@ -7,22 +7,35 @@ use ceview_api::{Problem, ProblemCode};
 use ceview_rollout::{Refusal, RefusalKind};
 use tokio::task::JoinError;
 
+use super::final_attempts::AttemptRefusal;
 use crate::raft::{ProposeError, Unavailable};
 
 #[derive(Clone, Debug)]
-pub struct ApiError(pub Problem);
+pub struct ApiError {
+    pub problem: Problem,
+    /// No attempt of the request can take effect, on any controller and at any time.
+    pub is_final: bool,
+}
 
 impl ApiError {
     pub fn new(code: ProblemCode, message: impl Into<String>) -> Self {
-        Self(Problem { code, message: message.into(), help: None })
+        Problem { code, message: message.into(), help: None }.into()
     }
 
+    /// For a request that is invalid in every state of the cluster.
     pub fn invalid(message: impl Into<String>) -> Self {
-        Self::new(ProblemCode::Invalid, message)
+        Self { is_final: true, ..Self::new(ProblemCode::Invalid, message) }
     }
 
-    pub fn with_help(self, help: impl Into<String>) -> Self {
-        Self(Problem { help: Some(help.into()), ..self.0 })
+    pub fn with_help(mut self, help: impl Into<String>) -> Self {
+        self.problem.help = Some(help.into());
+        self
+    }
+}
+
+impl From<Problem> for ApiError {
+    fn from(problem: Problem) -> Self {
+        Self { is_final: problem.code == ProblemCode::TooLarge, problem }
     }
 }
 
@@ -33,7 +46,7 @@ impl From<Refusal> for ApiError {
             RefusalKind::NotFound => ProblemCode::NotFound,
             RefusalKind::Conflict | RefusalKind::Stale => ProblemCode::Conflict,
         };
-        Self(Problem { code, message, help })
+        Problem { code, message, help }.into()
     }
 }
 
@@ -61,17 +74,12 @@ impl From<JoinError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = match self.0.code {
-            ProblemCode::Invalid => StatusCode::BAD_REQUEST,
-            ProblemCode::Unauthenticated => StatusCode::UNAUTHORIZED,
-            ProblemCode::Forbidden => StatusCode::FORBIDDEN,
-            ProblemCode::NotFound => StatusCode::NOT_FOUND,
-            ProblemCode::Conflict => StatusCode::CONFLICT,
-            ProblemCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            ProblemCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            ProblemCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
-        };
-        let mut response = (status, Json(self.0)).into_response();
+        let status = StatusCode::from_u16(self.problem.code.to_http_status());
+        let status = status.expect("each code has a valid status");
+        let mut response = (status, Json(&self.problem)).into_response();
+        if status.is_client_error() && !self.is_final {
+            response.extensions_mut().insert(AttemptRefusal(self.problem));
+        }
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Bearer");
             response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);

@@ -13,6 +13,7 @@ mod convert;
 mod error;
 mod events;
 mod extract;
+mod final_attempts;
 mod health;
 mod impact;
 mod listener;
@@ -83,6 +84,7 @@ fn build_router(api: Api) -> Router {
         .merge(crate::web::build_router())
         .fallback(refuse_unknown_route)
         .method_not_allowed_fallback(refuse_unknown_route)
+        .layer(middleware::from_fn(final_attempts::withhold_uncommitted_refusal))
         .layer(middleware::from_fn(bodies::reserve_response_memory))
         .layer(middleware::from_fn_with_state(
             api.metrics.clone(),

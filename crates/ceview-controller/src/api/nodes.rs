@@ -2,8 +2,8 @@
 
 use axum::response::Response;
 use ceview_api::{
-    DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter, NodeState, Outcome, Page,
-    PageQuery, ReadQuery, RenameRequest, WriteQuery,
+    ConfirmDownRequest, DetailQuery, Inventory, InventoryRow, Node, NodeDetail, NodeFilter,
+    NodeState, Outcome, Page, PageQuery, ReadQuery, RenameRequest, WriteQuery,
 };
 use ceview_model::Identity;
 use ceview_policy::Policy;
@@ -26,6 +26,7 @@ pub fn build_routes() -> Routes {
         .routes(routes!(list_nodes))
         .routes(routes!(get_node))
         .routes(routes!(confirm_down))
+        .routes(routes!(confirm_all_down))
         .routes(routes!(rename_node))
         .routes(routes!(revoke_node))
         .routes(routes!(remove_node))
@@ -160,6 +161,16 @@ async fn confirm_down(Path(name): Path<SmolStr>, submission: Submission) -> Json
     submission.submit_bodiless(Action::ConfirmDown(name)).await
 }
 
+/// State that several nodes are powered off. If one is refused, none is confirmed
+#[utoipa::path(post, path = "/v1/inventory/confirm-down", tag = "nodes", params(WriteQuery),
+    request_body = ConfirmDownRequest, responses((status = OK, body = Outcome)))]
+async fn confirm_all_down(submission: BulkSubmission) -> JsonResult<Outcome> {
+    let ConfirmDownRequest { names } = submission.parse_body()?;
+    submission
+        .submit_action(Action::ConfirmAllDown(names.iter().map(SmolStr::from).collect()))
+        .await
+}
+
 /// Rename a node that the policy does not name
 #[utoipa::path(post, path = "/v1/nodes/{name}/rename", tag = "nodes", params(("name" = String, Path), WriteQuery),
     request_body = RenameRequest, responses((status = OK, body = Outcome)))]
@@ -210,9 +221,18 @@ async fn remove_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
     responses((status = OK, body = Outcome)))]
 async fn import_inventory(submission: BulkSubmission) -> JsonResult<Outcome> {
     let Inventory { nodes } = submission.parse_body()?;
-    let to_reservation =
-        |row: &InventoryRow| Reservation { identity: to_identity(row), address: row.address };
-    submission
-        .submit_action(Action::ImportInventory(nodes.iter().map(to_reservation).collect()))
-        .await
+    let to_reservation = |mesh: &Mesh, row: &InventoryRow| {
+        let mut identity = to_identity(row);
+        if row.user.is_none()
+            && let Ok(node) = mesh.find_node(&row.name)
+        {
+            identity.user = node.record.identity.user.clone();
+        }
+        Reservation { identity, address: row.address }
+    };
+    let prepare = move |mesh: &Mesh| {
+        Ok(Action::ImportInventory(nodes.iter().map(|row| to_reservation(mesh, row)).collect())
+            .into())
+    };
+    submission.submit(prepare).await
 }

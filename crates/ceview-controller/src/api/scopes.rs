@@ -2,6 +2,17 @@
 
 use ceview_rollout::{Action, ChangeKind, Mesh, Token, TokenScope, WriteScope};
 
+/// Returns scopes that every action from the route `path` needs. It lists the routes whose
+/// preparation grows with the policy or the fleet.
+pub fn list_route_scopes(path: &str) -> &'static [WriteScope] {
+    match path.split('/').nth(2) {
+        Some("policy") => &[WriteScope::Policy],
+        Some("nodes" | "inventory") => &[WriteScope::Nodes],
+        Some("renumber") => &[WriteScope::Renumber],
+        _ => &[],
+    }
+}
+
 /// Returns `None` if only an admin may submit `action`, which is the default for a new one.
 pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [WriteScope]> {
     use WriteScope::{Enroll, Keys, Nodes, Policy, Renumber};
@@ -19,6 +30,7 @@ pub fn list_required_scopes(mesh: &Mesh, action: &Action) -> Option<&'static [Wr
         Action::ImportInventory(_)
         | Action::RenameNode { .. }
         | Action::ConfirmDown(_)
+        | Action::ConfirmAllDown(_)
         | Action::Revoke(_)
         | Action::Remove(_) => &[Nodes],
         Action::Renumber(_)

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{FromRequest, FromRequestParts};
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use ceview_api::{
     FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER, MAX_BODY_BYTES, MAX_BULK_BODY_BYTES,
@@ -97,6 +99,8 @@ pub struct Submission<const MAX_BYTES: usize = MAX_BODY_BYTES> {
     is_final_attempt: bool,
     query: WriteQuery,
     body: RequestBody,
+    /// A revocation takes no time to prepare, and must not wait for the requests that it is to stop.
+    is_revocation: bool,
 }
 
 impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
@@ -115,15 +119,23 @@ impl<const MAX_BYTES: usize> FromRequest<Api> for Submission<MAX_BYTES> {
         };
         let body = RequestBody::read(request, max_bytes).await?;
         if !query.dry_run {
-            caller.require_writer()?;
+            caller.authorize_route(parts.uri.path())?;
         }
         let idempotency_key = derive_idempotency_key(&caller, &parts, body.as_bytes());
-        Ok(Self { api: api.clone(), caller, idempotency_key, is_final_attempt, query, body })
+        Ok(Self {
+            api: api.clone(),
+            caller,
+            idempotency_key,
+            is_final_attempt,
+            query,
+            body,
+            is_revocation: false,
+        })
     }
 }
 
 /// Returns a key that only the retries of one request share. It is random if the client sent none.
-pub fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u128 {
+fn derive_idempotency_key(caller: &Caller, parts: &Parts, body: &[u8]) -> u128 {
     let Some(client_key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else {
         return rand::random();
     };
@@ -147,13 +159,15 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
         self.body.parse()
     }
 
-    /// For a route without a body. An option in a body must not go unnoticed.
     pub fn ensure_no_body(&self) -> Result<(), ApiError> {
-        if !matches!(self.body.as_bytes().trim_ascii(), b"" | b"{}" | b"null") {
-            return Err(ApiError::invalid("this route takes no body")
-                .with_help("dry_run is a query parameter"));
-        }
-        Ok(())
+        self.body.ensure_empty().map_err(|error| error.with_help("dry_run is a query parameter"))
+    }
+
+    /// Returns 32 secret bytes that the retries of this request share. Deriving them takes the text
+    /// of the caller's token, which the cluster does not store, and the key of the current authority.
+    pub fn derive_secret(&self, headers: &HeaderMap) -> [u8; 32] {
+        let token = headers.get(AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+        self.api.replica.derive_secret(&[&self.idempotency_key.to_le_bytes(), token].concat())
     }
 
     pub async fn submit_bodiless(self, action: Action) -> JsonResult<Outcome> {
@@ -162,7 +176,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
     }
 
     /// Submits an action that does not depend on the state.
-    pub async fn submit_action(self, action: Action) -> JsonResult<Outcome> {
+    pub async fn submit_action(mut self, action: Action) -> JsonResult<Outcome> {
+        self.is_revocation =
+            matches!(action, Action::RevokeToken(_) | Action::Revoke(_) | Action::Remove(_));
         self.submit(move |_| Ok(action.clone().into())).await
     }
 
@@ -188,7 +204,10 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
             // An earlier attempt may have been saved, so the refusal takes the usual path.
             prepare = Arc::new(move |_| Err(refusal.clone()));
         }
-        let (change_id, warnings) = self.commit(prepare).await?;
+        let (change_id, warnings) = self.commit(prepare).await.map_err(|error| {
+            let outcome = self.api.read_state().get_request_outcome(key);
+            ApiError { is_final: matches!(outcome, Some(Err(_))), ..error }
+        })?;
         let mesh = self.api.read_state();
         let change = change_id.and_then(|id| mesh.get_change(id).ok());
         Ok(Json(Outcome { change: change.map(|it| to_change(&mesh, it)), preview: None, warnings }))
@@ -342,7 +361,9 @@ impl<const MAX_BYTES: usize> Submission<MAX_BYTES> {
 
     async fn run_prepare(&self, prepare: &Arc<Prepare>) -> Result<Prepared, ApiError> {
         let (state, prepare) = (self.api.state.clone(), prepare.clone());
-        let permit = self.api.prepare_permits.clone().acquire_owned().await;
+        let permit =
+            (!self.is_revocation).then(|| self.api.prepare_permits.clone().acquire_owned());
+        let permit = OptionFuture::from(permit).await;
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             let mesh = state.clone_mesh();

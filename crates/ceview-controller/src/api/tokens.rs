@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use ceview_api::{
@@ -51,12 +52,19 @@ async fn list_tokens(reader: Reader, Query(paging): Query<PageQuery>) -> JsonRes
 /// Create an enrollment token or an operator token
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = TokenRequest,
     responses((status = OK, body = CreatedToken)))]
-async fn create_token(State(api): State<Api>, submission: Submission) -> JsonResult<CreatedToken> {
+async fn create_token(
+    State(api): State<Api>,
+    headers: HeaderMap,
+    submission: Submission,
+) -> JsonResult<CreatedToken> {
     if submission.is_dry_run() {
         return Err(ApiError::invalid("dry_run=true does not apply to creating a token"));
     }
     let request: TokenRequest = submission.parse_body()?;
-    let secret = request.secret.as_deref().map_or_else(|| Ok(rand::random()), parse_secret)?;
+    let secret = match &request.secret {
+        Some(text) => parse_secret(text)?,
+        None => submission.derive_secret(&headers),
+    };
     let lifetime = request.expires_in.map_or(request.scope.get_default_lifetime(), |it| *it);
     let scope = to_stored_scope(request.scope)?;
     let operator_text = matches!(scope, rollout::TokenScope::Operator { .. })
@@ -71,7 +79,7 @@ async fn create_token(State(api): State<Api>, submission: Submission) -> JsonRes
     let mesh = api.read_state();
     let Some((_, token)) = mesh.iter_tokens().find(|&(stored_hash, _)| stored_hash == hash) else {
         let message = "an earlier request with this Idempotency-Key created the token, and its secret is not stored";
-        return Err(ApiError::new(ProblemCode::Conflict, message)
+        return Err(ApiError::new(ProblemCode::OutcomeUnknown, message)
             .with_help("revoke that token; a request with its own `secret` can be repeated"));
     };
     let text = operator_text.unwrap_or_else(|| {

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ceview_api::controllers::{JoinRequest, RotateAuthorityRequest};
+use ceview_model::encoding::Encoding;
 use ceview_rollout::{Command, Refusal, Reply};
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -96,6 +97,17 @@ impl Replica {
             Ok(encode_snapshot(&cluster, &mesh))
         };
         self.machine.run_blocking(encode).await.map_err(|error| Unavailable(error.to_string()))
+    }
+
+    /// Returns the name of the newest authority that this replica has applied.
+    pub fn get_authority_name(&self) -> String {
+        self.machine.read_cluster().authority.get_name().into()
+    }
+
+    /// Returns a keyed hash of `input`, which is the same on replicas that have the same authority.
+    pub fn derive_secret(&self, input: &[u8]) -> [u8; 32] {
+        let authority = Encoding::V2.encode(&self.machine.read_cluster().authority);
+        blake3::keyed_hash(&blake3::derive_key("ceview token secret", &authority), input).into()
     }
 
     /// Adds a learner under a new ID. The leader promotes a voting one once it has caught up.
@@ -226,6 +238,7 @@ async fn repeat_attempts<Attempt: Future<Output = Result<LeaderResponse, AdminEr
                 cause
             }
             Ok(LeaderResponse { reply: Some(Reply::Operated(Err(refusal))), .. })
+            | Err(AdminError::Refused(refusal))
                 if may_be_saved =>
             {
                 let cause =
@@ -248,6 +261,15 @@ async fn repeat_attempts<Attempt: Future<Output = Result<LeaderResponse, AdminEr
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_refused_membership_change_is_not_final_after_an_attempt_without_an_answer() {
+        let errors = [AdminError::OutcomeUnknown("timeout".into()), Refusal::conflict("no").into()];
+        let mut results = errors.into_iter().map(Err);
+        let send = || std::future::ready(results.next().unwrap());
+        let result = repeat_attempts(send, true, Instant::now() + LEADER_WAIT).await;
+        assert!(matches!(result, Err(AdminError::OutcomeUnknown(_))));
+    }
 
     #[tokio::test]
     async fn a_refusal_is_not_final_after_an_attempt_without_an_answer() {

@@ -202,7 +202,7 @@ fn find_shortest_lease(scenario: &Scenario) -> Duration {
 }
 
 fn parse_duration(value: &serde_json::Value) -> Option<Duration> {
-    humantime::parse_duration(value.as_str()?).ok()
+    ceview_api::parse_duration(value.as_str()?).ok()
 }
 
 #[cfg(test)]

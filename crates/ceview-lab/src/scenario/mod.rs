@@ -36,16 +36,16 @@ pub struct Scenario {
     pub controller_cores: Option<NonZeroUsize>,
     pub nodes_per_process: usize,
     /// Traffic time before the `start` event, after every allowed flow has answered.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub warmup: Duration,
     /// Traffic time after the last item of the timeline.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub cooldown: Duration,
     /// Limits each phase of the set-up, and the timeline as a whole.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub timeout: Duration,
     /// How long a node or flow may take to work again after a fault.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub recovery_timeout: Duration,
     /// Precedes each rule change with a dry run, which must name the flows that the change ends.
     pub check_impact: bool,
@@ -237,9 +237,9 @@ pub enum NatKind {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Link {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub delay: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub jitter: Duration,
     /// A probability from 0 to 1.
     pub loss: f64,
@@ -325,7 +325,7 @@ pub struct FlowGroup {
     #[serde(default)]
     pub protocol: Protocol,
     pub port: u16,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub interval: Duration,
     /// Each probe has a TCP connection of its own.
     #[serde(default)]

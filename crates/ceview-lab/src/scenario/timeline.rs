@@ -16,7 +16,7 @@ pub struct Change {
     /// The default is the `done` event of the previous change, or `start` for the first.
     pub at: Option<Trigger>,
     /// The pause before each repetition.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub pause: Duration,
     #[serde(default = "get_one")]
     pub repeat: usize,
@@ -26,7 +26,7 @@ pub struct Change {
     /// The cluster must refuse the request, with a message that contains this text.
     pub refused: Option<String>,
     /// Each node of the audience must apply each repetition within this time.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub applied_within: Option<Duration>,
     pub action: Action,
 }
@@ -48,7 +48,7 @@ pub enum Action {
     RotateKeys {
         tag: Option<String>,
         node: Option<String>,
-        #[serde(default, with = "humantime_serde")]
+        #[serde(default, with = "ceview_api::duration")]
         deadline: Option<Duration>,
     },
     Renumber {
@@ -61,7 +61,7 @@ pub enum Action {
         /// Permutes the nodes' host offsets at random.
         #[serde(default)]
         shuffle: bool,
-        #[serde(default, with = "humantime_serde")]
+        #[serde(default, with = "ceview_api::duration")]
         deadline: Option<Duration>,
     },
     /// Switches the nodes of each tag in turn, or all nodes. `{site}` stands for each site in turn.
@@ -92,7 +92,7 @@ pub struct PolicyEdit {
     pub operator: Option<String>,
     /// The default is the mesh-wide setting.
     pub overlap: Option<bool>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "ceview_api::duration")]
     pub deadline: Option<Duration>,
 }
 
@@ -115,7 +115,7 @@ pub struct Fault {
     pub proxy_fraction: Option<f64>,
     #[serde(default)]
     pub at: Trigger,
-    #[serde(default, rename = "for", with = "humantime_serde")]
+    #[serde(default, rename = "for", with = "ceview_api::duration")]
     pub duration: Option<Duration>,
     pub until: Option<Trigger>,
     /// For `partition`: the lost direction, as the target sees it.
@@ -135,12 +135,12 @@ pub struct Fault {
     /// For `hostile_proxy`.
     pub behavior: Option<ProxyBehavior>,
     /// For `slow_disk`, and a proxy that trickles or delays.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub latency: Option<Duration>,
     /// For `churn`.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub mean_online: Option<Duration>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub mean_offline: Option<Duration>,
 }
 
@@ -273,9 +273,9 @@ pub struct Expectation {
     pub name: String,
     #[serde(default)]
     pub at: Trigger,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "ceview_api::duration")]
     pub within: Option<Duration>,
-    #[serde(default, rename = "for", with = "humantime_serde")]
+    #[serde(default, rename = "for", with = "ceview_api::duration")]
     pub duration: Duration,
     /// The last submitted repetition of this change is in `state`.
     pub change: Option<String>,

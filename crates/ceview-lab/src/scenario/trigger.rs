@@ -46,7 +46,7 @@ impl TryFrom<String> for Trigger {
         };
         let trigger = Self {
             event: event.trim().into(),
-            delay: humantime::parse_duration(delay.trim())
+            delay: ceview_api::parse_duration(delay.trim())
                 .map_err(|error| format!("invalid delay in {text:?}: {error}"))?,
         };
         if trigger.event != Self::START && trigger.split_event().is_none() {

@@ -146,8 +146,10 @@ impl Mesh {
                 (Some(id), format!("set the deadline of change {id} to {deadline} from now"))
             }
             Action::ConfirmDown(name) => {
-                self.confirm_down(name, observer)?;
-                (None, format!("confirm that {name} is down"))
+                (None, self.confirm_down_with_audit(std::slice::from_ref(name), request, observer)?)
+            }
+            Action::ConfirmAllDown(names) => {
+                (None, self.confirm_down_with_audit(names, request, observer)?)
             }
             Action::ImportInventory(reservations) => {
                 let count = self.import_inventory(reservations)?;
@@ -164,6 +166,25 @@ impl Mesh {
         };
         self.log_event(EventKind::Audit { actor: actor.clone() }, change, message);
         Ok(change)
+    }
+
+    /// Logs an audit entry for each of `names` but the last, and returns the message for that.
+    fn confirm_down_with_audit(
+        &mut self,
+        names: &[smol_str::SmolStr],
+        request: &Request,
+        observer: &mut dyn Observer,
+    ) -> Result<String, Refusal> {
+        let (last, others) =
+            names.split_last().ok_or_else(|| Refusal::invalid("no node is named"))?;
+        self.confirm_all_down(names, observer)?;
+        let describe = |name| format!("confirm that {name} is down");
+        for name in others {
+            let sequence = self.events.last_sequence();
+            self.log_event(EventKind::Audit { actor: request.actor.clone() }, None, describe(name));
+            request.message.iter().for_each(|reason| self.events.append_reason(sequence, reason));
+        }
+        Ok(describe(last))
     }
 
     /// Returns the message for the audit log.

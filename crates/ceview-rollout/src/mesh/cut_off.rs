@@ -1,8 +1,10 @@
 //! Cuts off nodes, and lets them resync (R18, R21).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ceview_model::{Keys, NodeId, Operation};
+use smol_str::SmolStr;
 
 use crate::generations::Draft;
 use crate::membership::Membership;
@@ -10,19 +12,30 @@ use crate::rotation::Readmission;
 use crate::{CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Observer, Refusal, Resync};
 
 impl Mesh {
-    pub(super) fn confirm_down(
+    pub(super) fn confirm_all_down(
         &mut self,
-        name: &str,
+        names: &[SmolStr],
         observer: &mut dyn Observer,
     ) -> Result<(), Refusal> {
+        let (mut staged, mut active_ids) = (self.clone(), BTreeSet::new());
+        for name in names {
+            active_ids.extend(staged.confirm_down(name)?);
+        }
+        *self = staged;
+        self.cut_off_nodes(&Vec::from_iter(active_ids), CutOffReason::ConfirmedDown, observer);
+        Ok(())
+    }
+
+    /// Ends the lease of `name`. Returns the node if the caller has to cut it off.
+    fn confirm_down(&mut self, name: &str) -> Result<Option<NodeId>, Refusal> {
         if let Some(name) = name.strip_suffix(Node::EARLIER_INSTANCE_SUFFIX) {
-            return self.confirm_earlier_instances_down(name);
+            return self.confirm_earlier_instances_down(name).map(|()| None);
         }
         if self.find_node(name).is_err()
             && let Some(removed) = self.find_removed_node(name)
         {
             self.common.members.end_lease(removed);
-            return Ok(());
+            return Ok(None);
         }
         let node = self.find_node(name)?;
         if node.get_state(self.now()) == NodeState::Live {
@@ -35,10 +48,7 @@ impl Mesh {
             self.common.members.end_earlier_instances(node_id);
         }
         self.common.members.end_lease(node_id);
-        if is_active {
-            self.cut_off_nodes(&[node_id], CutOffReason::ConfirmedDown, observer);
-        }
-        Ok(())
+        Ok(is_active.then_some(node_id))
     }
 
     pub(super) fn cut_off_nodes(

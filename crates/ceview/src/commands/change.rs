@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ceview_api::{AddressMap, Change, ChangeFilter, ChangeKind, DeadlineRequest, Operation};
+use ceview_api::{
+    AddressMap, Change, ChangeFilter, ChangeKind, DeadlineRequest, Operation, WriteQuery,
+};
 
 use crate::commands::key::Selection;
 use crate::operator::change_text::{format_state, render_detail};
@@ -44,7 +46,7 @@ pub enum Arguments {
         #[arg(long, value_enum, default_value_t = Milestone::Complete, value_name = "STATE")]
         until: Milestone,
         /// Stop waiting after this time and exit with status 3 [default: --timeout, if given]
-        #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+        #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
         wait_timeout: Option<Duration>,
     },
     /// Drop a queued rule change, undo an unfinished renumber, or stop a rotation
@@ -85,7 +87,7 @@ pub enum Arguments {
     SetDeadline {
         id: u64,
         /// The time from now after which late nodes are cut off
-        #[arg(value_parser = humantime::parse_duration, value_name = "DURATION")]
+        #[arg(value_parser = ceview_api::parse_duration, value_name = "DURATION")]
         deadline: Duration,
         #[command(flatten)]
         preview: DryRunArguments,
@@ -113,6 +115,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
             submit_change(options, &Operation::AbortChange(id), submit)
         }
         Arguments::Abort { id, submit } => options.run_with_client(async |client| {
+            let query = WriteQuery { message: submit.message, ..WriteQuery::default() };
+            let client = &client.clone().with_write_query(query);
             let change = client.submit_change(&Operation::AbortChange(id)).await?;
             wait_for_abort_and_print(options, client, change, submit.wait, submit.wait_timeout)
                 .await

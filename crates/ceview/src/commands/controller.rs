@@ -58,7 +58,7 @@ enum Command {
     /// Replace the certificate authority and every controller's certificates
     RotateCa {
         /// The lifetime of the new authority [default: that of the current one]
-        #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+        #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
         lifetime: Option<Duration>,
     },
     /// Stop trusting the certificate authorities before the current one
@@ -87,7 +87,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> Result<()> {
             Ok(format!("controller {id} is the leader"))
         }),
         Command::RotateCa { lifetime } => administer(options, async |client| {
-            let replaces = client.get_cluster_status().await?.authority.name;
+            let replaces = client.get_authority().await?.name;
             let request = RotateAuthorityRequest {
                 replaces,
                 lifetime_seconds: lifetime.map(|it| it.as_secs()),
@@ -131,6 +131,10 @@ fn administer(
 
 /// A mistyped name must not destroy a file such as the operator's, which may hold the only token.
 fn validate_backup_path(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        let failure = Failure::failed(format!("{path:?} exists, and is not a regular file"));
+        return Err(failure.with_help("name a new file, or an earlier backup itself").into());
+    }
     let mut prefix = Vec::new();
     if path.is_file() {
         let length = SavedState::BACKUP_PREFIX.len() as u64;

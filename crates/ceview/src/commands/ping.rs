@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(long = "count", short = 'c', default_value_t = 4, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     request_count: u32,
     /// The time between requests
-    #[arg(long, short, default_value = "1s", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, short, default_value = "1s", value_parser = ceview_api::parse_duration, value_name = "DURATION")]
     interval: Duration,
     /// The bytes of payload in each request; a large one is fragmented
     #[arg(long = "size", short = 's', default_value_t = 56, value_name = "BYTES")]

@@ -92,7 +92,7 @@ fn format_value(value: &Value) -> String {
     let items: Vec<_> = match value {
         Value::Null => Vec::new(),
         Value::String(text) => {
-            vec![humantime::parse_duration(text).map_or_else(|_| text.clone(), format_duration)]
+            vec![ceview_api::parse_duration(text).map_or_else(|_| text.clone(), format_duration)]
         }
         Value::Array(items) => items.iter().map(format_value).collect(),
         Value::Object(entries) => {

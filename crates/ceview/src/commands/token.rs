@@ -1,6 +1,6 @@
 //! `ceview token`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -75,7 +75,7 @@ fn parse_lifetime(text: &str) -> anyhow::Result<Lifetime> {
     if text == "never" {
         return Ok(Lifetime(None));
     }
-    let lifetime = humantime::parse_duration(text)?;
+    let lifetime = ceview_api::parse_duration(text)?;
     anyhow::ensure!(!lifetime.is_zero(), "the token would be expired; `never` sets no expiry");
     Ok(Lifetime(Some(lifetime)))
 }
@@ -119,11 +119,7 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         scopes,
         allow_other_names,
     } = arguments;
-    if let Some(path) = write_config.as_ref().filter(|path| path.exists()) {
-        anyhow::bail!(
-            "{path:?} exists, and its token would be lost; choose another --write-config"
-        );
-    }
+    write_config.as_deref().map(validate_config_path).transpose()?;
     let scope = match (operator, replace) {
         (Some(name), _) => TokenScope::Operator { name, read_only, scopes },
         (None, Some(name)) => TokenScope::Replace { name },
@@ -150,6 +146,17 @@ fn create_token(options: &GlobalOptions, arguments: CreateArguments) -> anyhow::
         .save(&path)
         .with_context(|| format!("cannot write {path:?}; revoke token {}", details.id))?;
     print_result(options.json, details, |_| format!("wrote {path:?}"))
+}
+
+/// Finds a mistyped `path` before the token exists.
+fn validate_config_path(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        path.symlink_metadata().is_err(),
+        "{path:?} exists, and its token would be lost; choose another --write-config"
+    );
+    let probe =
+        ceview_proto::write_secret_file(path, b"\n").and_then(|()| std::fs::remove_file(path));
+    probe.with_context(|| format!("cannot write {path:?}"))
 }
 
 fn format_expiry(token: &Token) -> String {

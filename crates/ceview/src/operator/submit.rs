@@ -40,7 +40,7 @@ pub struct SubmitArguments {
     #[arg(long, value_enum, default_value_t = Milestone::Enforced, value_name = "STATE")]
     pub wait: Milestone,
     /// Stop waiting after this time and exit with status 3; the change goes on
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
     pub wait_timeout: Option<Duration>,
 }
 
@@ -55,7 +55,7 @@ struct Guards {
 #[derive(Clone, Copy, clap::Args)]
 pub struct DeadlineArguments {
     /// Cut off the nodes that still hold the change up after this time [default: the offline_deadline setting]
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
     pub deadline: Option<Duration>,
 }
 

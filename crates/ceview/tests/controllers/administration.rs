@@ -320,10 +320,14 @@ fn a_version_3_mesh_is_upgraded_only_once_every_controller_has_answered() {
         String::from_utf8(status).unwrap().contains("stays at version 3 while controllers [2]")
     };
     assert!(has_warning(&cluster));
+    let client = cluster.connect(&[0]).with_stale_reads(true);
+    let settings: serde_json::Value =
+        cluster.runtime.block_on(client.get("/v1/settings", &())).unwrap();
+    assert_eq!(settings.get("proxy_tags"), None, "release 0.2.0 refuses this field");
 
     cluster.spawn(1);
     wait_until("the mesh is upgraded", || {
-        cluster.run("audit --json").contains("upgrade the mesh state to version 4").then_some(())
+        cluster.run("audit --json").contains("upgrade the mesh state to version 5").then_some(())
     });
     assert!(!has_warning(&cluster));
     cluster.kill(&[0, 1]);

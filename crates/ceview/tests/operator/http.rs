@@ -11,16 +11,16 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, assert_contains};
 
-struct HttpClient {
-    config: Config,
+pub struct HttpClient {
+    pub config: Config,
 }
 
 impl HttpClient {
-    fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster) -> Self {
         Self { config: Config::load(&cluster.get_config_path()).unwrap() }
     }
 
-    fn connect(&self) -> rustls::StreamOwned<rustls::ClientConnection, TcpStream> {
+    pub fn connect(&self) -> rustls::StreamOwned<rustls::ClientConnection, TcpStream> {
         let config =
             tls::build_client_config(&self.config.parse_trust_anchors().unwrap(), "http/1.1");
         let connection =
@@ -31,24 +31,28 @@ impl HttpClient {
     }
 
     /// `target` is the method and the path. Each of `headers` ends with CRLF.
-    fn open(&self, target: &str, headers: &str, body: &str) -> impl BufRead + use<> {
-        let mut stream = self.connect();
-        let (token, length) = (&self.config.token, body.len());
-        let request = format!(
+    pub fn format_head(&self, target: &str, headers: &str, body_length: usize) -> String {
+        let token = &self.config.token;
+        format!(
             "{target} HTTP/1.1\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer {token}\r\n\
-             Content-Length: {length}\r\n{headers}\r\n{body}"
-        );
+             Content-Length: {body_length}\r\n{headers}\r\n"
+        )
+    }
+
+    pub fn open(&self, target: &str, headers: &str, body: &str) -> impl BufRead + use<> {
+        let mut stream = self.connect();
+        let request = self.format_head(target, headers, body.len()) + body;
         stream.write_all(request.as_bytes()).unwrap();
         BufReader::new(stream)
     }
 
-    fn send(&self, target: &str, headers: &str, body: &str) -> (u16, String) {
+    pub fn send(&self, target: &str, headers: &str, body: &str) -> (u16, String) {
         let mut response = String::new();
         self.open(target, headers, body).read_to_string(&mut response).unwrap();
         (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
     }
 
-    fn send_for_json(&self, target: &str, headers: &str, body: &str) -> (u16, Value) {
+    pub fn send_for_json(&self, target: &str, headers: &str, body: &str) -> (u16, Value) {
         let (status, body) = self.send(target, headers, body);
         (status, serde_json::from_str(&body).unwrap_or_else(|_| panic!("{target}: {body}")))
     }
@@ -116,9 +120,9 @@ fn an_idempotency_key_repeats_its_outcome_and_a_final_refusal_sticks() {
     assert_eq!(apply("Idempotency-Key: plain\r\n", 1), (200, Some(2)));
 
     let body = r#"{"scope": {"type": "enroll", "tags": ["a"]}}"#;
-    let statuses =
-        [(); 2].map(|()| client.send("POST /v1/tokens", "Idempotency-Key: k\r\n", body).0);
-    assert_eq!(statuses, [200, 409]);
+    let responses =
+        [(); 2].map(|()| client.send("POST /v1/tokens", "Idempotency-Key: k\r\n", body));
+    assert_eq!((responses[0].0, &responses[0]), (200, &responses[1]));
     assert_eq!(cluster.get_json("token list").as_array().unwrap().len(), 2);
     assert!(client.send_for_json("POST /v1/tokens", "", body).1["expires_unix_ms"].is_u64());
 }

@@ -8,6 +8,7 @@ mod http;
 mod impact;
 mod nodes;
 mod policy;
+mod refusals;
 #[path = "../support/mod.rs"]
 mod support;
 mod transitions;

@@ -142,7 +142,7 @@ fn confirm_down_keeps_its_message_in_the_audit_log() {
 }
 
 #[test]
-fn confirm_down_names_the_nodes_that_it_confirmed_before_a_refusal() {
+fn confirm_down_confirms_no_node_if_one_returns_during_its_wait() {
     let cluster = Cluster::start_with_inventory();
     let rows = String::from_iter((1..=8).map(|index| format!("gate-{index},gate\n")));
     cluster.write_file("gates.csv", format!("name,tags\n{rows}"));
@@ -150,18 +150,37 @@ fn confirm_down_names_the_nodes_that_it_confirmed_before_a_refusal() {
     cluster.start_agent("server", "--tag server", "");
     let names = String::from_iter((1..=8).map(|index| format!(" gate-{index}")));
     let mut command =
-        cluster.build_command(&format!("node confirm-down --timeout 2m server{names}"));
+        cluster.build_command(&format!("node confirm-down --timeout 10s server{names}"));
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let (mut stderr, mut first_line) =
         (BufReader::new(child.stderr.take().unwrap()), String::new());
     stderr.read_line(&mut first_line).unwrap();
-    // The ninth check starts once the first has passed.
-    assert_contains(&first_line, &["server is live"]);
+    assert_contains(&first_line, &["is live"]);
     cluster.start_agent("gate-1", "--tag gate", "");
     cluster.succeed("node revoke server");
 
-    assert_contains(&read_to_string(stderr).unwrap(), &["only 7 of 9 nodes", "gate-1 is live"]);
+    assert_contains(&read_to_string(stderr).unwrap(), &["is live, so it cannot be down"]);
     let output = child.wait_with_output().unwrap();
-    let stdout = String::from_utf8(output.stdout).unwrap();
-    assert_eq!((output.status.code(), stdout.lines().count()), (Some(3), 7), "{stdout}");
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
+    assert!(!cluster.succeed("audit").contains("is down"));
+}
+
+#[test]
+fn an_import_without_the_user_column_keeps_the_users() {
+    let cluster = Cluster::start(1);
+    for text in ["name,tags,user\na,,ada@example.com\n", "name,tags\na,\nb,dock\n"] {
+        cluster.write_file("inventory.csv", text);
+        cluster.succeed("inventory import inventory.csv");
+    }
+    assert_eq!(cluster.get_json("node show a")["user"], "ada@example.com");
+    cluster.write_file("inventory.csv", "name,tags,user\na,,\n");
+    cluster.refuse("inventory import inventory.csv", 1, "another user");
+}
+
+#[test]
+fn an_abort_keeps_its_message_in_the_audit_log() {
+    let cluster = Cluster::start_with_inventory();
+    let id = &cluster.get_json("renumber 10.20.0.0/16 --manual-retire")["id"];
+    cluster.succeed(&format!("change abort {id} --message TICKET-3"));
+    assert_contains(&cluster.succeed("audit"), &["TICKET-3"]);
 }

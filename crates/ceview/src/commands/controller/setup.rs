@@ -56,7 +56,7 @@ pub struct InitArguments {
     #[arg(long, value_name = "CIDR")]
     range: Ipv4Net,
     /// The lifetime of the certificate authority [default: 10 years]
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, value_parser = ceview_api::parse_duration, value_name = "DURATION")]
     ca_lifetime: Option<Duration>,
     #[command(flatten)]
     controller: ControllerArguments,
@@ -132,7 +132,7 @@ pub fn join(arguments: JoinArguments, options: &GlobalOptions) -> Result<()> {
             create_data_directory(data_directory, &config, ControllerId(id), &backup)
         };
         copy_state.await.map_err(|error| {
-            Failure::failed(format!("controller {id} was added, but has no data: {error:#}"))
+            Failure::unknown(format!("controller {id} was added, but has no data: {error:#}"))
                 .with_help(format!(
                     "empty {data_directory:?}, and join again with `--replace {id}`"
                 ))
@@ -231,6 +231,7 @@ fn save_new_cluster(
     };
     write_config().with_context(|| format!("cannot write {path:?}"))?;
     let id = cluster.save(data_directory).inspect_err(|_| drop(std::fs::remove_file(&path)))?;
+    crate::exit::record_saved_write();
     note(&format!("wrote the operator's configuration, with an admin token, to {path:?}"));
     report_created(id, data_directory, options)
 }

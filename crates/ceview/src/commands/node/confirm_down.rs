@@ -1,18 +1,16 @@
-//! `ceview node confirm-down`: one request for each node.
+//! `ceview node confirm-down`.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ceview_api::{
-    Client, ClientError, NodeFilter, NodeState, Operation, Problem, ProblemCode, WriteQuery,
+    Client, ClientError, ConfirmDownRequest, NodeFilter, NodeState, Operation, Problem,
+    ProblemCode, WriteQuery,
 };
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::EARLIER_SUFFIX;
-use crate::exit::Failure;
 use crate::operator::submit::{SubmitArguments, print_preview, print_previews, report_warnings};
 use crate::options::{GlobalOptions, parse_keyword};
 use crate::output::{note, print_result};
@@ -20,7 +18,6 @@ use crate::output::{note, print_result};
 /// Longer than the heartbeat timeout of a node that is not metered.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(15);
 const OFFLINE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_CONCURRENT_REQUESTS: usize = 8;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = true)]
@@ -57,52 +54,25 @@ pub fn confirm_down(
                 false => print_previews(options, client, &operations).await,
             };
         }
-        // Also finds a mistyped name before any node is cut off.
-        let (start, timeout) = (Instant::now(), options.timeout.unwrap_or(OFFLINE_TIMEOUT));
-        let checks = names.iter().map(|name| wait_until_offline(client, name, start, timeout));
-        stream::iter(checks).buffered(MAX_CONCURRENT_REQUESTS).try_collect::<()>().await?;
-        let (confirmations, error) = submit_requests(client, &names).await;
-        match (confirmations.as_slice(), error) {
-            ([], Some(error)) => Err(error.into()),
-            ([only], _) if is_single => print_result(options.json, only, |it| it.message.clone()),
-            (all, error) => {
-                print_result(options.json, &all, |all| {
-                    Vec::from_iter(all.iter().map(|it| it.message.as_str())).join("\n")
-                })?;
-                let Some(error) = error else { return Ok(()) };
-                let (count, total_count) = (all.len(), names.len());
-                let message = format!("only {count} of {total_count} nodes are confirmed: {error}");
-                Err(Failure::unknown(message).with_help("the command can be repeated").into())
-            }
+        let (operation, subject) = match names.as_slice() {
+            [name] => (Operation::ConfirmDown(name.clone()), name.as_str()),
+            _ => (
+                Operation::ConfirmAllDown(ConfirmDownRequest { names: names.clone() }),
+                "a selected node",
+            ),
+        };
+        let timeout = options.timeout.unwrap_or(OFFLINE_TIMEOUT);
+        wait_until_offline(client, &operation, subject, timeout).await?;
+        report_warnings(client.submit(&operation).await?);
+        let confirmations =
+            names.iter().map(|name| Confirmation { message: describe_result(name) });
+        match Vec::from_iter(confirmations).as_slice() {
+            [only] if is_single => print_result(options.json, only, |it| it.message.clone()),
+            all => print_result(options.json, &all, |all| {
+                Vec::from_iter(all.iter().map(|it| it.message.as_str())).join("\n")
+            }),
         }
     })
-}
-
-/// Stops after the first batch with an error, but cancels no request. An unknown outcome takes
-/// precedence over other errors.
-async fn submit_requests(
-    client: &Client,
-    names: &[String],
-) -> (Vec<Confirmation>, Option<ClientError>) {
-    let submit = async |name: &String| {
-        report_warnings(client.submit(&Operation::ConfirmDown(name.clone())).await?);
-        Ok(Confirmation { message: describe_result(name) })
-    };
-    let (mut confirmations, mut errors) = (Vec::new(), Vec::new());
-    for batch in names.chunks(MAX_CONCURRENT_REQUESTS) {
-        for result in join_all(batch.iter().map(submit)).await {
-            match result {
-                Ok(confirmation) => confirmations.push(confirmation),
-                Err(error) => errors.push(error),
-            }
-        }
-        if !errors.is_empty() {
-            break;
-        }
-    }
-    let has_no_effect =
-        |error: &_| matches!(error, ClientError::Refused(_) | ClientError::Unreachable(_));
-    (confirmations, errors.into_iter().min_by_key(has_no_effect))
 }
 
 async fn list_names(client: &Client, selection: Selection) -> Result<Vec<String>> {
@@ -115,23 +85,25 @@ async fn list_names(client: &Client, selection: Selection) -> Result<Vec<String>
     Ok(nodes.into_iter().map(|node| node.name).collect())
 }
 
-/// Repeats a dry run while the node counts as live, which a machine that was just switched off does
+/// Repeats a dry run while a node counts as live, which a machine that was just switched off does
 /// until its heartbeat timeout.
 async fn wait_until_offline(
     client: &Client,
-    name: &str,
-    start: Instant,
+    operation: &Operation,
+    subject: &str,
     timeout: Duration,
 ) -> Result<(), ClientError> {
-    let (operation, mut has_announced_wait) = (Operation::ConfirmDown(name.into()), false);
+    let (start, mut has_announced_wait) = (Instant::now(), false);
     loop {
-        match client.preview(&operation).await {
+        match client.preview(operation).await {
             Err(ClientError::Refused(Problem { code: ProblemCode::Conflict, .. }))
                 if start.elapsed() < timeout => {}
             result => return result.map(drop),
         }
         if !std::mem::replace(&mut has_announced_wait, true) {
-            note(&format!("{name} is live; waiting up to {timeout:?} for its heartbeat timeout"));
+            note(&format!(
+                "{subject} is live; waiting up to {timeout:?} for its heartbeat timeout"
+            ));
         }
         tokio::time::sleep(OFFLINE_POLL_INTERVAL).await;
     }
