@@ -108,6 +108,16 @@ at each new field was the alternative, and one forgotten check would stop the ol
 values of any type from a seed, and reports the fields and variants that it visited. The code of 0.2.0 wrote 179 samples that way,
 with the value as text, because a round trip alone cannot see two fields of one type being swapped.
 
+## Version 5: pinning 0.3.0
+
+A temporary hook around `Mesh::apply` in the code of 0.3.0 recorded 3,394 logs at version 4: the state machine's tests, the
+simulation's scenarios and seeds, and 116 logs of real controllers under the black-box tests of known bugs. `replay-v4.zlib` has 469 of
+them, in the format of version 3. The encoder's table of added fields now has a column for each release.
+
+Work that had been written as part of 0.3.0, but after its release, changed `apply` at version 4 in three ways. Reading found the check
+of late enrollments and a request's token hash. The longer response timeout behind a proxy was read too, but not gated, and the first
+run of the replay failed on it.
+
 ## Version 2 without its behavior
 
 A directory of 0.1.0 has a snapshot and up to 20,000 later entries, whose exact result needs the 14 predicates that were to go.

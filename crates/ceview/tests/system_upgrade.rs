@@ -18,7 +18,7 @@ use support::{
 };
 
 const CURRENT_RELEASE: &str = env!("CARGO_BIN_EXE_ceview");
-const PREVIOUS_VERSION: &str = "0.2.0";
+const PREVIOUS_VERSION: &str = "0.3.0";
 const NAMES: [&str; 3] = ["dock", "gateway", "scanner"];
 const MISSING_HISTORY_STATUS: i32 = 3;
 
@@ -160,7 +160,7 @@ impl Deployment {
     }
 
     fn is_state_upgraded(&self) -> bool {
-        self.run_previous("audit").contains("upgrade the mesh state to version 4")
+        self.run_previous("audit").contains("upgrade the mesh state to version 5")
     }
 
     fn wait_for_agent_versions(&self, expected: [&str; 3]) {
@@ -219,10 +219,13 @@ fn rolling_upgrade_keeps_traffic_and_completes_changes_at_every_stage() {
         ];
         lines.into_iter().for_each(|line| drop(deployment.run_current(line)));
 
-        for line in ["settings set proxy_tags=tag:dock", "range release 10.10.0.0/16"] {
-            let output = deployment.cluster.run_command(&Vec::from_iter(line.split(' ')));
-            let errors = String::from_utf8_lossy(&output.stderr);
-            assert!(errors.contains("needs every controller"), "line={line:?}: {errors}");
+        std::fs::write(deployment.cluster.get_path("spares.csv"), "name,tags\na,\nb,\n").unwrap();
+        deployment.run_current("inventory import spares.csv");
+        let output = deployment.cluster.run_command(&["node", "confirm-down", "a", "b"]);
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(errors.contains("needs every controller"), "{errors}");
+        for line in ["node remove a", "node remove b"] {
+            deployment.run_current(line);
         }
 
         // The previous release reads what this one has stored so far.

@@ -1,6 +1,6 @@
 //! What the binaries of earlier releases stored.
 //!
-//! The sample of each release is from a mesh of two nodes and a controller at `127.77.MINOR.1`, which was killed
+//! The sample of each release is from a mesh of two nodes and a controller at `127.77.SUBNET.1`, which was killed
 //! after a policy, a rotation, a renumber and a retag. Those are only in its log, and in the backup.
 
 use std::os::unix::fs::PermissionsExt;
@@ -36,10 +36,9 @@ fn wait_for_dock_agent(cluster: &Cluster) -> Value {
 }
 
 /// Starts the controller from `source`, or without one from its own directory, and then an agent.
-fn check_sample(minor_version: u8, source: Option<&str>) {
-    let mut cluster = Cluster::with_subnet([77, minor_version]);
-    let sample =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/0.{minor_version}.0"));
+fn check_sample(release: &str, subnet: u8, source: Option<&str>) {
+    let mut cluster = Cluster::with_subnet([77, subnet]);
+    let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/{release}"));
     for name in ["backup", "operator.toml"] {
         copy_private_file(&sample, &cluster, name);
     }
@@ -70,12 +69,23 @@ fn check_sample(minor_version: u8, source: Option<&str>) {
 
 #[test]
 fn the_directories_and_the_backup_of_release_0_1_0_open_whole() {
-    [None, Some("controller"), Some("backup")].into_iter().for_each(|it| check_sample(1, it));
+    [None, Some("controller"), Some("backup")]
+        .into_iter()
+        .for_each(|it| check_sample("0.1.0", 1, it));
 }
 
 #[test]
 fn the_directories_and_the_backup_of_release_0_2_0_open_whole() {
-    [None, Some("controller"), Some("backup")].into_iter().for_each(|it| check_sample(2, it));
+    [None, Some("controller"), Some("backup")]
+        .into_iter()
+        .for_each(|it| check_sample("0.2.0", 2, it));
+}
+
+#[test]
+fn the_directories_and_the_backup_of_release_0_3_0_open_whole() {
+    [None, Some("controller"), Some("backup")]
+        .into_iter()
+        .for_each(|it| check_sample("0.3.0", 4, it));
 }
 
 /// The sample's three controllers at `127.77.3.N` have snapshots at different indexes. The third was
