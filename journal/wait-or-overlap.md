@@ -50,9 +50,12 @@ flow for as long as its change is open.
 
 ## Decision
 
+Waiting is the default again from release 0.4.0, because overlap breaks P2: see [the bug](bugs/overlap-by-default.md). The rest of
+this section is the reasoning of 0.2.0, and describes `overlap=true`.
+
 Release 0.1.0 chose waiting, so that "the next change is live" implied "the last removal is in force". That was wrong for this
 fleet, in which some site is usually cut off. Waiting stops no packet of the silent pair, and it kept rollbacks and quarantines
-from healthy nodes for up to a day. Overlap is now the default. The unattended day then delays 0 of its 200 changes and not 132,
+from healthy nodes for up to a day. Overlap became the default. The unattended day then delays 0 of its 200 changes and not 132,
 and the worst p99 over nodes is 53 ms and not 206 s (one run).
 
 What waiting protected is mostly kept. Both ends filter and apply generations in order, so one rule set allows all flows of any one

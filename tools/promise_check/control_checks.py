@@ -54,11 +54,15 @@ def check_durability(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_queueing(timeline: Timeline) -> Iterator[Violation]:
-    """R9: only a change with --no-overlap heads the queue."""
+    """R9: a change queues only behind an open one, and never with or before one with --overlap."""
     arguments = {request.change_id: request.arguments for request in timeline.history.submissions}
     for listing in timeline.observations["changes"]:
-        queued = [change["id"] for change in listing.value if change["state"] == "queued"]
-        if queued and "--no-overlap" not in arguments.get(min(queued), []):
+        changes = [change for change in listing.value if change["kind"] == "policy"]
+        queued = [change["id"] for change in changes if change["state"] == "queued"]
+        if queued and (
+            not any(change["state"] in ("running", "enforced") for change in changes)
+            or any("--overlap" in arguments.get(change_id, []) for change_id in queued)
+        ):
             yield Violation("R9", f"change {min(queued)}: queued at {listing.start:.2f} s")
 
 

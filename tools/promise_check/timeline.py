@@ -83,9 +83,9 @@ class Timeline:
             change = self.changes.get(request.change_id or 0)
             if change is None or change["state"] == "aborted":
                 continue
-            # R9: --no-overlap waits for the earlier changes, unless a later --overlap releases it.
+            # R9: a change waits for the earlier ones, unless it or a later one has --overlap.
             started = self.started.get(change["id"], inf)
-            if "--no-overlap" in request.arguments and not any(
+            if not any(
                 "--overlap" in other.arguments and request.start <= other.start < started
                 for other in requests
             ):

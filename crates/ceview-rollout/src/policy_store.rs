@@ -181,6 +181,20 @@ impl PolicyStore {
         self.link_queued_texts(self.queue.len() - 1);
     }
 
+    /// Finds the oldest queued change that is valid only after the queued change `id`.
+    ///
+    /// A retag stores whole identities, omits the nodes that the queue already gives theirs, and has
+    /// passed the tests of the newest policy before it. A policy has passed its tests on the tags
+    /// that the queue leaves, and depends on no earlier policy.
+    pub fn find_dependent_change(&self, id: ChangeId) -> Option<ChangeId> {
+        let mut queue = self.queue.iter().skip_while(|queued| queued.id != id);
+        let dependent = match queue.next()?.retags.is_empty() {
+            true => queue.take_while(|it| it.rules.is_none()).find(|it| !it.retags.is_empty()),
+            false => queue.next(),
+        };
+        dependent.map(|queued| queued.id)
+    }
+
     /// Aborts change `id`, and returns whether it was queued. Later changes keep their policies.
     pub fn abort_queued(&mut self, id: ChangeId, members: &Members) -> bool {
         let Some(index) = self.queue.iter().position(|queued| queued.id == id) else {

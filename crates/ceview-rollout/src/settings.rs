@@ -25,9 +25,9 @@ pub struct Settings {
     /// rolled-back disk would then enforce removed rules; set it for nodes that reboot while their
     /// site is isolated (R19, `journal/leases-and-cut-off.md`).
     pub offline_start_tags: BTreeSet<SmolStr>,
-    /// A rule change starts without waiting for earlier ones. Turn it off where no removed flow may
-    /// outlive the start of the next change; two silent nodes can then delay every later removal
-    /// for a whole lease (R9, `journal/wait-or-overlap.md`).
+    /// A rule change starts without waiting for earlier ones. Off by default, because two isolated
+    /// nodes can then keep a flow that both its old and its new rules deny; turn it on where such a
+    /// pair must not delay later changes for a whole lease (R9, `journal/wait-or-overlap.md`).
     pub is_overlapping: bool,
     /// How long a wave waits for live nodes that have not acknowledged.
     pub step_timeout: Duration,
@@ -57,7 +57,7 @@ impl Default for Settings {
             offline_deadline: Duration::from_secs(24 * 3600),
             offline_deadline_by_tag: BTreeMap::new(),
             offline_start_tags: BTreeSet::new(),
-            is_overlapping: true,
+            is_overlapping: false,
             step_timeout: Duration::from_secs(2),
             drain: Duration::from_secs(2),
             grace: Duration::from_secs(10),

@@ -230,7 +230,8 @@ fn removal_inside_an_isolated_site_stays_open_and_names_the_flow() -> Result<()>
         change_rules(&mut simulation, [Grant::allow_all(1), Grant::between(SERVER, SCANNER, 2)])?;
     let next = change_rules(&mut simulation, [Grant::allow_all(1)])?;
     simulation.run_for(MINUTE)?;
-    assert_eq!([removal, next].map(|id| get_state(&simulation, id)), [ChangeState::Enforced; 2]);
+    let states = [removal, next].map(|id| get_state(&simulation, id));
+    assert_eq!(states, [ChangeState::Enforced, ChangeState::Queued]);
     let get_name = |node_id| simulation.mesh().get_node(node_id).unwrap().name().as_str();
     let open_flows = simulation.mesh().get_progress(removal).open_flows;
     let names = Vec::from_iter(

@@ -114,6 +114,12 @@ impl Members {
         serving.all(|presence| presence.is_reporting(now))
     }
 
+    /// Returns the time of the oldest last report among the replicas that serve nodes.
+    pub fn find_oldest_report(&self) -> Option<ClusterTime> {
+        let serving = self.replicas.values().filter(|presence| presence.node_count > 0);
+        serving.map(|presence| presence.last_report_at).min()
+    }
+
     /// Marks the nodes of silent replicas offline.
     pub fn expire_replicas(
         &mut self,

@@ -8,7 +8,8 @@ use ceview_model::{ChangeId, Identity, NodeId};
 use crate::events::format_quantity;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
-    ChangeKind, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion, Refusal, Request,
+    ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
+    Refusal, Request,
 };
 
 const MAX_QUEUE_LENGTH: usize = 512;
@@ -97,6 +98,19 @@ impl Mesh {
     }
 
     pub(super) fn abort_rule_change(&mut self, id: ChangeId) -> Result<(), Refusal> {
+        if !self.common.version.precedes_version_5()
+            && let Some(dependent_id) = self.policies.find_dependent_change(id)
+        {
+            let message = format!(
+                "queued change {dependent_id} was computed and tested on the tags and rules that \
+                 change {id} leaves"
+            );
+            return Err(Refusal::conflict(message).with_help(format!(
+                "first abort the changes back to {dependent_id}, newest first, starting with \
+                 `ceview change abort {}`; then submit them again",
+                self.get_saved_policy().0
+            )));
+        }
         if !self.policies.abort_queued(id, &self.common.members) {
             return Err(Refusal::conflict(format!("change {id} has already reached nodes"))
                 .with_help("`ceview policy rollback ID` submits an earlier policy again"));
@@ -129,8 +143,12 @@ impl Mesh {
     fn may_start_rule_change(&self) -> bool {
         let are_flows_closed = || {
             let open_count = self.rule_changes.iter().count();
-            self.rule_changes.count_closed() == open_count
-                && (open_count == 0 || self.common.members.recovery().is_finished())
+            // A node that has not resynced after a restore delays only `complete` (R21). It holds
+            // the queue as any other does, with a peer that lacks the same removal.
+            let awaits_recovery = self.common.version.precedes_version_5()
+                && open_count > 0
+                && !self.common.members.recovery().is_finished();
+            self.rule_changes.count_closed() == open_count && !awaits_recovery
         };
         !self.policies.queue().is_empty()
             && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
@@ -147,7 +165,7 @@ impl Mesh {
     /// Forgets closed flows, and advances the state of each running change.
     fn settle_rule_changes(&mut self) {
         self.rule_changes.forget_closed_flows(&self.common);
-        let (now, mut is_enforced) = (self.now(), true);
+        let mut is_enforced = true;
         let mut may_complete = self.common.members.recovery().is_finished();
         let closed_count = self.rule_changes.count_closed();
         let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
@@ -163,16 +181,25 @@ impl Mesh {
                 self.mark_enforced(id);
             }
             is_enforced = self.changes.get(id).enforced_unix_ms.is_some();
-            // R8 needs no ack from a node that has just gone silent, and so still counts as live.
-            // A silent replica is different: its nodes are up, and about to move to another.
-            let is_overdue = now >= started_at + self.settings().step_timeout;
-            may_complete &= index < closed_count
-                && (is_enforced || is_overdue && self.common.members.are_replicas_reporting(now));
+            may_complete &=
+                index < closed_count && (is_enforced || self.may_skip_silent_nodes(started_at));
             if may_complete {
                 self.rule_changes.remove_oldest();
                 self.mark_ended(id);
             }
         }
+    }
+
+    /// R8 needs no ack from a node that has just gone silent, and so still counts as live. A silent
+    /// replica is different: its nodes are up, and about to move to another. The replicated clock
+    /// stands still in an election, so only a report after the timeout shows that a replica works.
+    fn may_skip_silent_nodes(&self, started_at: ClusterTime) -> bool {
+        let (now, members) = (self.now(), &self.common.members);
+        let due_at = started_at + self.settings().step_timeout;
+        now >= due_at
+            && members.are_replicas_reporting(now)
+            && (self.common.version.precedes_version_5()
+                || members.find_oldest_report().is_none_or(|it| it >= due_at))
     }
 
     fn start_rule_change(&mut self, observer: &mut dyn Observer) {

@@ -1,5 +1,7 @@
 //! State version 4, that of release 0.3.0, and the upgrade from it.
 
+use std::sync::Arc;
+
 use crate::{FormatVersion, Mesh, Observer};
 
 impl FormatVersion {
@@ -18,6 +20,8 @@ impl Mesh {
         }
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
+        // Version 4 stored its default, which cannot be told from an operator's choice.
+        Arc::make_mut(&mut self.common.settings).is_overlapping = false;
         self.common.members.expire_enrollments_before(self.head().generation);
         true
     }

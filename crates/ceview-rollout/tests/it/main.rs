@@ -10,6 +10,7 @@ mod late_proposals;
 mod open_flows;
 mod peering;
 mod policy_store;
+mod queued_changes;
 mod renumber;
 mod renumber_holds;
 mod replay;

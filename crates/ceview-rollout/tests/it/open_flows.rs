@@ -15,6 +15,7 @@ fn allow_services(fleet: &mut Fleet, services: &[&str], deadline: Option<Duratio
 
 fn isolate_pair() -> Fleet {
     let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.is_overlapping = true);
     fleet.take_offline("server-1");
     fleet.take_offline("scanner-1");
     fleet
@@ -108,6 +109,7 @@ fn the_state_of_an_open_change_does_not_grow_with_the_silent_pairs() {
     let scanners = (0..24).map(|index| format!("scanner-{index}"));
     let names = Vec::from_iter(scanners.chain((0..24).map(|index| format!("server-{index}"))));
     let mut fleet = Fleet::new(&names.iter().map(String::as_str).collect::<Vec<_>>());
+    fleet.edit_settings(|settings| settings.is_overlapping = true);
     allow_services(&mut fleet, &["tcp:1000"], None);
     fleet.run_for(2 * SECOND);
     names.iter().for_each(|name| fleet.take_offline(name));

@@ -8,12 +8,12 @@ use ceview_rollout::*;
 
 use crate::fleet::{Fleet, render_policy};
 
-fn make_retag(name: &str, tags: &[&str]) -> Identity {
+pub fn make_retag(name: &str, tags: &[&str]) -> Identity {
     let tags = tags.iter().map(|tag| format!("tag:{tag}").into()).collect();
     Identity { name: name.into(), tags, user: None }
 }
 
-fn make_retag_action(name: &str, tags: &[&str]) -> Action {
+pub fn make_retag_action(name: &str, tags: &[&str]) -> Action {
     Action::ApplyPolicy(PolicyRequest {
         retags: vec![make_retag(name, tags)],
         ..PolicyRequest::default()
@@ -51,7 +51,7 @@ fn list_clients(fleet: &Fleet, port: u16) -> Vec<&str> {
 }
 
 /// Returns a site on which later rule changes queue, because an earlier one is held open.
-fn build_blocked_site() -> Fleet {
+pub fn build_blocked_site() -> Fleet {
     let mut fleet = Fleet::new_site();
     fleet.edit_settings(|settings| settings.is_overlapping = false);
     fleet.take_offline("server-1");
@@ -162,7 +162,7 @@ fn aborting_a_queued_change_leaves_the_others_whole() {
         let mut fleet = build_blocked_site();
         let render = |port| render_policy(&[("tag:scanner", "tag:server", &format!("tcp:{port}"))]);
         let ids = [1, 2, 3].map(|port| fleet.submit(make_text_action(&fleet, &render(port))));
-        let retag = fleet.submit(make_retag_action("scanner-2", &["spare"]));
+        let last = fleet.submit(Action::ApplyPolicy(PolicyRequest::default()));
         for &index in aborted_indexes {
             fleet.submit(Action::Abort(ids[index]));
             assert_eq!(
@@ -173,12 +173,12 @@ fn aborting_a_queued_change_leaves_the_others_whole() {
                 roll_back(&mut fleet, ids[index]).unwrap_err().message.contains("never in force")
             );
         }
-        assert_eq!(fleet.mesh.find_policy_version(retag).unwrap().state, VersionState::Queued);
+        assert_eq!(fleet.mesh.find_policy_version(last).unwrap().state, VersionState::Queued);
         fleet.bring_online("server-1");
         let expected = fleet.mesh.compile_policy(&render(expected_port), &[]).unwrap();
         assert_eq!(*fleet.mesh.get_current_policy(), expected);
-        assert_eq!(fleet.mesh.get_policy_after(retag).unwrap().text, expected.text);
-        assert_eq!(fleet.mesh.find_policy_version(retag).unwrap().state, VersionState::InForce);
+        assert_eq!(fleet.mesh.get_policy_after(last).unwrap().text, expected.text);
+        assert_eq!(fleet.mesh.find_policy_version(last).unwrap().state, VersionState::InForce);
     }
 }
 

@@ -181,9 +181,25 @@ fn a_change_waits_for_the_nodes_of_a_silent_replica() {
     assert_eq!(fleet.get_state(id), ChangeState::Running);
 }
 
-/// Returns a fleet with default settings, and a removal that an isolated pair holds open.
+/// The replicated clock stands still during an election, so the old leader's last report seems recent.
+#[test]
+fn a_change_waits_for_the_nodes_of_a_replica_that_has_not_reported_since_the_step_timeout() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.step_timeout = Duration::from_millis(300));
+    fleet.freeze("scanner-1");
+    let reports = vec![(fleet.get_id("scanner-1"), Report::Online)];
+    fleet.apply(Command::Reports { replica: ReplicaId(2), sequence: 1, reports });
+    let id = fleet.apply_grants(ONLY_HTTPS);
+    fleet.run_for(Duration::from_millis(500));
+    assert_eq!(fleet.get_state(id), ChangeState::Running);
+    fleet.apply(Command::Reports { replica: ReplicaId(2), sequence: 2, reports: Vec::new() });
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+/// Returns a fleet with `overlap=true`, and a removal that an isolated pair holds open.
 fn isolate_removal() -> (Fleet, ChangeId) {
     let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.is_overlapping = true);
     fleet.take_offline("server-1");
     fleet.take_offline("scanner-1");
     let deadline = Some(Duration::from_secs(20));
@@ -195,7 +211,7 @@ fn isolate_removal() -> (Fleet, ChangeId) {
 }
 
 #[test]
-fn by_default_later_changes_start_at_once_and_complete_in_order() {
+fn with_overlap_later_changes_start_at_once_and_complete_in_order() {
     let (mut fleet, removal) = isolate_removal();
     let addition = fleet.apply_grants(&[ONLY_HTTPS[0], ("scanner-2", "tag:server", "tcp:80")]);
     assert_eq!(fleet.get_view("scanner-2").rules.as_slice().len(), 2);
@@ -221,6 +237,7 @@ fn a_serial_change_waits_and_keeps_later_ones_behind_it() {
 #[test]
 fn each_overlapping_change_lists_the_flows_that_it_and_earlier_ones_removed() {
     let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.is_overlapping = true);
     fleet.freeze("server-1");
     fleet.freeze("scanner-1");
     let first = fleet.apply_grants(ONLY_HTTPS);

@@ -66,6 +66,7 @@ impl Configuration {
             grace: SECOND,
             replica_timeout: 1000 * SECOND,
             prepeer_small_group_size: 0,
+            is_overlapping: true,
             ..Settings::default()
         };
         Self {
@@ -187,6 +188,7 @@ pub fn list_quick_configurations() -> Vec<Configuration> {
             .with_two_faulty_nodes(),
         new("rules-revoke", &[allow_ports(&[1]), Revoke(0), Revoke(1)], budget!(ticks: 1)),
         new("rules-retag", &swap_tags(), budget!(crashes: 1)),
+        new("rules-retag-serial", &swap_tags(), budget!(crashes: 1)).with_serial_order(),
         new("rules-peering", &close, budget!(ticks: 1, disconnects: 2, peering_drops: 1))
             .with_two_faulty_nodes(),
         new(

@@ -17,7 +17,7 @@ pub enum Arguments {
     /// Change settings; the others stay
     #[command(after_help = "\
 Examples:
-  ceview settings set offline_deadline=48h overlap=false
+  ceview settings set offline_deadline=48h drain=5s
   ceview settings set offline_deadline_by_tag.tag:gateway=72h    # =none removes the entry
   ceview settings set offline_start_tags=tag:scanner,tag:server
   ceview settings set key_lifetime=90d                           # =none turns it off")]

@@ -109,12 +109,28 @@ pub fn summarize_wait(detail: &ChangeDetail) -> String {
 }
 
 fn count_stragglers(stragglers: &Stragglers) -> String {
-    let nodes = format_quantity(stragglers.total_count, "node");
-    match stragglers.total_count - stragglers.live_count {
+    format_node_counts(stragglers.total_count, stragglers.live_count)
+}
+
+fn format_node_counts(total_count: u64, live_count: u64) -> String {
+    let nodes = format_quantity(total_count, "node");
+    match total_count - live_count {
         0 => nodes,
-        count if count == stragglers.total_count => format_quantity(count, "offline node"),
+        count if count == total_count => format_quantity(count, "offline node"),
         count => format!("{nodes} ({} offline)", format_count(count)),
     }
+}
+
+/// Says which pairs of the open change `cause` keep rule change `id` queued, and what releases it.
+pub fn render_queue_cause(id: u64, cause: &ChangeDetail) -> String {
+    let mut steps = Vec::from_iter(suggest_confirm_down(&cause.stragglers));
+    steps.extend(list_queue_commands(id));
+    format!(
+        "change {id} is queued behind change {}, and starts once no flow that it removed can pass\n{}{}",
+        cause.change.id,
+        render_open_flows("Can still flow", &cause.open_flows, cause.open_flow_count),
+        render_commands(steps),
+    )
 }
 
 fn render_hold(detail: &ChangeDetail) -> String {
@@ -198,10 +214,35 @@ fn render_cut_offs(ChangeDetail { cut_off_nodes, cut_off_count, .. }: &ChangeDet
     format!("Its deadline cut off {}\n{names}{omitted}", format_quantity(*cut_off_count, "node"))
 }
 
+/// A command, and when or why to run it.
+type Suggestion = (String, &'static str);
+
+fn suggest_confirm_down(stragglers: &Stragglers) -> Option<Suggestion> {
+    let node = stragglers.nodes.iter().find(|node| node.state != NodeState::Live)?;
+    Some((format!("ceview node confirm-down {}", node.name), "only if it is certainly powered off"))
+}
+
+/// A rollback to the newest version changes nothing, and its `--overlap` releases the whole queue.
+fn list_queue_commands(id: u64) -> [Suggestion; 2] {
+    let release = format!("ceview policy rollback {id} --if-match {id} --overlap");
+    [
+        (release, "start the queue now, while those flows can pass"),
+        (format!("ceview change abort {id}"), "drop it"),
+    ]
+}
+
+fn render_commands(suggestions: Vec<Suggestion>) -> String {
+    if suggestions.is_empty() {
+        return String::new();
+    }
+    let rows = suggestions.into_iter().map(|(command, purpose)| [command, format!("# {purpose}")]);
+    format!("Next\n{}", indent(&format_columns(rows)))
+}
+
 fn render_next_steps(detail: &ChangeDetail) -> String {
     let ChangeDetail { change, hold, stragglers, .. } = detail;
     let (id, mut steps) = (change.id, Vec::new());
-    let mut add = |command: String, purpose: &str| steps.push([command, format!("# {purpose}")]);
+    let mut add = |command: String, purpose: &'static str| steps.push((command, purpose));
     if let Some((kind, Some(command))) = hold.as_ref().map(|hold| (hold.kind, hold.command.clone()))
     {
         if matches!(kind, HoldKind::RetireApproval | HoldKind::Listeners) && !change.is_aborting {
@@ -214,19 +255,12 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
         };
         add(command, purpose);
     }
-    if let Some(node) = stragglers.nodes.iter().find(|node| node.state != NodeState::Live) {
-        add(
-            format!("ceview node confirm-down {}", node.name),
-            "only if it is certainly powered off",
-        );
+    if let Some((command, purpose)) = suggest_confirm_down(stragglers) {
+        add(command, purpose);
     }
     let mut members = stragglers.nodes.iter().filter(|node| node.state != NodeState::Revoked);
     if let Some(node) = members.find(|node| node.error.is_some()) {
         add(format!("ceview node show {}", node.name), "see why it is failing");
     }
-    if steps.is_empty() {
-        String::new()
-    } else {
-        format!("Next\n{}", indent(&format_columns(steps)))
-    }
+    render_commands(steps)
 }

@@ -12,7 +12,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 
 use super::change_text::{
-    render_headline, render_old_keys, render_open_flows, render_steps, summarize_wait,
+    render_headline, render_old_keys, render_open_flows, render_queue_cause, render_steps,
+    summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -25,6 +26,9 @@ const FRAME_INTERVAL: Duration = Duration::from_millis(250);
 /// Without a terminal, a line is printed at most this often, and only if it differs from the last.
 const LINE_INTERVAL: Duration = Duration::from_secs(3);
 const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Limits the reads that explain a queued change, which is saved whatever their result.
+const QUEUE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_QUEUE_FLOW_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display, clap::ValueEnum)]
 #[display(rename_all = "snake_case")]
@@ -141,6 +145,23 @@ pub async fn wait_for_milestone(
     wait_with_progress(client, change, wait, timeout).await
 }
 
+/// Says what holds `change` and what releases it, if it is a queued rule change (R9).
+pub async fn note_queue_cause(client: &Client, change: &Change) {
+    if (change.kind, change.state) != (ChangeKind::Policy, ChangeState::Queued) {
+        return;
+    }
+    let fetch_cause = async {
+        let detail = client.get_change(change.id, 0).await.ok()?;
+        let hold = detail.hold.filter(|_| detail.change.state == ChangeState::Queued)?;
+        client.get_change(hold.change?, MAX_QUEUE_FLOW_COUNT).await.ok()
+    };
+    if let Ok(Some(cause)) = tokio::time::timeout(QUEUE_QUERY_TIMEOUT, fetch_cause).await
+        && cause.change.state < ChangeState::Complete
+    {
+        note(render_queue_cause(change.id, &cause).trim_end());
+    }
+}
+
 /// Waits for the abort of `change`. An abort counts as enforced once it waits for no live node.
 pub async fn wait_for_abort_and_print(
     options: &GlobalOptions,
@@ -216,6 +237,7 @@ async fn wait_with_progress(
 }
 
 async fn show_progress(client: &Client, latest: &mut Change) -> Infallible {
+    note_queue_cause(client, latest).await;
     let is_terminal = std::io::stderr().is_terminal();
     let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
     // Dropping the bar clears its lines.

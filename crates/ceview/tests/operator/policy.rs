@@ -169,7 +169,7 @@ fn a_removal_between_offline_nodes_is_predicted_explained_and_resolved() {
     assert_eq!(cluster.get_json("change show 3")["hold"]["change"], 2);
     assert_eq!(cluster.get_json("change abort 3")["state"], "aborted");
     assert_eq!(cluster.run("change wait 3").status, 1);
-    assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "")["state"], "enforced");
+    assert_eq!(cluster.apply_grants(&[("*", "*", "tcp:1")], "--overlap")["state"], "enforced");
 
     cluster.succeed("node confirm-down scanner");
     assert_eq!(cluster.get_json("change wait 4 --until complete")["state"], "complete");

@@ -1,0 +1,80 @@
+//! What holds the queue of rule changes (R9), and which of them can be aborted (P6).
+
+use std::time::Duration;
+
+use ceview_model::ChangeId;
+use ceview_rollout::*;
+
+use crate::fleet::Fleet;
+use crate::policy_store::{build_blocked_site, make_retag};
+
+const ONLY_HTTPS: &[(&str, &str, &str)] = &[("tag:scanner", "tag:server", "tcp:443")];
+
+/// `contents` has "rules", "tags" or both.
+fn queue_change(fleet: &mut Fleet, contents: &str) -> ChangeId {
+    let mut request = PolicyRequest::default();
+    if contents.contains("rules") {
+        request = fleet.make_policy_request(&[]);
+    }
+    request.retags.extend(contents.contains("tags").then(|| make_retag("scanner-2", &["spare"])));
+    fleet.submit(Action::ApplyPolicy(request))
+}
+
+#[test]
+fn abort_is_refused_while_a_later_change_depends_on_the_aborted_one() {
+    for (contents, is_accepted) in [
+        (&["tags"][..], true),
+        (&["rules", "rules"], true),
+        (&["rules", "rules tags", "tags"], true),
+        (&["tags", "tags"], false),
+        (&["tags", "rules"], false),
+        (&["rules tags", "rules"], false),
+        (&["rules", "tags", "rules"], false),
+    ] {
+        let mut fleet = build_blocked_site();
+        let ids = Vec::from_iter(contents.iter().map(|it| queue_change(&mut fleet, it)));
+        let result = fleet.operate(Action::Abort(ids[0]));
+        assert_eq!(result.is_ok(), is_accepted, "contents={contents:?}");
+        let Err(refusal) = result else { continue };
+        assert!(refusal.help.unwrap().contains(&format!("change abort {}", ids[ids.len() - 1])));
+        for &id in ids.iter().rev() {
+            assert_eq!(fleet.get_state(id), ChangeState::Queued);
+            fleet.submit(Action::Abort(id));
+        }
+        fleet.bring_online("server-1");
+        assert_eq!(fleet.get_record("scanner-2").identity.tags, ["tag:scanner"]);
+    }
+}
+
+#[test]
+fn by_default_and_after_an_upgrade_no_third_rule_set_starts() {
+    for is_upgraded in [false, true] {
+        let mut fleet = Fleet::new_site();
+        if is_upgraded {
+            fleet.edit_settings(|settings| settings.is_overlapping = true);
+            fleet.mesh = fleet.mesh.to_previous_version(FormatVersion::V4);
+            fleet.operate(Action::UpgradeToVersion5).unwrap();
+        }
+        fleet.take_offline("server-1");
+        fleet.take_offline("scanner-1");
+        let ids = [fleet.apply_grants(ONLY_HTTPS), fleet.apply_grants(&[])];
+        fleet.run_for(Duration::from_secs(5));
+        assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced, ChangeState::Queued]);
+    }
+}
+
+#[test]
+fn after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.is_overlapping = false);
+    fleet.views.clear();
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    fleet.submit(Action::Revoke("scanner-2".into()));
+    let ids = [fleet.apply_grants(ONLY_HTTPS), fleet.apply_grants(&[])];
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(fleet.get_state(ids[1]), ChangeState::Queued);
+
+    fleet.load_snapshot("server-1");
+    fleet.run_for(Duration::from_secs(3));
+    assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced; 2]);
+}
