@@ -91,10 +91,11 @@ impl NewCluster {
 
     /// Continues `saved` in a new recovery epoch, in which every node resyncs. The audit log
     /// attributes the restore to `actor`.
-    pub fn restore(config: ControllerConfig, saved: SavedState, actor: &str) -> Result<Self> {
+    pub fn restore(config: ControllerConfig, mut saved: SavedState, actor: &str) -> Result<Self> {
         let ((term, index), generation) = (saved.get_log_position(), saved.mesh.head().generation);
         let message =
             format!("restore generation {generation} from log term {term}, index {index}");
+        saved.mesh.skip_lost_events(to_unix_ms(SystemTime::now()));
         let id = ControllerId(saved.cluster.max_controller_id.0 + 1);
         let new_cluster = Self::new(config, id, saved.cluster.authority, saved.mesh)?;
         new_cluster.apply_as(actor, Action::Audit(message))?;

@@ -8,6 +8,8 @@ use std::net::Ipv4Addr;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+use crate::FormatVersion;
+
 /// A one-to-one map from old addresses to new ones. The two sets are disjoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressPlan {
@@ -60,6 +62,22 @@ impl AddressPlan {
         shift_host(new, self.new_range, self.old_range)
     }
 
+    /// Returns the host address at the offset of `old` in the new range, if there is one.
+    pub(crate) fn shift_to_new_range(&self, old: Ipv4Addr) -> Option<Ipv4Addr> {
+        shift_host(old, self.old_range, self.new_range)
+    }
+
+    /// Returns what an abort would make of `network`, if that is a part of the new range.
+    pub(crate) fn find_old_network(&self, network: Ipv4Net) -> Option<Ipv4Net> {
+        match (network.prefix_len(), self.get_old(network.addr())) {
+            (32, Some(old)) => Some(old.into()),
+            _ if self.new_range.contains(&network) => {
+                shift_network(network, self.new_range, self.old_range)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the old address of the node at `new`. A node that joined after the renumber gets
     /// the one at the same offset, unless another node had that.
     pub(crate) fn trace_back(&self, new: Ipv4Addr) -> Ipv4Addr {
@@ -71,17 +89,27 @@ impl AddressPlan {
     }
 
     /// Returns [`Self::translate_exactly`] with a cache of its results.
-    pub(crate) fn build_exact_translator(&self) -> impl FnMut(Ipv4Net) -> Result<Ipv4Net, String> {
+    pub(crate) fn build_exact_translator(
+        &self,
+        version: FormatVersion,
+    ) -> impl FnMut(Ipv4Net) -> Result<Ipv4Net, String> {
         let mut results = foldhash::HashMap::default();
-        move |network| {
-            results.entry(network).or_insert_with(|| self.translate_exactly(network)).clone()
-        }
+        let translate = move |network| match version.is_migrating() {
+            true => self.translate_for_planned_nodes(network),
+            false => self.translate_exactly(network),
+        };
+        move |network| results.entry(network).or_insert_with(|| translate(network)).clone()
     }
 
     /// Translates a literal of a policy that was written before the renumber, and verifies that
     /// it selects the same nodes afterwards.
     pub(crate) fn translate_exactly(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
-        let translated = self.translate(network)?;
+        self.verify_scope(network, self.translate_for_planned_nodes(network)?)
+    }
+
+    /// Like [`Self::translate_exactly`], but the result may select other nodes that join later.
+    pub(crate) fn translate_for_planned_nodes(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
+        let translated = self.map_network(network)?;
         if translated == network {
             if !overlaps(network, self.old_range) && overlaps(network, self.new_range) {
                 let range = self.new_range;
@@ -96,6 +124,20 @@ impl AddressPlan {
 
     /// Translates a literal that names old addresses, and returns any other unchanged.
     pub(crate) fn translate(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
+        self.verify_scope(network, self.map_network(network)?)
+    }
+
+    /// Returns `after`, unless it is the whole new range and `before` is only a part of the old
+    /// one. It would select every later node, and the next translation would widen it for good.
+    fn verify_scope(&self, before: Ipv4Net, after: Ipv4Net) -> Result<Ipv4Net, String> {
+        if before != after && after == self.new_range && !before.contains(&self.old_range) {
+            let range = self.old_range;
+            return Err(format!("{before} is a part of {range}, and would become all of {after}"));
+        }
+        Ok(after)
+    }
+
+    fn map_network(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
         if let (32, Some(new)) = (network.prefix_len(), self.get_new(network.addr())) {
             return Ok(new.into());
         }

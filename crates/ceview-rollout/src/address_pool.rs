@@ -1,5 +1,7 @@
 //! Who owns which overlay address, and which address a new node gets.
 
+mod allocator;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -9,12 +11,18 @@ use ceview_model::{ChangeId, NodeId};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::allocator::AddressAllocator;
 use crate::address_plan::overlaps;
 use crate::invariant::ensure;
 use crate::membership::Members;
-use crate::{AddressPlan, ClusterTime, InvariantError, Refusal};
+use crate::{AddressPlan, ClusterTime, FormatVersion, InvariantError, Refusal};
 
-const MAX_RETIRED_PLAN_COUNT: usize = 16;
+/// This many finished plans are retained whatever their size.
+const MIN_RETIRED_PLAN_COUNT: usize = 16;
+/// Bounds the moves of all retained plans, once there are more than [`MIN_RETIRED_PLAN_COUNT`].
+const MAX_RETIRED_MOVE_COUNT: usize = 1 << 17;
+/// A smaller plan counts as this many moves, which bounds the plans that one lookup visits.
+const MIN_PLAN_COST: usize = 128;
 /// Above this count, the older half of the freed addresses counts as never used.
 const MAX_QUARANTINE_COUNT: usize = 1 << 17;
 
@@ -155,29 +163,16 @@ impl AddressPool {
         }
     }
 
-    /// Finds an unowned address in `range` outside `excluded`, without assigning it.
-    pub fn find_free(
-        &mut self,
-        range: Ipv4Net,
-        excluded: &NetworkSet,
-    ) -> Result<Ipv4Addr, Refusal> {
-        let (first, last) = get_host_bounds(range);
-        let cursor = self.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
-        let mut candidates =
-            excluded.iter_outside(cursor..last + 1).chain(excluded.iter_outside(first..cursor));
-        let unused = candidates
-            .find(|it| !self.owners.contains_key(it) && !self.quarantine.contains_key(it));
-        let reused = || {
-            let freed = self.quarantine.range(range.network()..range.broadcast());
-            let allowed = freed.filter(|(address, _)| excluded.find_network(**address).is_none());
-            allowed.min_by_key(|&(_, freed_at)| freed_at).map(|(&address, _)| address)
-        };
-        let address = unused.or_else(reused).ok_or_else(|| {
-            Refusal::conflict(format!("range {range} has no free address that no rule names"))
-                .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
-        })?;
-        self.cursors.insert(range, address);
-        Ok(address)
+    pub fn is_quarantined(&self, address: Ipv4Addr) -> bool {
+        self.quarantine.contains_key(&address)
+    }
+
+    /// Quarantines the unowned address that each quarantined one translates to under `plan`.
+    pub fn translate_quarantine(&mut self, plan: &AddressPlan) {
+        let freed = self.quarantine.range(plan.old_range.network()..plan.old_range.broadcast());
+        let shifted = freed.filter_map(|(&old, &at)| Some((plan.shift_to_new_range(old)?, at)));
+        let mut unowned = shifted.filter(|(new, _)| !self.owners.contains_key(new)).collect();
+        Arc::make_mut(&mut self.quarantine).append(&mut unowned);
     }
 
     /// Retires the old addresses of `plan`. `released` has those that a node still has.
@@ -199,7 +194,24 @@ impl AddressPool {
         released.retain(|address| plan.new_range.contains(address));
         quarantine.extend(released.into_iter().map(|address| (address, now)));
         self.retired_plans.push_back((id, plan));
-        if self.retired_plans.len() > MAX_RETIRED_PLAN_COUNT {
+    }
+
+    /// Forgets the oldest plans that exceed the limits, up to the first that `is_needed` accepts.
+    pub fn trim_retired_plans(
+        &mut self,
+        version: FormatVersion,
+        is_needed: impl Fn(&AddressPlan) -> bool,
+    ) {
+        let get_cost = |plan: &AddressPlan| plan.iter_moves().len().max(MIN_PLAN_COST);
+        let mut total_cost: usize = self.iter_retired_plans().map(|(_, plan)| get_cost(plan)).sum();
+        while self.retired_plans.len() > MIN_RETIRED_PLAN_COUNT {
+            let (_, oldest) = &self.retired_plans[0];
+            if !version.precedes_version_5()
+                && (total_cost <= MAX_RETIRED_MOVE_COUNT || is_needed(oldest))
+            {
+                return;
+            }
+            total_cost -= get_cost(oldest);
             self.retired_plans.pop_front();
         }
     }
@@ -211,23 +223,26 @@ impl AddressPool {
     }
 
     /// Translates a literal that names retired addresses, and returns any other unchanged.
-    pub fn translate_retired(&self, mut network: Ipv4Net) -> Result<Ipv4Net, String> {
+    pub fn translate_retired(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
+        let is_in_range = self.overlaps_current_ranges(network);
+        let is_unowned = network.prefix_len() == 32 && self.get_owner(network.addr()).is_none();
+        let plans = || self.retired_plans.iter().map(|(_, plan)| plan);
+        // The node that had an address may have left it before its whole range was retired.
+        let move_index = plans().rposition(|plan| {
+            is_unowned
+                && (plan.is_within_range() || !is_in_range)
+                && plan.get_new(network.addr()).is_some()
+        });
+        let find_range_index =
+            || plans().rposition(|plan| !is_in_range && overlaps(plan.old_range, network));
+        let Some(index) = move_index.or_else(find_range_index) else { return Ok(network) };
+        plans().skip(index).try_fold(network, |network, plan| plan.translate(network))
+    }
+
+    /// Returns whether `network` overlaps the mesh's range, or either range of an open renumber.
+    pub fn overlaps_current_ranges(&self, network: Ipv4Net) -> bool {
         let newest_range = self.retired_plans.back().map(|(_, plan)| plan.new_range);
-        // Each pass follows one renumber, so a literal from several renumbers ago takes several.
-        for _ in 0..self.retired_plans.len() {
-            let mut ranges = self.range.into_iter().chain(newest_range);
-            let is_in_range = ranges.any(|range| overlaps(range, network));
-            let is_unowned = network.prefix_len() == 32 && self.get_owner(network.addr()).is_none();
-            let retired_it = |plan: &&AddressPlan| match plan.is_within_range() {
-                true => is_unowned && plan.get_new(network.addr()).is_some(),
-                false => !is_in_range && overlaps(plan.old_range, network),
-            };
-            match self.retired_plans.iter().rev().map(|(_, plan)| &**plan).find(retired_it) {
-                Some(plan) => network = plan.translate(network)?,
-                None => break,
-            }
-        }
-        Ok(network)
+        self.range.into_iter().chain(newest_range).any(|range| overlaps(range, network))
     }
 
     pub fn check_invariants(&self, members: &Members) -> Result<(), InvariantError> {

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub use self::collisions::Collision;
 pub(crate) use self::held_addresses::HeldAddress;
 use crate::ClusterTime;
+use crate::address_pool::AddressPool;
+use crate::common::Common;
 
 /// A node with a kernel interface always has a report. The others have one only during a renumber.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +23,9 @@ pub(crate) struct AddressReports {
     unconfirmed: RoaringBitmap,
     /// The generation of the latest retirement.
     retired_at: Generation,
+    /// The generations of the retirements before it, newest first, for the plans that are retained.
+    #[serde(with = "ceview_model::encoding::added")]
+    earlier_retirements: Vec<Generation>,
 }
 
 impl AddressReports {
@@ -67,7 +72,16 @@ impl AddressReports {
 
     /// Keeps only the reports of kernel interfaces, which can hold the addresses that `generation`
     /// retires.
-    pub fn record_retirement(&mut self, generation: Generation) {
+    pub fn record_retirement(
+        &mut self,
+        generation: Generation,
+        pool: &AddressPool,
+        common: &Common,
+    ) {
+        if !common.version.precedes_version_5() {
+            self.earlier_retirements.insert(0, self.retired_at);
+            self.earlier_retirements.truncate(pool.iter_retired_plans().count() - 1);
+        }
         let kept = self.reports.iter().filter(|(_, (report, _))| report.interface.is_some());
         self.reports = kept.map(|(&node_id, entry)| (node_id, entry.clone())).collect();
         self.unconfirmed &= RoaringBitmap::from_iter(self.reports.keys().map(|node_id| node_id.0));

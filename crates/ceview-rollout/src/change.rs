@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod enforcement;
+mod missing_keys;
 mod responsiveness;
 
 use std::collections::BTreeSet;

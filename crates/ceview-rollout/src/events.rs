@@ -11,6 +11,10 @@ use crate::ChangeState;
 /// The two logs have separate limits, so that a mass enrollment cannot evict audit entries.
 const MAX_AUDIT_COUNT: usize = 100_000;
 const MAX_EVENT_COUNT: usize = 20_000;
+/// A restore assumes that the history which it loses had this many events, and more at this rate.
+/// The rate also separates two restores of one backup.
+const LOST_EVENT_BURST_COUNT: u64 = 1_000_000;
+const LOST_EVENTS_PER_MS: u64 = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EventKind {
@@ -30,7 +34,7 @@ pub enum EventKind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    /// Increases by one with each event, from 1.
+    /// Increases by one with each event, from 1. A restore skips ahead.
     pub sequence: u64,
     pub unix_ms: u64,
     pub kind: EventKind,
@@ -53,8 +57,19 @@ impl EventLog {
 
     pub fn iter_after(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Event> {
         let events = &self.all;
-        let newer_count = self.last_sequence.saturating_sub(sequence) as usize;
-        (events.len().saturating_sub(newer_count)..events.len()).map(|index| &*events[index])
+        let first_index = self.find_index(sequence).map_or_else(|next| next, |index| index + 1);
+        (first_index..events.len()).map(|index| &*events[index])
+    }
+
+    fn find_index(&self, sequence: u64) -> Result<usize, usize> {
+        self.all.binary_search_by_key(&sequence, |event| event.sequence)
+    }
+
+    /// Continues past the sequence numbers that a lost history can have used by `unix_ms`, so that
+    /// a reader's position in that history precedes every new event (R21).
+    pub fn skip_lost_sequences(&mut self, unix_ms: u64) {
+        let elapsed_ms = self.all.back().map_or(0, |newest| unix_ms.saturating_sub(newest.unix_ms));
+        self.last_sequence += LOST_EVENT_BURST_COUNT + elapsed_ms * LOST_EVENTS_PER_MS;
     }
 
     pub fn last_sequence(&self) -> u64 {
@@ -84,9 +99,9 @@ impl EventLog {
             return;
         };
         Arc::make_mut(event).message += &format!(" ({reason:?})");
-        let newer_count = (self.last_sequence - event.sequence) as usize;
-        if let Some(index) = self.all.len().checked_sub(newer_count + 1) {
-            self.all[index] = event.clone();
+        let event = event.clone();
+        if let Ok(index) = self.find_index(event.sequence) {
+            self.all[index] = event;
         }
     }
 }

@@ -14,6 +14,7 @@ mod enrollment;
 mod format;
 mod instances;
 mod invariants;
+mod new_addresses;
 mod open_flows;
 mod peerings;
 mod policies;

@@ -8,6 +8,7 @@ mod services;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ceview_model::{Addresses, ChangeId, Generation, Listener, NodeId, NodeRecord, Operation};
 use roaring::RoaringBitmap;
@@ -17,7 +18,7 @@ use self::holds::Holds;
 use self::old_addresses::OldAddressUses;
 pub use self::old_addresses::{OldAddressEntry, OldAddressKind, UnreportedReason};
 use self::services::BoundServices;
-use crate::address_pool::{AddressPool, NetworkSet};
+use crate::address_pool::AddressPool;
 use crate::address_reports::AddressReports;
 use crate::change::Enforcements;
 use crate::clock::WaveTimer;
@@ -42,7 +43,8 @@ pub(crate) struct Renumber {
     users: RoaringBitmap,
     unswitched: RoaringBitmap,
     accept: Generation,
-    /// The generations that switch, revert or restore peerings and are not fully acknowledged.
+    /// The generations that switch, revert or cut off nodes, or restore peerings, and are not fully
+    /// acknowledged.
     waves: Vec<Generation>,
     wave_timer: WaveTimer,
     is_reverting: bool,
@@ -147,39 +149,77 @@ impl Renumber {
         }
     }
 
-    /// Finds a free old address for a new node whose address is `new`, and adds that move.
-    pub fn add_move_to(
+    /// Records that `generation` cuts off `node_ids`. The retirement no longer waits for their
+    /// switch, so a peer has to learn of the cut-off before their old addresses go away (R15).
+    pub fn observe_cut_offs(
         &mut self,
-        new: Ipv4Addr,
-        pool: &mut AddressPool,
-        excluded: &NetworkSet,
+        node_ids: &[NodeId],
+        generation: Generation,
         common: &Common,
-    ) -> Result<Ipv4Addr, Refusal> {
-        let is_free = |&old: &Ipv4Addr| {
-            pool.get_owner(old).is_none()
-                && (excluded.find_network(old).is_none()
-                    || common.version.reserves_held_addresses())
+    ) {
+        let uses_old_address = |&node_id: &NodeId| {
+            self.unswitched.contains(node_id.0)
+                && common.members[node_id].record.addresses.retiring().is_some()
         };
-        let old = match self.plan.find_counterpart(new).filter(is_free) {
-            Some(old) => old,
-            None => pool.find_free(self.plan.old_range, excluded)?,
-        };
+        if !common.version.precedes_version_5() && node_ids.iter().any(uses_old_address) {
+            self.waves.push(generation);
+        }
+    }
+
+    /// Switches `node_id` in the `draft` that ends its cut-off, so that the retirement does not wait
+    /// for it again. It forwards only from a snapshot, and its peers refuse it until they have `draft`.
+    pub fn draft_switch_on_resync(&mut self, draft: &mut Draft, node_id: NodeId, common: &Common) {
+        if let Addresses::Accepting { old, new } = common.members[node_id].record.addresses
+            && !self.awaits_operator(common)
+        {
+            self.unswitched.remove(node_id.0);
+            let operation = Operation::SetAddresses(node_id, Addresses::Switched { old, new });
+            draft.edit_record(&common.peerings, operation);
+        }
+    }
+
+    /// Gives a drain that has started the `current` duration in place of the `previous` one.
+    pub fn resize_drain(&mut self, previous: Duration, current: Duration) {
+        self.drain_ends_at = self.drain_ends_at.map(|ends_at| ends_at + current - previous);
+    }
+
+    /// Adds the move of a new node.
+    pub fn add_move(&mut self, old: Ipv4Addr, new: Ipv4Addr) {
         Arc::make_mut(&mut self.plan).insert(old, new);
-        Ok(old)
+    }
+
+    /// Gives `successor`, which is about to be added, the stage and the services of the node that
+    /// it replaces (R25, R26).
+    pub fn transfer_holds(&mut self, replaced: NodeId, successor: NodeId, common: &Common) {
+        if !common.version.precedes_version_5()
+            && self.retire.is_none()
+            && self.participants.contains(replaced.0)
+        {
+            self.participants.insert(successor.0);
+            self.holds.transfer_holds(replaced, successor);
+            self.services.transfer_services(replaced, successor);
+        }
     }
 
     /// Adds a node that starts with `addresses` from its first snapshot, and returns its step.
-    pub fn add_node(&mut self, node_id: NodeId, addresses: Addresses) -> Addresses {
+    pub fn add_node(
+        &mut self,
+        node_id: NodeId,
+        addresses: Addresses,
+        common: &Common,
+    ) -> Addresses {
         if self.retire.is_some() || matches!(addresses, Addresses::Single(_)) {
             return addresses;
         }
-        if self.participants.insert(node_id.0) && self.drain_ends_at.is_none() {
-            self.holds.add_node(node_id);
+        let ignores_holds = common.version.precedes_version_5() && self.drain_ends_at.is_some();
+        if self.participants.insert(node_id.0) && !ignores_holds {
+            self.holds.add_node(node_id, common);
         }
+        let is_held = !ignores_holds && self.holds.is_held(node_id);
         self.users.insert(node_id.0);
         match addresses {
             // Without this, a steady stream of enrollments would restart the drain forever.
-            Addresses::Accepting { old, new } if self.drain_ends_at.is_some() => {
+            Addresses::Accepting { old, new } if self.drain_ends_at.is_some() && !is_held => {
                 self.unswitched.remove(node_id.0);
                 self.holds.release_stage(&RoaringBitmap::from([node_id.0]));
                 return Addresses::Switched { old, new };
@@ -299,8 +339,13 @@ impl Renumber {
         let mut ready = self.holds.exclude_held(&self.unswitched) & common.members.active();
         if !Gate::AddressAccepted.is_removed() {
             ready -= common.generations.get_pending(self.accept);
+            // An acknowledgement from before a restore says nothing about a node's addresses (R21).
+            let required_ack = match common.version.precedes_version_5() {
+                true => self.accept,
+                false => self.accept.max(common.members.recovery().first_generation()),
+            };
             // These have enrolled or resynced since, and have yet to acknowledge their snapshots.
-            let is_behind = |&index: &u32| common.members[NodeId(index)].acked < self.accept;
+            let is_behind = |&index: &u32| common.members[NodeId(index)].acked < required_ack;
             ready -= RoaringBitmap::from_iter(ready.iter().filter(is_behind));
         }
         if ready.is_empty() {
@@ -313,6 +358,7 @@ impl Renumber {
         self.has_due_wave = !ready.is_empty();
         self.waves.push(common.generations.get_next_generation());
         self.unswitched -= &nodes;
+        self.cancel_drain(common);
         self.wave_timer.record_wave(common.now());
         let draft = draft_addresses(&nodes, common, |NodeRecord { addresses, .. }| {
             Addresses::Switched { old: addresses.original(), new: addresses.target() }
@@ -336,7 +382,7 @@ impl Renumber {
     pub fn draft_retirement(&mut self, pool: &mut AddressPool, common: &Common) -> Option<Draft> {
         let now = common.now();
         self.drain_ends_at = self
-            .are_old_addresses_unused(common)
+            .may_drain(common)
             .then(|| self.drain_ends_at.unwrap_or(now + common.settings.drain));
         if self.awaits_approval
             || now < self.drain_ends_at?
@@ -359,12 +405,34 @@ impl Renumber {
         self.retire.is_some_and(|retire| common.is_retirement_settled(retire, deadline))
     }
 
+    /// Call it for each wave that changes which address a node uses.
+    fn cancel_drain(&mut self, common: &Common) {
+        self.drain_ends_at.take_if(|_| !common.version.precedes_version_5());
+    }
+
+    fn may_drain(&self, common: &Common) -> bool {
+        if common.version.precedes_version_5() {
+            return self.are_old_addresses_unused(common);
+        }
+        // A node that runs a lost history may have undone a switch that it had acknowledged (R21).
+        common.members.recovery().is_finished()
+            && match self.drain_ends_at {
+                // Every user has every switch, so no peering that is dropped or restored can hide one.
+                Some(_) => self.are_all_switched(common),
+                None => self.are_old_addresses_unused(common),
+            }
+    }
+
+    fn are_all_switched(&self, common: &Common) -> bool {
+        Gate::AddressesSwitched.is_open(self.iter_unswitched(common).next().is_none())
+    }
+
     /// The gate of R15.
     fn are_old_addresses_unused(&self, common: &Common) -> bool {
         let is_acked =
             |&wave: &Generation| common.generations.get_pending(wave).is_disjoint(&self.users);
         Gate::AddressWavesAcked.is_open(self.waves.iter().all(is_acked))
-            && Gate::AddressesSwitched.is_open(self.iter_unswitched(common).next().is_none())
+            && self.are_all_switched(common)
             && self.iter_dropped_users(common).next().is_none()
     }
 

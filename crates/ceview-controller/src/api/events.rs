@@ -74,7 +74,7 @@ async fn list_audit(reader: Reader, Query(paging): Query<PageQuery>) -> JsonResu
 
 /// List or await events, oldest first
 ///
-/// A gap in `sequence` means that older events are no longer retained.
+/// A gap in `sequence` means that older events are no longer retained, or follows a restore.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(EventQuery, ReadQuery),
     responses((status = OK, body = Vec<Event>)))]
 async fn list_events(
@@ -95,8 +95,9 @@ async fn list_events(
     let reader = Reader::open(&api, ScanKind::Read).await;
     reader
         .scan_to_json(move |mesh| {
-            let after =
-                query.after.unwrap_or(mesh.last_event_sequence().saturating_sub(limit as u64));
+            let find_start =
+                || mesh.iter_events_after(0).nth_back(limit).map_or(0, |it| it.sequence);
+            let after = query.after.unwrap_or_else(find_start);
             Ok(list_events_after(mesh, after, limit))
         })
         .await

@@ -9,6 +9,7 @@ use ipnet::Ipv4Net;
 
 use super::AddressReports;
 use crate::address_plan::overlaps;
+use crate::address_pool::AddressPool;
 use crate::common::Common;
 use crate::events::format_examples;
 use crate::{AddressPlan, Node, Refusal};
@@ -115,7 +116,7 @@ impl AddressReports {
     pub fn validate_plan(
         &self,
         plan: &AddressPlan,
-        previous_plan: Option<&AddressPlan>,
+        pool: &AddressPool,
         cluster: &ClusterInfo,
         common: &Common,
     ) -> Result<(), Refusal> {
@@ -140,7 +141,7 @@ impl AddressReports {
                 "use another range, or give those nodes other addresses with --map",
             );
         }
-        let causes = self.describe_held_addresses(plan, previous_plan, common);
+        let causes = self.describe_held_addresses(plan, pool, common);
         if !causes.is_empty() {
             let help = "wait until those flows have ended, or use --map to give each address back \
                         to its former node; a UDP flow ends after 3 minutes of silence";
@@ -154,11 +155,11 @@ impl AddressReports {
     fn describe_held_addresses(
         &self,
         plan: &AddressPlan,
-        previous_plan: Option<&AddressPlan>,
+        pool: &AddressPool,
         common: &Common,
     ) -> Vec<String> {
         let new_owners = std::cell::LazyCell::new(|| index_new_owners(plan, common));
-        let held = self.list_held_addresses(previous_plan, common).into_iter();
+        let held = self.list_held_addresses(pool, common).into_iter();
         held.filter_map(|held| {
             let &owner = new_owners.get(&held.address).filter(|&&it| it != held.former_owner)?;
             let name = common.members[owner].name();

@@ -2,11 +2,13 @@
 
 use std::net::Ipv4Addr;
 
-use ceview_model::{FlowSummary, NodeId, Service};
+use ceview_model::{AddressReport, FlowSummary, Generation, NodeId, Service};
+use foldhash::HashMap;
 
 use super::AddressReports;
+use crate::Refusal;
+use crate::address_pool::AddressPool;
 use crate::common::Common;
-use crate::{AddressPlan, Refusal};
 
 /// An address that a kernel interface holds, or may hold.
 #[derive(Clone, Copy)]
@@ -42,15 +44,12 @@ impl HeldAddress<'_> {
 }
 
 impl AddressReports {
-    /// `previous_plan` is that of the latest retirement. The list has duplicates, and also
-    /// addresses that their owners still have.
-    pub fn list_held_addresses(
-        &self,
-        previous_plan: Option<&AddressPlan>,
-        common: &Common,
-    ) -> Vec<HeldAddress<'_>> {
+    /// The list has duplicates, and also addresses that their owners still have.
+    pub fn list_held_addresses(&self, pool: &AddressPool, common: &Common) -> Vec<HeldAddress<'_>> {
         let is_active = |NodeId(index)| common.members.active().contains(index);
         let mut held = Vec::new();
+        let former_addresses =
+            std::cell::LazyCell::new(|| self.index_former_addresses(pool, common));
         for (holder, report) in self.iter_kernel_nodes().filter(|&(id, _)| is_active(id)) {
             let mut add_address = |address, former_owner, flow| {
                 held.push(HeldAddress { address, former_owner, holder, flow })
@@ -59,16 +58,54 @@ impl AddressReports {
                 add_address(flow.local, holder, Some(flow));
                 add_address(flow.remote, flow.peer, Some(flow));
             }
-            let is_complete =
-                report.generation >= self.retired_at && report.omitted_flow_count == 0;
-            let Some(plan) = previous_plan.filter(|_| !is_complete) else { continue };
+            if covers_retirement(report, self.retired_at) {
+                continue;
+            }
             for owner in common.peerings.iter_peers(holder).chain([holder]) {
-                if let Some(retired) = plan.get_old(common.members[owner].record.addresses.target())
-                {
-                    add_address(retired, owner, None);
+                let former = former_addresses.get(&owner).into_iter().flatten();
+                for &(address, _) in former.take_while(|it| !covers_retirement(report, it.1)) {
+                    add_address(address, owner, None);
                 }
             }
         }
         held
     }
+
+    /// Returns the former addresses of each node, newest first, with the generation that retired
+    /// each. Omits the retirements that every active kernel interface has reported on.
+    fn index_former_addresses(
+        &self,
+        pool: &AddressPool,
+        common: &Common,
+    ) -> HashMap<NodeId, Vec<(Ipv4Addr, Generation)>> {
+        let is_version_4 = common.version.precedes_version_5();
+        let reports =
+            self.iter_kernel_nodes().filter(|(id, _)| common.members.active().contains(id.0));
+        let oldest =
+            reports.map(|(_, it)| it).min_by_key(|it| (it.omitted_flow_count == 0, it.generation));
+        let mut owners = HashMap::from_iter(common.members.iter().map(|node| {
+            // The retired plans lead to the address from before an open renumber.
+            let addresses = node.record.addresses;
+            (if is_version_4 { addresses.target() } else { addresses.original() }, node.id())
+        }));
+        let generations = std::iter::once(&self.retired_at).chain(&self.earlier_retirements);
+        let mut former_addresses: HashMap<_, Vec<_>> = HashMap::default();
+        for ((_, plan), &generation) in pool.iter_retired_plans().rev().zip(generations) {
+            if oldest.is_none_or(|report| covers_retirement(report, generation)) {
+                break;
+            }
+            let moves =
+                plan.iter_moves().filter_map(|(old, new)| Some((old, owners.remove(&new)?)));
+            for (old, owner) in Vec::from_iter(moves) {
+                owners.insert(old, owner);
+                former_addresses.entry(owner).or_default().push((old, generation));
+            }
+        }
+        former_addresses
+    }
+}
+
+/// Returns whether `report` lists every flow on an address that `generation` retired.
+fn covers_retirement(report: &AddressReport, generation: Generation) -> bool {
+    report.generation >= generation && report.omitted_flow_count == 0
 }

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::ChangeLog;
+use super::missing_keys::MissingKeys;
 use super::responsiveness::Responsiveness;
 use crate::common::Common;
 use crate::invariant::ensure;
@@ -41,6 +42,8 @@ pub(crate) struct Deadlines {
     by_change: BTreeMap<ChangeId, Deadline>,
     #[serde(with = "ceview_model::encoding::added")]
     pub responsiveness: Responsiveness,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub missing_keys: MissingKeys,
 }
 
 impl Deadlines {

@@ -42,8 +42,9 @@ pub(crate) fn get_silence_start(node: &Node, common: &Common) -> Option<ClusterT
 
 /// A controller's failure shows only after [`MAX_REPORT_INTERVAL`], so no node is judged sooner.
 /// The delays of a proxy that is too fast for its nodes to leave it must not add up to a cut-off.
-fn get_response_timeout(node: &Node, common: &Common) -> Duration {
-    let proxy_delay = node.path.proxy_id.map(|_| MAX_PROXY_DELAY.min(common.settings.grace));
+pub(super) fn get_response_timeout(node: &Node, common: &Common) -> Duration {
+    let proxy_id = node.path.proxy_id.filter(|_| !common.version.precedes_version_5());
+    let proxy_delay = proxy_id.map(|_| MAX_PROXY_DELAY.min(common.settings.grace));
     common.settings.step_timeout.max(MAX_REPORT_INTERVAL).max(proxy_delay.unwrap_or_default())
 }
 
@@ -142,6 +143,6 @@ fn backdate_start(start: ClusterTime, status: Option<Status>) -> ClusterTime {
 }
 
 /// Returns from when the silence of `node`, which began at `start`, is not its controller's.
-fn excuse_failover(node: &Node, start: ClusterTime, common: &Common) -> ClusterTime {
+pub(super) fn excuse_failover(node: &Node, start: ClusterTime, common: &Common) -> ClusterTime {
     start.max(common.members.get_failover_end(node, common.now()))
 }

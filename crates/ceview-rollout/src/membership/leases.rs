@@ -72,6 +72,13 @@ impl Members {
         observer.notify(node_id, Notice::LeaseReleased);
     }
 
+    /// Keeps the end of a released lease from carrying over to the next one, which may be shorter.
+    pub fn forget_released_lease(&mut self, node_id: NodeId) {
+        if self.nodes[node_id].lease.is_released {
+            self.nodes[node_id].lease.expires_at = ClusterTime::default();
+        }
+    }
+
     /// Records that `node_id` is known to have stopped forwarding.
     pub fn end_lease(&mut self, node_id: NodeId) {
         self.nodes[node_id].lease.is_released = true;

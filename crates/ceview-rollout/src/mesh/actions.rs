@@ -195,6 +195,11 @@ impl Mesh {
     ) -> Result<String, Refusal> {
         validate_settings(settings)?;
         let previous = std::mem::replace(&mut self.common.settings, Arc::new(settings.clone()));
+        if let Some(renumber) = &mut self.renumber
+            && !self.common.version.precedes_version_5()
+        {
+            renumber.resize_drain(previous.drain, settings.drain);
+        }
         self.prepeering.request(self.now());
         for node in self.common.members.iter() {
             let terms = settings.get_lease_terms(&node.record.identity);

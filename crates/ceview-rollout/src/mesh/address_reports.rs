@@ -30,13 +30,25 @@ impl Mesh {
         if plans.is_empty() || self.common.version.reserves_held_addresses() {
             return BTreeMap::new();
         }
-        let held = self.address_reports.list_held_addresses(plans.last().copied(), &self.common);
+        let held = self.address_reports.list_held_addresses(&self.addresses, &self.common);
         // Most flows are on addresses that an open renumber has yet to retire.
         let unowned = held.into_iter().filter(|&HeldAddress { address, .. }| {
-            plans.iter().any(|plan| plan.get_new(address).is_some())
-                && self.addresses.get_owner(address).is_none()
+            self.addresses.get_owner(address).is_none()
+                && plans.iter().any(|plan| plan.get_new(address).is_some())
         });
         unowned.map(|it| (it.address, it)).collect()
+    }
+
+    /// Forgets old plans, except those whose addresses a kernel interface may hold (R24).
+    pub(super) fn trim_retired_plans(&mut self) {
+        let mut pool = self.addresses.clone();
+        let held =
+            std::cell::LazyCell::new(|| Vec::from_iter(self.list_held_addresses().into_keys()));
+        pool.trim_retired_plans(self.common.version, |plan| {
+            held.iter().any(|&address| plan.get_new(address).is_some())
+        });
+        drop(held);
+        self.addresses = pool;
     }
 
     /// Iterates over the active nodes, each with what it knows to use the old addresses of `id`.

@@ -31,6 +31,11 @@ impl Mesh {
         self.events.iter_after(sequence)
     }
 
+    /// Prepares a state that is restored at `unix_ms`. Call it before the restore logs any event.
+    pub fn skip_lost_events(&mut self, unix_ms: u64) {
+        self.events.skip_lost_sequences(unix_ms);
+    }
+
     pub fn last_event_sequence(&self) -> u64 {
         self.events.last_sequence()
     }

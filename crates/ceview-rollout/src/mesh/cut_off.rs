@@ -71,6 +71,10 @@ impl Mesh {
             }
             self.log_node_event(EventKind::NodeCutOff, node_id, &format!("was cut off: {reason}"));
         }
+        if let Some(renumber) = &mut self.renumber {
+            let generation = self.common.generations.get_next_generation();
+            renumber.observe_cut_offs(node_ids, generation, &self.common);
+        }
         self.common.publish_unless_empty(draft, observer);
     }
 
@@ -122,9 +126,20 @@ impl Mesh {
                 Readmission::Granted => {}
                 Readmission::RotationOwed => owed_rotations.push(node_id),
             }
+            let node = &self.common.members[node_id];
+            let was_late = matches!(node.membership, Membership::CutOff(CutOffReason::Deadline(_)))
+                || node.acked < node.snapshot_generation;
             self.common.members.activate(node_id);
             self.common.members.restart_grace_period(node_id, self.common.clock.now());
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
+            // A node that resyncs and never acknowledges would hold a renumber for ever (R18).
+            if let Some(renumber) = &mut self.renumber
+                && !self.common.version.precedes_version_5()
+                && was_late
+                && self.common.now() >= self.changes.get(renumber.id()).deadline
+            {
+                renumber.draft_switch_on_resync(draft, node_id, &self.common);
+            }
         }
         draft.add_to_hash(&node_id);
         self.set_instance(node_id, resync.instance);
@@ -153,6 +168,7 @@ impl Mesh {
         }
         self.rotations.start_recovery_epoch(generation);
         self.deadlines.responsiveness = Default::default();
+        self.deadlines.missing_keys = Default::default();
         for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {
             self.restart_deadline(id);
         }

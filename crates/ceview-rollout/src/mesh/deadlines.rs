@@ -6,14 +6,14 @@ use ceview_model::{ChangeId, Generation, NodeId, Operation};
 use roaring::RoaringBitmap;
 
 use super::SWEEP_INTERVAL;
-use crate::change::NO_DEADLINE;
+use crate::change::{NO_DEADLINE, get_silence_start};
 use crate::events::format_quantity;
 use crate::generations::Draft;
 use crate::node_map::iter_ids;
 use crate::rule_change::OpenFlowIndex;
 use crate::{
-    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Node, Observer,
-    PendingResponse, format_duration,
+    Action, Change, ChangeKind, ClusterTime, CutOffReason, EventKind, Gate, Mesh, Node, NodeState,
+    Observer, PendingResponse, ResponseKind, format_duration,
 };
 
 /// A deadline that would cut off more nodes than this, and over half the fleet, needs approval.
@@ -90,7 +90,19 @@ impl Mesh {
         let node = self.get_node(response.node_id).filter(|node| node.is_active())?;
         let change = self.changes.find_open(id).ok().filter(|_| !self.is_deadline_suspended(id))?;
         let deadline = self.deadlines.get_deadline(change, response)?;
-        Some(deadline.max(self.predict_grace_end(node)))
+        let grace_end = self.predict_grace_end(node);
+        Some(
+            deadline
+                .max(self.get_key_grace_end(response).map_or(grace_end, |it| it.min(grace_end))),
+        )
+    }
+
+    /// Returns when the grace period for `response` ends, if it is keys that a node has not offered
+    /// although it has acknowledged the request.
+    pub(super) fn get_key_grace_end(&self, response: &PendingResponse) -> Option<ClusterTime> {
+        let node =
+            self.get_node(response.node_id).filter(|_| response.kind == ResponseKind::NewKeys)?;
+        self.deadlines.missing_keys.get_grace_end(node, &self.common)
     }
 
     /// Returns when the grace period of `node` ends, if it does not respond from now on.
@@ -131,6 +143,9 @@ impl Mesh {
         if !counts_lateness {
             self.deadlines.responsiveness.update(silent_nodes, &self.common);
             self.suspend_renumber_deadline();
+        }
+        if !self.common.version.precedes_version_5() {
+            self.deadlines.missing_keys.update_nodes(&self.rotations, &self.common);
         }
         let sweep = (!counts_lateness && !ids.is_empty()).then(|| self.build_sweep());
         for id in ids {
@@ -191,9 +206,12 @@ impl Mesh {
     /// Returns the nodes that change `id` cuts off now, and how many it will if none answers.
     fn find_late_nodes(&self, id: ChangeId, sweep: &Sweep) -> (RoaringBitmap, u64) {
         let change = self.changes.get(id);
-        if self.now() < change.deadline || sweep.past_grace.is_empty() {
+        let may_lack_keys =
+            change.kind == ChangeKind::KeyRotation && !self.deadlines.missing_keys.is_empty();
+        if self.now() < change.deadline || sweep.past_grace.is_empty() && !may_lack_keys {
             return (RoaringBitmap::new(), 0);
         }
+        let mut key_grace_ends = Vec::new();
         let mut awaited = match self.get_awaited_generation(change) {
             // Thousands of rule changes can wait for one site, so none builds its list of responses.
             Some(generation) => {
@@ -210,12 +228,38 @@ impl Mesh {
                     self.deadlines.get_deadline(change, response).is_some_and(|it| self.now() >= it)
                 };
                 let responses = self.list_responses_among(id, &sweep.flows, &|_| true);
-                responses.iter().filter(is_due).map(|response| response.node_id.0).collect()
+                let due = Vec::from_iter(responses.iter().filter(is_due));
+                key_grace_ends.extend(
+                    due.iter().filter_map(|it| Some((it.node_id.0, self.get_key_grace_end(it)?))),
+                );
+                due.iter().map(|response| response.node_id.0).collect()
             }
         };
         // An earlier change may have cut a node off in this sweep.
         awaited &= self.common.members.active();
-        (&awaited & &sweep.past_grace, awaited.intersection_len(&sweep.unresponsive))
+        let (mut late, mut failing) =
+            (&awaited & &sweep.past_grace, &awaited & &sweep.unresponsive);
+        failing.extend(key_grace_ends.iter().map(|&(index, _)| index));
+        late.extend(key_grace_ends.iter().filter(|it| self.now() >= it.1).map(|&(index, _)| index));
+        if self.common.version.precedes_version_5() || late.is_empty() {
+            return (late, failing.len());
+        }
+        // The failure of its controller only postpones the cut-off of a node that stays silent.
+        let is_silent = |&index: &u32| {
+            let (node, now) = (&self.common.members[NodeId(index)], self.now());
+            let is_overdue = |start| now >= start + self.settings().step_timeout;
+            get_silence_start(node, &self.common).is_some_and(is_overdue)
+                || self.common.members.get_failover_end(node, now) >= now
+        };
+        failing.extend(awaited.iter().filter(is_silent));
+        (late, failing.len())
+    }
+
+    /// Counts the nodes that the deadline of change `id` has cut off, and that have not resynced.
+    fn count_earlier_cut_offs(&self, id: ChangeId) -> u64 {
+        let nodes = self.changes.get(id).cut_off_nodes.iter().flat_map(|name| self.find_node(name));
+        let state = NodeState::CutOff(CutOffReason::Deadline(id));
+        nodes.filter(|node| node.get_state(self.now()) == state).count() as u64
     }
 
     /// A confirmation needs both ends of a tunnel, and a silent end counts as connected for its
@@ -235,7 +279,8 @@ impl Mesh {
         self.common.publish_unless_empty(draft, observer);
     }
 
-    /// The nodes of an outage become late one by one, so the hold counts all unresponsive ones.
+    /// The nodes of an outage become late one by one, so the hold counts all unresponsive ones, and
+    /// those that the deadline has cut off already.
     pub(super) fn cut_off_late_nodes(
         &mut self,
         id: ChangeId,
@@ -243,10 +288,15 @@ impl Mesh {
         unresponsive_count: u64,
         observer: &mut dyn Observer,
     ) {
-        let count = late_nodes.len().max(unresponsive_count);
+        let earlier_count = match self.common.version.precedes_version_5() || late_nodes.is_empty()
+        {
+            true => 0,
+            false => self.count_earlier_cut_offs(id),
+        };
+        let count = late_nodes.len().max(unresponsive_count) + earlier_count;
         let is_held = !late_nodes.is_empty()
             && count > MASS_CUT_OFF_COUNT
-            && count * 2 > self.common.members.active().len()
+            && count * 2 > self.common.members.active().len() + earlier_count
             && !self.changes.get(id).is_cut_off_approved;
         let was_held = self.changes.set_cut_off_held(id, is_held);
         if !is_held {

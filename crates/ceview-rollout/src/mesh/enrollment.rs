@@ -8,7 +8,7 @@ use ceview_model::{Addresses, Identity, Keys, NodeId, NodeRecord, Selector, Wire
 use ipnet::Ipv4Net;
 use smol_str::SmolStr;
 
-use crate::address_pool::{NetworkSet, validate_host};
+use super::new_addresses::Allocators;
 use crate::generations::Draft;
 use crate::membership::{Membership, StalenessCheck};
 use crate::{Enrollment, EventKind, Mesh, Node, Observer, Refusal, Reservation, TokenScope};
@@ -60,7 +60,8 @@ impl Mesh {
         let requested = reservations.iter().filter_map(|row| row.address.map(Ipv4Net::from));
         let held = self.list_held_addresses();
         let excluded = requested.chain(held.keys().map(|&address| address.into()));
-        let excluded = excluded.chain(self.list_named_nodes().networks).collect();
+        let mut allocators =
+            self.create_allocators(excluded.chain(self.list_named_nodes().networks).collect());
         let mut added_count = 0;
         for Reservation { identity, address } in reservations {
             let identity = normalize_identity(identity)?;
@@ -69,7 +70,7 @@ impl Mesh {
                 if let Some(held) = address.and_then(|address| held.get(&address)) {
                     return Err(held.build_refusal(&identity.name, &self.common));
                 }
-                staged.reserve_node(identity, *address, &excluded)?;
+                staged.reserve_node(identity, *address, &mut allocators)?;
                 added_count += 1;
                 continue;
             };
@@ -116,27 +117,9 @@ impl Mesh {
         &mut self,
         identity: Identity,
         requested: Option<Ipv4Addr>,
-        excluded: &NetworkSet,
+        allocators: &mut Allocators,
     ) -> Result<NodeId, Refusal> {
-        let range = self.addresses.get_range()?;
-        let address = match requested {
-            Some(address) => {
-                validate_host(range, address, &identity.name)?;
-                if let Some(owner) = self.addresses.get_owner(address) {
-                    let (name, owner) = (&identity.name, self.common.members[owner].name());
-                    return Err(Refusal::conflict(format!(
-                        "address {address} of {name} belongs to {owner}"
-                    )));
-                }
-                address
-            }
-            None => self.addresses.find_free(range, excluded)?,
-        };
-        let mut addresses = Addresses::Single(address);
-        if let Some(renumber) = self.renumber.as_mut().filter(|renumber| renumber.is_moving_all()) {
-            let old = renumber.add_move_to(address, &mut self.addresses, excluded, &self.common)?;
-            addresses = Addresses::Accepting { old, new: address };
-        }
+        let addresses = self.choose_addresses(&identity.name, requested, allocators)?;
         Ok(self.insert_reserved(Arc::new(identity), addresses))
     }
 
@@ -144,7 +127,7 @@ impl Mesh {
         let id = self.common.members.get_next_id();
         addresses.iter().for_each(|address| self.addresses.assign(address, id));
         if let Some(renumber) = &mut self.renumber {
-            addresses = renumber.add_node(id, addresses);
+            addresses = renumber.add_node(id, addresses, &self.common);
         }
         let keys = Keys::Single(WireguardKey([0; 32]));
         self.common.insert_node(Node::new_reserved(NodeRecord {
@@ -164,7 +147,7 @@ impl Mesh {
     ) -> Vec<Result<NodeId, Refusal>> {
         let NamedNodes { networks, names } = self.list_named_nodes();
         let held = self.list_held_addresses().into_keys().map(Ipv4Net::from);
-        let excluded = NetworkSet::from_iter(networks.into_iter().chain(held));
+        let mut allocators = self.create_allocators(networks.into_iter().chain(held).collect());
         let staleness = StalenessCheck::new(&self.common.members, enrollments);
         let mut draft = Draft::default();
         let mut enroll = |enrollment: &Enrollment| {
@@ -177,7 +160,7 @@ impl Mesh {
             if !self.rotations.keys().are_unused(&enrollment.keys) {
                 return Err(Refusal::conflict("another node has this WireGuard key"));
             }
-            let node_id = self.claim_name(enrollment, &names, &excluded, observer)?;
+            let node_id = self.claim_name(enrollment, &names, &mut allocators, observer)?;
             self.activate_node(node_id, enrollment, observer);
             draft.add_to_hash(&self.common.members[node_id].record);
             Ok(node_id)
@@ -195,7 +178,7 @@ impl Mesh {
         &mut self,
         enrollment: &Enrollment,
         selected_names: &BTreeSet<SmolStr>,
-        excluded: &NetworkSet,
+        allocators: &mut Allocators,
         observer: &mut dyn Observer,
     ) -> Result<NodeId, Refusal> {
         let (hash, name) = (enrollment.token_hash, &enrollment.name);
@@ -226,7 +209,7 @@ impl Mesh {
                             "reserve the name with `ceview inventory import`, or edit the policy",
                         ));
                     }
-                    Err(_) => self.reserve_node(identity, None, excluded)?,
+                    Err(_) => self.reserve_node(identity, None, allocators)?,
                 }
             }
             TokenScope::Replace { name: replaced } if replaced.eq_ignore_ascii_case(name) => {
@@ -242,6 +225,9 @@ impl Mesh {
                     self.get_automatic_deadline(),
                     observer,
                 );
+                if let Some(renumber) = &mut self.renumber {
+                    renumber.transfer_holds(id, self.common.members.get_next_id(), &self.common);
+                }
                 let successor = self.insert_reserved(identity, addresses);
                 self.policies.redirect_retags(id, successor);
                 successor
@@ -267,7 +253,7 @@ impl Mesh {
     ) {
         let mut addresses = self.common.members[node_id].record.addresses;
         if let Some(renumber) = &mut self.renumber {
-            addresses = renumber.add_node(node_id, addresses);
+            addresses = renumber.add_node(node_id, addresses, &self.common);
         }
         self.rotations.insert_node(node_id, enrollment.keys, self.now());
         let token_id = Some(enrollment.token_hash.to_id());

@@ -106,14 +106,14 @@ impl Mesh {
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
     fn translate_for_saving(&self, policy: Policy) -> Result<Policy, Refusal> {
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
-        let translate = |network: Ipv4Net| match self.addresses.translate_retired(network)? {
+        let translate = |network: Ipv4Net| match self.translate_retired(network)? {
             successor if successor != network => {
                 Err(format!("{network} was retired by a renumber and is now {successor}"))
             }
             _ => open_plan.map_or(Ok(network), |plan| plan.translate(network)),
         };
         let describe_error = |errors| {
-            let translate = |network| self.addresses.translate_retired(network);
+            let translate = |network| self.translate_retired(network);
             match policy.rewrite_networks(translate) {
                 Ok(Some(translated)) => to_invalid(errors)
                     .with_help(format!("apply the translated policy:\n{translated}")),

@@ -151,7 +151,7 @@ impl Mesh {
         {
             return Ok(translation);
         }
-        let mut translate_exactly = plan.build_exact_translator();
+        let mut translate_exactly = plan.build_exact_translator(self.common.version);
         let mut translate = |network| {
             translate_exactly(network).inspect(|&new| _ = translation.networks.insert(network, new))
         };
@@ -187,8 +187,9 @@ impl Mesh {
 }
 
 impl PolicyTranslation {
+    /// Repeats the checks that depend on the nodes, which can change after the preparation.
     pub(super) fn is_valid_for(&self, plan: &AddressPlan) -> bool {
-        self.networks.iter().all(|(&old, &new)| plan.translate_exactly(old) == Ok(new))
+        self.networks.iter().all(|(&old, &new)| plan.translate_for_planned_nodes(old) == Ok(new))
     }
 }
 

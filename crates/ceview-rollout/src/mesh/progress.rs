@@ -150,9 +150,12 @@ impl Mesh {
             }
             ChangeKind::Revocation => self.revocations.list_pending_responses(id, &self.common),
         };
-        // Cutting off the current instance would not stop an earlier one.
         for response in &mut responses {
             let node = &self.common.members[response.node_id];
+            if self.get_key_grace_end(response).is_some() {
+                response.late_since.get_or_insert(response.since);
+            }
+            // Cutting off the current instance would not stop an earlier one.
             response.late_since.take_if(|_| {
                 node.get_earlier_lease_end(self.now()).is_some()
                     && self.find_earlier_instance_hold(id, node).is_some()

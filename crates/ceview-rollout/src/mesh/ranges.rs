@@ -6,6 +6,7 @@ use ceview_model::NodeId;
 use ceview_model::control::PeerTarget;
 use ipnet::Ipv4Net;
 
+use crate::address_plan::overlaps;
 use crate::renumber::Renumber;
 use crate::{Mesh, Notice, Observer, Refusal, RetiredRange};
 
@@ -30,6 +31,19 @@ impl Mesh {
         match self.renumber.as_ref().and_then(Renumber::get_unretired_plan) {
             Some(plan) if !plan.is_within_range() => vec![plan.old_range, plan.new_range],
             _ => Vec::from_iter(self.get_range()),
+        }
+    }
+
+    /// Translates a literal that names retired addresses, and returns any other unchanged. Fails for
+    /// a retired range whose plan is no longer retained.
+    pub(super) fn translate_retired(&self, network: Ipv4Net) -> Result<Ipv4Net, String> {
+        let successor = self.addresses.translate_retired(network)?;
+        let retired = self.get_retired_ranges().iter().rfind(|it| overlaps(it.range, successor));
+        match retired.filter(|_| !self.addresses.overlaps_current_ranges(successor)) {
+            Some(RetiredRange { range, change, .. }) => {
+                Err(format!("{network} names addresses of {range}, which change {change} retired"))
+            }
+            None => Ok(successor),
         }
     }
 

@@ -29,10 +29,9 @@ impl Mesh {
         }
         let plan = AddressPlan::new(request, &self.addresses, &self.common.members)?;
         if !self.common.version.is_migrating() {
-            let previous_plan = self.addresses.iter_retired_plans().last().map(|(_, plan)| plan);
             self.address_reports.validate_plan(
                 &plan,
-                previous_plan,
+                &self.addresses,
                 &self.cluster,
                 &self.common,
             )?;
@@ -71,6 +70,9 @@ impl Mesh {
         let id =
             self.save_change(ChangeKind::Renumber, &origin.actor, description, request.deadline);
         let (renumber, draft) = Renumber::new(id, plan, request, &mut self.addresses, &self.common);
+        if !self.common.version.precedes_version_5() {
+            self.addresses.translate_quarantine(renumber.plan());
+        }
         self.renumber = Some(renumber);
         self.announce_ranges(observer);
         let accept = self.publish_target_addresses(draft, policies, observer);
@@ -90,6 +92,7 @@ impl Mesh {
             return Err(build_retired_refusal(id));
         };
         self.get_open_renumber().validate_abort(&self.common)?;
+        self.validate_reversed_literals(&plan, origin)?;
         let plan = Arc::new(plan);
         let policies = self.translate_policies(&plan, id, "abort the renumber", origin)?;
         let renumber = self.renumber.as_mut().expect("an open renumber has state");
@@ -99,6 +102,31 @@ impl Mesh {
         renumber.update_listener_holds(&self.common);
         self.changes.mark_aborting(id);
         self.restart_deadline(id);
+        Ok(())
+    }
+
+    /// Refuses an abort that would rewrite the address of one node to that of another (R10). Before
+    /// state version 5, a new node could get one of the two addresses of a removed one.
+    fn validate_reversed_literals(
+        &self,
+        plan: &AddressPlan,
+        origin: &Request,
+    ) -> Result<(), Refusal> {
+        if self.common.version.precedes_version_5() || !plan.is_within_range() {
+            return Ok(());
+        }
+        for (before, after) in origin.translation.iter().flat_map(|it| &it.networks) {
+            let [before, after] = [before.addr(), after.addr()];
+            let owners = [before, after].map(|address| self.addresses.get_owner(address));
+            if owners[0] != owners[1] {
+                let [first, second] = owners
+                    .map(|owner| owner.map_or("no node", |it| self.common.members[it].name()));
+                let message =
+                    format!("the abort would rewrite {before} ({first}) to {after} ({second})");
+                return Err(Refusal::conflict(message)
+                    .with_help("remove that address from the policy, and try again"));
+            }
+        }
         Ok(())
     }
 
@@ -193,13 +221,14 @@ impl Mesh {
             is_enforced = renumber.is_enforced(&self.enforcements, &self.common);
             if let Some(draft) = renumber.draft_retirement(&mut self.addresses, &self.common) {
                 let retire = self.common.publish(draft, observer);
-                self.address_reports.record_retirement(retire);
+                self.address_reports.record_retirement(retire, &self.addresses, &self.common);
                 has_retired = true;
             }
         }
         let is_finished = renumber.is_finished(self.changes.get(id).deadline, &self.common);
         if has_retired {
             self.retire_old_range(observer);
+            self.trim_retired_plans();
         }
         if is_enforced {
             self.mark_enforced(id);

@@ -62,6 +62,9 @@ impl Mesh {
                     self.record_address_report(node_id, replica, report, observer)
                 }
                 Report::RequestLease { request_id } => {
+                    if !self.common.version.precedes_version_5() {
+                        self.common.members.forget_released_lease(node_id);
+                    }
                     let (head, settings) = (self.head(), &self.common.settings);
                     self.common.members.grant_lease(
                         node_id,

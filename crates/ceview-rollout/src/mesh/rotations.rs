@@ -43,8 +43,14 @@ impl Mesh {
 
     pub(super) fn rotate_expired_keys(&mut self, observer: &mut dyn Observer) {
         let (now, Some(lifetime)) = (self.now(), self.common.settings.key_lifetime) else { return };
+        // A node that has resynced beside an offline peer is in no rotation while one queues it.
+        let queued = match self.common.version.precedes_version_5() {
+            true => RoaringBitmap::new(),
+            false => self.rotations.list_queued_nodes(),
+        };
         let is_older = |node: &Node, age| {
             node.is_active()
+                && !queued.contains(node.id().0)
                 && self.get_rotation(node.id()).is_none()
                 && self
                     .get_keys_created_at(node.id())

@@ -6,6 +6,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::common::Common;
+use crate::membership::Membership;
+use crate::node_map::iter_ids;
 use crate::{Gate, Hold};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,10 +36,27 @@ impl Holds {
     }
 
     /// A node that enrolls while other nodes wait for their stage waits too.
-    pub fn add_node(&mut self, node_id: NodeId) {
-        if !self.staged.is_empty() {
+    pub fn add_node(&mut self, node_id: NodeId, common: &Common) {
+        // No `change advance` can select a removed node.
+        let is_waiting = |id| {
+            common.version.precedes_version_5()
+                || common.members[id].membership != Membership::Removed
+        };
+        if iter_ids(&self.staged).any(is_waiting) {
             self.staged.insert(node_id.0);
         }
+    }
+
+    pub fn transfer_holds(&mut self, replaced: NodeId, successor: NodeId) {
+        for set in [&mut self.staged, &mut self.listening, &mut self.forced] {
+            if set.remove(replaced.0) {
+                set.insert(successor.0);
+            }
+        }
+    }
+
+    pub fn is_held(&self, node_id: NodeId) -> bool {
+        self.exclude_held(&RoaringBitmap::from([node_id.0])).is_empty()
     }
 
     pub fn release_stage(&mut self, node_ids: &RoaringBitmap) {

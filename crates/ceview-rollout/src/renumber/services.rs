@@ -48,6 +48,12 @@ impl BoundServices {
         }
     }
 
+    pub fn transfer_services(&mut self, replaced: NodeId, successor: NodeId) {
+        if let Some(services) = self.0.remove(&replaced) {
+            self.0.insert(successor, services);
+        }
+    }
+
     /// Lists the services of `node_id` that listen only on `address`.
     pub fn list_services(&self, node_id: NodeId, address: Ipv4Addr) -> Vec<Listener> {
         let services = self.0.get(&node_id).into_iter().flatten();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ceview_model::{ChangeId, NodeId};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
 use super::resync::iter_unaware_peers;
 use super::{KeyPhase, Rotation, Rotations};
@@ -119,6 +119,16 @@ impl Rotations {
             }
         }
         ends & common.members.reachable()
+    }
+
+    /// Returns the nodes that an open rotation has yet to ask for new keys.
+    pub fn list_queued_nodes(&self) -> RoaringBitmap {
+        self.open.values().map(|rotation| &rotation.queued).union()
+    }
+
+    /// Returns the nodes that a rotation has asked for new keys, and that have offered none.
+    pub fn list_generating_nodes(&self) -> RoaringBitmap {
+        self.open.values().map(|rotation| &rotation.generating).union()
     }
 
     /// Returns the oldest rotation that a node of rotation `id` has to finish first.

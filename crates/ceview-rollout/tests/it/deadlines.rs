@@ -1,3 +1,5 @@
+mod transition_gates;
+
 use std::time::Duration;
 
 use ceview_model::ChangeId;

@@ -1,3 +1,5 @@
+mod address_reuse;
+
 use std::net::Ipv4Addr;
 use std::time::Duration;
 

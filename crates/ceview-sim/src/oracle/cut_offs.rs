@@ -1,6 +1,6 @@
 //! Checks that only an operator's deadline cuts a node off, and only one that is silent (R18).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use ceview_model::{Generation, NodeId};
@@ -8,12 +8,17 @@ use ceview_rollout::{ChangeKind, CutOffReason, Mesh, NodeState};
 
 use crate::Operation;
 
+/// The most by which the next entry can advance the replicated clock (R5).
+const MAX_ENTRY_MS: u64 = 1000;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct CutOffs {
     /// The nodes that were active after the last entry.
     active: BTreeSet<NodeId>,
-    /// Those of them that were connected, and owed no acknowledgement.
+    /// Those of them that were connected, and owed no acknowledgement and no overdue keys.
     responsive: BTreeSet<NodeId>,
+    /// When the grace period ends for each node that a rotation has asked for keys in vain.
+    keys_due_ms: BTreeMap<NodeId, u64>,
     awaits_approval: bool,
 }
 
@@ -49,10 +54,21 @@ impl CutOffs {
             );
         }
         let active = || mesh.iter_nodes().filter(|node| node.is_active());
+        let owes_keys = |&id: &NodeId| {
+            mesh.get_rotation(id).is_some() && mesh.iter_identity_keys(id).count() == 1
+        };
+        let due_ms = (mesh.now() + mesh.settings().grace).0;
+        let with_due_time = |id| (id, self.keys_due_ms.get(&id).copied().unwrap_or(due_ms));
+        self.keys_due_ms =
+            active().map(|node| node.id()).filter(owes_keys).map(with_due_time).collect();
         let responsive = active().filter(|node| {
             node.get_state(mesh.now()) == NodeState::Live
                 && mesh.count_backlog(node.id()) == 0
                 && node.acked >= get_joined(node.id())
+                && self
+                    .keys_due_ms
+                    .get(&node.id())
+                    .is_none_or(|&due_ms| mesh.now().0 + MAX_ENTRY_MS < due_ms)
         });
         self.responsive = responsive.map(|node| node.id()).collect();
         self.active = active().map(|node| node.id()).collect();

@@ -57,11 +57,18 @@ async fn follow_events(
 ) -> anyhow::Result<()> {
     let mut sequence =
         client.get_overview().await?.last_event_sequence.saturating_sub(limit as u64);
+    // A restore skips sequence numbers, so the last `limit` events can start earlier.
+    if let Some(oldest) = client.list_events(limit).await?.iter().rev().take(limit).next_back() {
+        sequence = sequence.min(oldest.sequence - 1);
+    }
     loop {
         let mut text = String::new();
         for event in client.wait_for_events(sequence).await? {
             if event.sequence > sequence + 1 {
-                warn(&format!("{} events are no longer retained", event.sequence - sequence - 1));
+                let (first, last) = (sequence + 1, event.sequence - 1);
+                warn(&format!(
+                    "events {first} to {last} are no longer retained, or a restore skipped them"
+                ));
             }
             sequence = event.sequence;
             match options.json {

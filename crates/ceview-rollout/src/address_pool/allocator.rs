@@ -1,0 +1,62 @@
+//! Chooses the addresses of the nodes that one entry adds (R23).
+
+use std::cmp::Reverse;
+use std::net::Ipv4Addr;
+
+use ipnet::Ipv4Net;
+
+use super::{AddressPool, NetworkSet, get_host_bounds};
+use crate::Refusal;
+
+/// Searches one range, which it scans at most twice however many addresses it returns. No address
+/// may be released while it exists.
+pub(crate) struct AddressAllocator {
+    excluded: NetworkSet,
+    /// The quarantined addresses, oldest last. `None` while the range may have an unused one.
+    reusable: Option<Vec<Ipv4Addr>>,
+}
+
+impl AddressAllocator {
+    pub fn new(excluded: NetworkSet) -> Self {
+        Self { excluded, reusable: None }
+    }
+
+    pub fn is_excluded(&self, address: Ipv4Addr) -> bool {
+        self.excluded.find_network(address).is_some()
+    }
+
+    /// Finds an unowned address in `range` that is not excluded, without assigning it.
+    pub fn find_free(
+        &mut self,
+        pool: &mut AddressPool,
+        range: Ipv4Net,
+    ) -> Result<Ipv4Addr, Refusal> {
+        let unused = self.reusable.is_none().then(|| self.find_unused(pool, range)).flatten();
+        let address = unused.or_else(|| self.find_reusable(pool, range)).ok_or_else(|| {
+            Refusal::conflict(format!("range {range} has no free address that no rule names"))
+                .with_help("reserve an address with `ceview inventory import`, remove nodes, or move to a larger range with `ceview renumber`")
+        })?;
+        pool.cursors.insert(range, address);
+        Ok(address)
+    }
+
+    fn find_unused(&self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {
+        let (first, last) = get_host_bounds(range);
+        let cursor = pool.cursors.get(&range).map_or(first, |cursor| cursor.to_bits());
+        let spans = [cursor..last + 1, first..cursor];
+        let mut candidates = spans.into_iter().flat_map(|span| self.excluded.iter_outside(span));
+        candidates.find(|&it| pool.get_owner(it).is_none() && !pool.is_quarantined(it))
+    }
+
+    fn find_reusable(&mut self, pool: &AddressPool, range: Ipv4Net) -> Option<Ipv4Addr> {
+        let reusable = self.reusable.get_or_insert_with(|| {
+            let freed = pool.quarantine.range(range.network()..range.broadcast());
+            let mut allowed =
+                Vec::from_iter(freed.filter(|(it, _)| self.excluded.find_network(**it).is_none()));
+            allowed.sort_unstable_by_key(|&(address, freed_at)| Reverse((freed_at, address)));
+            allowed.into_iter().map(|(&address, _)| address).collect()
+        });
+        while reusable.pop_if(|address| !pool.is_quarantined(*address)).is_some() {}
+        reusable.last().copied()
+    }
+}

@@ -1,0 +1,109 @@
+//! Chooses or validates the addresses of a new node, which has two during a renumber.
+
+use std::net::Ipv4Addr;
+
+use ceview_model::Addresses;
+use ipnet::Ipv4Net;
+
+use crate::address_pool::{AddressAllocator, validate_host};
+use crate::renumber::Renumber;
+use crate::{Mesh, Refusal};
+
+/// The allocators of one entry.
+pub(super) struct Allocators {
+    /// For the range of the mesh, which is the new one during a renumber.
+    target: AddressAllocator,
+    /// For the range that an open renumber leaves.
+    old: AddressAllocator,
+}
+
+impl Mesh {
+    /// `excluded` has the networks in which no node gets an address automatically. Those in the new
+    /// range of a renumber also exclude what an abort would turn them into.
+    pub(super) fn create_allocators(&self, mut excluded: Vec<Ipv4Net>) -> Allocators {
+        excluded.extend(self.list_orphaned_addresses());
+        let renumber = self.renumber.as_ref().filter(|_| !self.common.version.precedes_version_5());
+        let counterparts = excluded.iter().filter_map(|&it| renumber?.plan().find_old_network(it));
+        let old = AddressAllocator::new(counterparts.chain(excluded.iter().copied()).collect());
+        Allocators { target: AddressAllocator::new(excluded.into_iter().collect()), old }
+    }
+
+    /// Returns `requested` or a free address for the new node `name`. During a renumber of the whole
+    /// mesh, it adds one in the old range, and the move to the plan.
+    pub(super) fn choose_addresses(
+        &mut self,
+        name: &str,
+        requested: Option<Ipv4Addr>,
+        allocators: &mut Allocators,
+    ) -> Result<Addresses, Refusal> {
+        let range = self.addresses.get_range()?;
+        let new = match requested {
+            Some(address) => {
+                self.validate_requested_address(range, address, name)?;
+                address
+            }
+            None => allocators.target.find_free(&mut self.addresses, range)?,
+        };
+        let Some(renumber) = self.renumber.as_mut().filter(|it| it.is_moving_all()) else {
+            return Ok(Addresses::Single(new));
+        };
+        let pool = &mut self.addresses;
+        // `new` is quarantined only if the operator has requested it or the range is full.
+        let may_reuse = self.common.version.precedes_version_5() || pool.is_quarantined(new);
+        // A rule names the counterpart exactly if it names `new`, so `allocators.old` does not apply.
+        let is_free = |&old: &Ipv4Addr| {
+            pool.get_owner(old).is_none()
+                && (may_reuse || !pool.is_quarantined(old))
+                && (!allocators.target.is_excluded(old)
+                    || self.common.version.reserves_held_addresses())
+        };
+        let old = match renumber.plan().find_counterpart(new).filter(is_free) {
+            Some(old) => old,
+            None => allocators.old.find_free(pool, renumber.plan().old_range)?,
+        };
+        renumber.add_move(old, new);
+        Ok(Addresses::Accepting { old, new })
+    }
+
+    fn validate_requested_address(
+        &self,
+        range: Ipv4Net,
+        address: Ipv4Addr,
+        name: &str,
+    ) -> Result<(), Refusal> {
+        validate_host(range, address, name)?;
+        if let Some(owner) = self.addresses.get_owner(address) {
+            let owner = self.common.members[owner].name();
+            return Err(Refusal::conflict(format!(
+                "address {address} of {name} belongs to {owner}"
+            )));
+        }
+        if let Some(renumber) = self.get_open_move()
+            && renumber.plan().get_new(address).or(renumber.plan().get_old(address)).is_some()
+        {
+            let id = renumber.id();
+            let message = format!(
+                "address {address} of {name} belongs to a removed node that change {id} moves"
+            );
+            return Err(Refusal::conflict(message)
+                .with_help("choose another address, or wait until that change has ended"));
+        }
+        Ok(())
+    }
+
+    /// Lists the addresses of removed nodes that an open move within the range still translates. A
+    /// new owner would take no part in it, so a rule for one of the two would pass to the other (R10).
+    fn list_orphaned_addresses(&self) -> Vec<Ipv4Net> {
+        let moves = self.get_open_move().into_iter().flat_map(|it| it.plan().iter_moves());
+        let addresses = moves.flat_map(<[Ipv4Addr; 2]>::from);
+        addresses.filter(|&it| self.addresses.get_owner(it).is_none()).map(Ipv4Net::from).collect()
+    }
+
+    /// Returns the open renumber if it moves nodes within the range, and reserves their addresses.
+    fn get_open_move(&self) -> Option<&Renumber> {
+        self.renumber.as_ref().filter(|renumber| {
+            !self.common.version.precedes_version_5()
+                && renumber.get_unretired_plan().is_some_and(|plan| plan.is_within_range())
+        })
+    }
+}

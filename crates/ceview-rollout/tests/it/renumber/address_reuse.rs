@@ -1,0 +1,202 @@
+//! Which node an address selects after removals, moves and aborts (R10, R24).
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use ceview_model::*;
+use ceview_rollout::*;
+
+use crate::fleet::{Fleet, render_policy};
+use crate::renumber::make_request;
+
+const OLD_RANGE: &str = "10.10.0.0/16";
+const NEW_RANGE: &str = "100.64.0.0/16";
+
+fn build_reservation(name: &str, address: Option<&str>) -> Reservation {
+    let identity = Identity { name: name.into(), tags: vec!["tag:guest".into()], user: None };
+    Reservation { identity, address: address.map(|it| it.parse().unwrap()) }
+}
+
+fn import_node(fleet: &mut Fleet, name: &str, address: &str) -> Result<(), Refusal> {
+    fleet.operate(Action::ImportInventory(vec![build_reservation(name, Some(address))])).map(drop)
+}
+
+fn start_staged(fleet: &mut Fleet, range: &str, moves: &[(&str, &str)]) -> ChangeId {
+    fleet
+        .submit(Action::Renumber(RenumberRequest { is_staged: true, ..make_request(range, moves) }))
+}
+
+fn complete_renumber(fleet: &mut Fleet, range: &str, moves: &[(&str, &str)]) {
+    if !fleet.mesh.settings().drain.is_zero() {
+        fleet.edit_settings(|settings| settings.drain = Duration::ZERO);
+    }
+    let id = fleet.submit(Action::Renumber(make_request(range, moves)));
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}
+
+/// Moves the reserved node `printer` `move_count` times, each time to an unused address of `range`.
+fn move_printer(fleet: &mut Fleet, range: &str, move_count: u32) {
+    let first = range.parse::<ipnet::Ipv4Net>().unwrap().network().to_bits() + 0x1000;
+    for address in (first..first + move_count).map(Ipv4Addr::from_bits) {
+        complete_renumber(fleet, range, &[("printer", &address.to_string())]);
+    }
+}
+
+fn get_policy_refusal(fleet: &Fleet, literal: &str) -> Refusal {
+    fleet.mesh.compile_policy(&render_policy(&[("tag:scanner", literal, "*")]), &[]).unwrap_err()
+}
+
+#[test]
+fn no_translation_turns_a_part_of_the_range_into_all_of_it() {
+    let grants = [("10.10.0.0/24", "tag:server", "*")];
+    let mut fleet = Fleet::new_site();
+    let version = fleet.apply_grants(&grants);
+    let request = make_request("100.64.0.0/24", &[]);
+    let renumber = fleet.operate(Action::Renumber(request)).unwrap_err();
+
+    fleet.apply_grants(&[]);
+    start_staged(&mut fleet, "100.64.0.0/24", &[]);
+    let rollback = fleet.mesh.plan_rollback(version).unwrap_err();
+    for refusal in [renumber, get_policy_refusal(&fleet, "10.10.0.0/24"), rollback] {
+        assert!(refusal.message.contains("would become all of 100.64.0.0/24"), "{refusal:?}");
+    }
+}
+
+#[test]
+fn an_open_move_keeps_both_addresses_of_a_removed_node() {
+    let mut fleet = Fleet::with_range("10.10.0.0/30", &["admin"]);
+    let id = start_staged(&mut fleet, "10.10.0.0/30", &[("admin", "10.10.0.2")]);
+    fleet.submit(Action::Remove("admin".into()));
+    for address in ["10.10.0.1", "10.10.0.2"] {
+        let refusal = import_node(&mut fleet, "guest", address).unwrap_err();
+        assert!(refusal.message.contains(&format!("change {id}")), "{refusal:?}");
+    }
+    fleet.enroll("guest").unwrap_err();
+    fleet.submit(Action::Abort(id));
+    fleet.run_for(Duration::from_secs(3));
+    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
+}
+
+#[test]
+fn an_abort_gives_no_rule_to_a_node_that_took_an_address_before_the_upgrade() {
+    let mut fleet = Fleet::new(&["admin"]);
+    fleet.mesh = fleet.mesh.to_version_3();
+    fleet.apply_grants(&[("10.10.0.1", "tag:server", "*")]);
+    let id = start_staged(&mut fleet, OLD_RANGE, &[("admin", "10.10.0.50")]);
+    fleet.submit(Action::Remove("admin".into()));
+    import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
+    fleet.operate(Action::UpgradeToVersion5).unwrap();
+    let refusal = fleet.operate(Action::Abort(id)).unwrap_err();
+    assert!(refusal.message.ends_with("10.10.0.1 (guest)"), "{refusal:?}");
+}
+
+#[test]
+fn a_quarantine_holds_during_and_after_a_renumber() {
+    let mut fleet = Fleet::new_site();
+    fleet.submit(Action::Remove("scanner-1".into()));
+    start_staged(&mut fleet, NEW_RANGE, &[("scanner-2", "100.64.9.9")]);
+    fleet.submit(Action::Remove("scanner-2".into()));
+    let quarantined = ["10.10.0.2", "100.64.0.2", "10.10.0.3", "100.64.9.9"];
+    for name in ["guest-1", "guest-2", "guest-3"] {
+        fleet.enroll(name).unwrap();
+        let addresses = fleet.get_record(name).addresses;
+        assert!(
+            !quarantined.iter().any(|it| addresses.contains(it.parse().unwrap())),
+            "addresses={addresses:?}"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_enrolls_in_a_renumber_gets_no_old_address_that_a_rule_named() {
+    let mut fleet = Fleet::new(&["server"]);
+    let grants = [("10.10.0.0/24", "tag:guest", "*")];
+    fleet.apply_grants(&grants);
+    import_node(&mut fleet, "guest", "10.10.1.0").unwrap();
+    let id = start_staged(&mut fleet, NEW_RANGE, &[("guest", "100.64.9.1")]);
+    fleet.enroll("scanner").unwrap();
+    import_node(&mut fleet, "chosen", "100.64.0.7").unwrap();
+    assert_eq!(fleet.get_record("scanner").addresses.original(), Ipv4Addr::new(10, 10, 1, 1));
+    assert_eq!(fleet.get_record("chosen").addresses.original(), Ipv4Addr::new(10, 10, 0, 7));
+    fleet.submit(Action::Abort(id));
+    assert_eq!(*fleet.mesh.get_saved_policy().1.text, render_policy(&grants));
+}
+
+#[test]
+fn an_unreported_address_stays_held_through_any_number_of_later_moves() {
+    let report_interface = |fleet: &mut Fleet| {
+        let Head { epoch, generation, .. } = fleet.get_view("scanner-1").head;
+        let interface = Some(InterfaceReport::default());
+        let report = AddressReport { epoch, generation, interface, ..AddressReport::default() };
+        fleet.report("scanner-1", Report::Addresses(report.into()));
+    };
+    for move_count in [1, 1100] {
+        let mut fleet = Fleet::new_site();
+        import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
+        report_interface(&mut fleet);
+        fleet.submit(Action::Renumber(make_request(OLD_RANGE, &[("server-1", "10.10.0.50")])));
+        fleet.take_offline("scanner-1");
+        fleet.run_for(Duration::from_secs(3));
+        move_printer(&mut fleet, OLD_RANGE, move_count);
+
+        let request = make_request(OLD_RANGE, &[("printer", "10.10.0.1")]);
+        let renumber = fleet.operate(Action::Renumber(request)).unwrap_err();
+        start_staged(&mut fleet, OLD_RANGE, &[("server-1", "10.10.0.60")]);
+        for refusal in [renumber, import_node(&mut fleet, "guest", "10.10.0.1").unwrap_err()] {
+            assert!(
+                refusal.message.ends_with("scanner-1 has not listed all its flows"),
+                "{refusal:?}"
+            );
+        }
+        fleet.bring_online("scanner-1");
+        report_interface(&mut fleet);
+        import_node(&mut fleet, "guest", "10.10.0.1").unwrap();
+    }
+}
+
+#[test]
+fn a_retired_address_is_refused_with_the_address_that_its_node_has_now() {
+    let mut fleet = Fleet::new(&[]);
+    import_node(&mut fleet, "database", "10.10.0.5").unwrap();
+    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
+    complete_renumber(&mut fleet, OLD_RANGE, &[("database", "10.10.0.66")]);
+    complete_renumber(&mut fleet, OLD_RANGE, &[("database", "10.10.0.77")]);
+    import_node(&mut fleet, "guest", "10.10.0.66").unwrap();
+    move_printer(&mut fleet, OLD_RANGE, 20);
+    assert!(get_policy_refusal(&fleet, "10.10.0.5").message.contains("is now 10.10.0.77"));
+    complete_renumber(&mut fleet, NEW_RANGE, &[]);
+    assert!(get_policy_refusal(&fleet, "10.10.0.5").message.contains("is now 100.64.0.77"));
+    // The plan is no longer retained.
+    move_printer(&mut fleet, NEW_RANGE, 1100);
+    assert!(get_policy_refusal(&fleet, "10.10.0.5").message.contains("addresses of 10.10.0.0/16"));
+}
+
+#[test]
+fn an_import_reuses_quarantined_addresses_oldest_first_without_a_scan_for_each_row() {
+    let import_rows = |fleet: &mut Fleet, prefix: &str, row_count: u32| {
+        let rows = (0..row_count).map(|index| build_reservation(&format!("{prefix}{index}"), None));
+        let start = Instant::now();
+        fleet.operate(Action::ImportInventory(rows.collect())).unwrap();
+        start.elapsed()
+    };
+    let get_address = |offset| Ipv4Addr::from_bits(Ipv4Addr::new(10, 10, 0, 1).to_bits() + offset);
+    let mut fleet = Fleet::new(&[]);
+    let unused_duration = import_rows(&mut fleet, "old", 45_534);
+    for indexes in [10_000..20_000, 0..10_000] {
+        let moves =
+            indexes.map(|index| (format!("old{index}").into(), get_address(45_534 + index)));
+        let explicit_addresses = moves.collect();
+        fleet.edit_settings(|settings| settings.drain = Duration::ZERO);
+        fleet.submit(Action::Renumber(RenumberRequest {
+            explicit_addresses,
+            ..make_request(OLD_RANGE, &[])
+        }));
+        fleet.run_for(Duration::from_millis(100));
+    }
+    let reused_duration = import_rows(&mut fleet, "new", 15_000);
+    for (name, offset) in [("new0", 10_000), ("new9999", 19_999), ("new10000", 0)] {
+        assert_eq!(fleet.get_record(name).addresses.target(), get_address(offset));
+    }
+    // The ratio is about 1, and several hundred with a scan for each row.
+    assert!(reused_duration < 50 * unused_duration, "{reused_duration:?} and {unused_duration:?}");
+}
