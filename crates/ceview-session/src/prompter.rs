@@ -27,6 +27,10 @@ const ACK_CHECKS: [AckCheck; 6] = [
     AckCheck { delay_ms: 4000, is_urgent: false, recipients: Recipients::Metered },
     AckCheck { delay_ms: 6000, is_urgent: false, recipients: Recipients::Metered },
 ];
+/// The last check repeats at this interval while it finds a node, because prompts can be lost.
+const ACK_CHECK_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// By this age of a generation, a metered node's own heartbeat has tested its connection.
+const MAX_ACK_CHECK_AGE: Duration = Duration::from_secs(30);
 /// A node with less of its `grace` left at 1 s cannot wait for the one at 4 s.
 const MIN_REMAINING_GRACE: Duration = Duration::from_secs(5);
 /// A replica that has just started looks no further back.
@@ -34,6 +38,12 @@ const MAX_CHECKED_GENERATION_COUNT: u64 = 1024;
 /// Changes that start within this time share one series of prompts.
 const MIN_LATE_ACK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RECENT_CHANGE_COUNT: usize = 64;
+
+struct ScheduledCheck {
+    due_at: Instant,
+    scheduled_at: Instant,
+    generations: Vec<Generation>,
+}
 
 struct AckCheck {
     delay_ms: u64,
@@ -84,7 +94,7 @@ pub struct Prompter {
     /// The generation up to which changes have their checks, and when the last ones were scheduled.
     checked: (Generation, Option<Instant>),
     /// For each of `ACK_CHECKS`: when to look for the nodes that owe these generations.
-    ack_checks: [VecDeque<(Instant, Vec<Generation>)>; ACK_CHECKS.len()],
+    ack_checks: [VecDeque<ScheduledCheck>; ACK_CHECKS.len()],
     /// The proxies that this replica has stopped hearing since the last poll.
     silent_proxies: Vec<NodeId>,
 }
@@ -162,14 +172,24 @@ impl Prompter {
         }
         self.schedule_ack_checks(mesh, now);
         for (index, check) in ACK_CHECKS.iter().enumerate() {
-            if let Some((_, generations)) = self.ack_checks[index].pop_front_if(|it| it.0 <= now)
-                && silent_leader.is_none()
-            {
-                let nodes = (mesh.list_unacknowledged_nodes(&generations).into_iter())
-                    .filter(|node| node.replica.is_some())
-                    .filter(|node| check.recipients.includes_node(mesh, node))
-                    .filter(|node| self.is_sender(node, index));
-                prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes));
+            let Some(due) = self.ack_checks[index].pop_front_if(|it| it.due_at <= now) else {
+                continue;
+            };
+            let mut nodes = mesh.list_unacknowledged_nodes(&due.generations);
+            nodes.retain(|it| it.replica.is_some() && check.recipients.includes_node(mesh, it));
+            let age = now - due.scheduled_at;
+            if index + 1 == ACK_CHECKS.len() && !nodes.is_empty() && age < MAX_ACK_CHECK_AGE {
+                let (checks, due_at) =
+                    (&mut self.ack_checks[index], now + ACK_CHECK_REPEAT_INTERVAL);
+                let position = checks.partition_point(|it| it.due_at <= due_at);
+                checks.insert(position, ScheduledCheck { due_at, ..due });
+            }
+            if silent_leader.is_none() {
+                let repeat_count =
+                    age.saturating_sub(Duration::from_millis(check.delay_ms)).as_secs()
+                        / ACK_CHECK_REPEAT_INTERVAL.as_secs();
+                nodes.retain(|node| self.is_sender(node, index + repeat_count as usize));
+                prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes.into_iter()));
             }
         }
         prompts
@@ -195,10 +215,11 @@ impl Prompter {
         for (index, checks) in self.ack_checks.iter_mut().enumerate() {
             let generations = if ACK_CHECKS[index].is_urgent { &urgent } else { &all };
             if !generations.is_empty() {
-                checks.push_back((
-                    now + Duration::from_millis(ACK_CHECKS[index].delay_ms),
-                    generations.clone(),
-                ));
+                checks.push_back(ScheduledCheck {
+                    due_at: now + Duration::from_millis(ACK_CHECKS[index].delay_ms),
+                    scheduled_at: now,
+                    generations: generations.clone(),
+                });
             }
         }
     }

@@ -206,6 +206,31 @@ fn hostile_proxies_delay_a_rule_change_for_less_than_five_seconds() -> Result<()
 }
 
 #[test]
+fn a_proxy_delays_a_rule_change_for_less_than_five_seconds_without_prompts() -> Result<()> {
+    let stall = ProxyFault { is_stalled: true, ..ProxyFault::default() };
+    let faults = [stall, hold_messages(HeldMessages::Updates)];
+    for (fault, phase) in faults.into_iter().flat_map(|fault| (0..8).map(move |it| (fault, it))) {
+        let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
+        simulation.run_for(phase * SECOND / 4)?;
+        let until_ms = simulation.now_ms() + 7000;
+        [2, 5].into_iter().for_each(|slot| simulation.machines[slot].block_tunnels(until_ms));
+        enforce_rule_change(&mut simulation, 5 * SECOND)
+            .with_context(|| format!("{fault:?} phase={phase}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_metered_node_is_prompted_again_after_the_first_prompts_are_lost() -> Result<()> {
+    let mut simulation = start_mesh(2, |machine| machine.is_metered = true)?;
+    let (until_ms, machine) = (simulation.now_ms() + 7000, &mut simulation.machines[0]);
+    let index = machine.get_replica_index().unwrap();
+    machine.replica_blocked_until_ms[index] = u64::MAX;
+    machine.block_tunnels(until_ms);
+    enforce_rule_change(&mut simulation, 10 * SECOND)
+}
+
+#[test]
 fn nodes_leave_a_proxy_that_crashes_or_is_revoked_or_untagged() -> Result<()> {
     let retag = RuleChange { retags: vec![(0, 1)], ..RuleChange::default() };
     for operation in [None, Some(Operation::Revoke(0)), Some(Operation::ChangeRules(retag))] {
@@ -253,7 +278,6 @@ fn a_node_that_has_left_a_proxy_stays_direct_for_the_grace_period() -> Result<()
 #[test]
 fn a_metered_node_leaves_a_proxy_that_holds_the_answer_to_a_peering_request() -> Result<()> {
     let fault = hold_messages(HeldMessages::ToNode);
-    // Without a request it would leave after its heartbeat, which is every 25 s.
     for phase in 0..3 {
         let mut simulation = start_hostile_proxies(Settings::default(), fault)?;
         simulation.run_for(phase * 5 * SECOND)?;

@@ -104,6 +104,8 @@ impl Liveness {
 
     /// Marks a new connection as one through a proxy, which has to answer the `Hello` by `deadline`.
     pub fn set_proxy_deadline(&mut self, deadline: Instant) {
+        // Prompts can be lost, so only heartbeats bound what a proxy delays, also on a metered link.
+        self.settings.interval = HeartbeatSettings::new(false).interval;
         (self.proxied_heartbeat_at, self.prompt_deadline) = (Some(self.last_sent), Some(deadline));
     }
 
@@ -145,10 +147,7 @@ impl Liveness {
         }
         if let Some((time, sent_at)) = self.proxied_heartbeat_at.as_mut().zip(self.probe_sent_at) {
             *time = sent_at + self.settings.interval;
-            // A metered node keeps its own, longer interval.
-            if let MessageKind::Current { heartbeat_delay } = kind
-                && self.settings.timeout <= ANSWER_TIMEOUT
-            {
+            if let MessageKind::Current { heartbeat_delay } = kind {
                 *time = (now + heartbeat_delay.min(self.settings.interval)).min(*time);
             }
         }
@@ -225,7 +224,7 @@ impl Liveness {
         // A redial costs a metered node as much as ten heartbeats, so its timeout is longer.
         let metered_timeout = self.settings.interval / 5;
         let timeout = match (self.is_proxied(), self.is_welcomed) {
-            (true, _) => PROXY_TIMEOUT.max(metered_timeout),
+            (true, _) => PROXY_TIMEOUT,
             (false, true) => BASE_REPLY_TIMEOUT.max(metered_timeout) + 4 * self.round_trip_time,
             (false, false) => ADMISSION_REPLY_TIMEOUT + 4 * self.round_trip_time,
         };
