@@ -188,7 +188,11 @@ impl Prompter {
                 let repeat_count =
                     age.saturating_sub(Duration::from_millis(check.delay_ms)).as_secs()
                         / ACK_CHECK_REPEAT_INTERVAL.as_secs();
-                nodes.retain(|node| self.is_sender(node, index + repeat_count as usize));
+                // No report names the controller from which a node awaits a `Welcome`. That one may be
+                // unreachable, so two replicas send.
+                let sender_count = if let Recipients::All = check.recipients { 2 } else { 1 };
+                let rounds = (index + repeat_count as usize..).take(sender_count);
+                nodes.retain(|node| rounds.clone().any(|round| self.is_sender(node, round)));
                 prompts.extend(self.build_prompts(mesh, PromptCause::Lateness, nodes.into_iter()));
             }
         }

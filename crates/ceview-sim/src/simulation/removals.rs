@@ -51,10 +51,13 @@ impl Simulation {
         }
     }
 
-    /// Returns whether `machine` is metered, and may not get the prompts on which it relies.
+    /// Returns whether `machine` is metered, and may not get the prompts on which a direct
+    /// connection relies.
     fn lacks_prompts(&self, machine: &Machine) -> bool {
         let recovered_at_ms = machine.get_tunnel_fault_end_ms().saturating_add(RECOVERY_TIMEOUT_MS);
-        machine.is_metered && (self.mesh().head().epoch > 0 || self.now_ms() < recovered_at_ms)
+        machine.is_metered
+            && machine.get_proxy_slot().is_none()
+            && (self.mesh().head().epoch > 0 || self.now_ms() < recovered_at_ms)
     }
 
     pub(super) fn check_removals(&mut self) -> Result<()> {
