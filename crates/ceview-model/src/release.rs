@@ -21,6 +21,9 @@ pub enum Capability {
     LostEnrollments = 17,
     /// Since 0.3.0: applies `Operation::AdvanceKeys`.
     KeySteps = 18,
+    /// Since 0.4.0: relays verify tags that cover a frame's payload, and answer keepalives on request.
+    /// A controller withholds it until the state is upgraded, because a node uses every relay.
+    RelayVersion2 = 28,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -39,7 +42,8 @@ impl Capabilities {
     pub const SUPPORTED: Self = Self::REQUIRED
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
-        .with(Capability::KeySteps);
+        .with(Capability::KeySteps)
+        .with(Capability::RelayVersion2);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

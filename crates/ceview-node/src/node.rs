@@ -55,6 +55,12 @@ pub struct Node {
     is_forwarding: bool,
     /// The view comes from the disk, and the node has not forwarded since.
     has_restarted: bool,
+    /// The node forwards from its disk, and the data plane has yet to learn of the relays.
+    needs_initial_relays: bool,
+    /// The controllers have refused this instance, so it uses no relay.
+    is_refused: bool,
+    /// The family of the last direct connection to a controller.
+    is_uplink_ipv4: bool,
     idle_timeout: Option<Duration>,
     idle_peers: IdlePeers,
     /// The last known addresses of each controller.
@@ -82,6 +88,9 @@ impl Node {
         let unix_time = Duration::from_millis(unix_ms.max(client.get_handshake_unix_ms()));
         let mut node = Self {
             has_restarted: client.view().is_some(),
+            needs_initial_relays: false,
+            is_refused: false,
+            is_uplink_ipv4: true,
             client,
             link: ControlLink::new(link, now.instant),
             address_reporter: AddressReporter::default(),
@@ -436,15 +445,22 @@ impl Node {
     }
 
     fn update_forwarding(&mut self, now: Now, output: &mut Output) {
-        let is_forwarding = self.client.check_forwarding(now.boot_ms).is_ok();
+        let stop_reason = self.client.check_forwarding(now.boot_ms).err();
+        let is_forwarding = stop_reason.is_none();
         if std::mem::replace(&mut self.is_forwarding, is_forwarding) != is_forwarding {
             let has_restarted = std::mem::take(&mut self.has_restarted);
+            self.needs_initial_relays = has_restarted && !self.client.is_established();
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_forwarding(context, is_forwarding);
                 if has_restarted {
                     plane.reconnect_peers(context.view);
                 }
             });
+        }
+        let is_refused = matches!(stop_reason, Some(StopReason::Duplicate | StopReason::Revoked))
+            && !self.client.is_established();
+        if !std::mem::replace(&mut self.is_refused, is_refused) && is_refused {
+            self.run_unchecked(now, output, DataPlane::stop_relays);
         }
     }
 

@@ -83,23 +83,29 @@ impl SharedState {
         }
     }
 
-    /// Returns a buffer of `size` bytes that is sent on `path`. The caller overwrites all of it.
-    pub fn allocate_datagram<'a>(
-        &'a mut self,
-        context: &'a mut Context<'_>,
+    /// Sends `size` bytes on `path`, all of which `write_bytes` overwrites.
+    pub fn write_datagram(
+        &mut self,
+        context: &mut Context<'_>,
         path: Path,
         size: usize,
-    ) -> &'a mut [u8] {
+        write_bytes: impl FnOnce(&mut [u8]),
+    ) {
         match path {
-            Path::Direct(address) => context.output.append_datagram(address, size),
-            Path::Relayed { relay, peer_id } => {
-                self.relays.allocate_payload(context, &mut self.clock, relay, peer_id, size)
-            }
+            Path::Direct(address) => write_bytes(context.output.append_datagram(address, size)),
+            Path::Relayed { relay, peer_id } => self.relays.send_payload(
+                context,
+                &mut self.clock,
+                relay,
+                peer_id,
+                size,
+                write_bytes,
+            ),
         }
     }
 
     pub fn send_datagram(&mut self, context: &mut Context<'_>, path: Path, datagram: &[u8]) {
-        self.allocate_datagram(context, path, datagram.len()).copy_from_slice(datagram);
+        self.write_datagram(context, path, datagram.len(), |it| it.copy_from_slice(datagram));
     }
 
     /// Tells the sender of a transport message that `receiver_index` is unknown, so that it need
@@ -126,10 +132,11 @@ impl SharedState {
         let payloads = datagram.chunks(datagram.len().div_ceil(count));
         let count = payloads.len() as u8;
         for (payload, index) in payloads.zip(0..) {
-            let fragment = self.allocate_datagram(context, path, HEADER_SIZE + payload.len());
-            fragment[..4].copy_from_slice(&[FRAGMENT_TYPE, index, count, 0]);
-            fragment[4..HEADER_SIZE].copy_from_slice(&datagram[4..HEADER_SIZE]);
-            fragment[HEADER_SIZE..].copy_from_slice(payload);
+            self.write_datagram(context, path, HEADER_SIZE + payload.len(), |fragment| {
+                fragment[..4].copy_from_slice(&[FRAGMENT_TYPE, index, count, 0]);
+                fragment[4..HEADER_SIZE].copy_from_slice(&datagram[4..HEADER_SIZE]);
+                fragment[HEADER_SIZE..].copy_from_slice(payload);
+            });
         }
     }
 }

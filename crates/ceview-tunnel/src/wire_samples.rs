@@ -22,6 +22,7 @@ fn every_relay_frame_has_a_sample_that_decodes_to_the_same_value() {
         (0x87, header_bytes.clone(), Frame::PresenceQuery(header)),
         (0x88, header_bytes.clone(), Frame::Presence { header, is_live: true }),
         (0x89, header_bytes.clone(), Frame::Presence { header, is_live: false }),
+        (0x8a, header_bytes.clone(), Frame::NewestTimestamp(header)),
     ];
     for frame_type in 0..=u8::MAX {
         let sample = samples.iter().find(|sample| sample.0 == frame_type);

@@ -40,7 +40,12 @@ impl Node {
         let name = self.link.get_controller()?;
         let index = self.client.cluster().controllers.iter().position(|it| it == name)?;
         let addresses = self.controller_addresses.get(index)?;
-        addresses.iter().find(|it| it.is_ipv4() == remote.is_ipv4()).or(addresses.first()).copied()
+        // The LAN of the proxy can have a family that the uplink lacks.
+        addresses
+            .iter()
+            .find(|it| it.is_ipv4() == self.is_uplink_ipv4)
+            .or(addresses.first())
+            .copied()
     }
 
     /// Returns the proxy that carries the open connection.
@@ -75,6 +80,9 @@ impl Node {
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> NodeMessage {
         self.link.open_connection(info, now.instant);
+        if self.link.get_proxy().is_none() {
+            self.is_uplink_ipv4 = info.remote.is_ipv4();
+        }
         self.data_plane.iter_mut().for_each(DataPlane::cancel_usage_queries);
         let mut message = self.client.handle_connect(info.tls_key, prove);
         if let NodeMessage::Hello(hello) = &mut message {
@@ -290,9 +298,11 @@ impl Node {
         self.address_reporter.take_unsent_report().map(NodeMessage::ReportAddresses)
     }
 
-    /// Resolves the controllers again if the data plane has asked for it.
+    /// Resolves the controllers again if the data plane needs that.
     pub(super) fn refresh_relays(&mut self, now: Now, output: &mut Output) {
-        if self.data_plane.as_mut().is_some_and(DataPlane::take_lookup_request) {
+        if self.data_plane.as_mut().is_some_and(DataPlane::take_lookup_request)
+            | std::mem::take(&mut self.needs_initial_relays)
+        {
             match parse_controllers(self.client.cluster()) {
                 Some(addresses) => self.handle_resolved_controllers(addresses, now, output),
                 None => self.resolve_controllers(),
@@ -309,11 +319,17 @@ impl Node {
     }
 
     fn update_underlay(&mut self, now: Now, output: &mut Output) {
+        if self.is_refused {
+            return;
+        }
+        let is_metered = self.link.config.is_metered;
         let Some((connection, controller)) =
             self.link.get_connection().zip(self.get_controller_address())
         else {
-            let relays = &self.controller_addresses;
-            return self.data_plane.iter_mut().for_each(|plane| plane.set_initial_relays(relays));
+            let relays = self.controller_addresses.clone();
+            return self.run_unchecked(now, output, |plane, context| {
+                plane.set_initial_relays(context, &relays, is_metered)
+            });
         };
         let underlay = Underlay {
             local_addresses: select_local_addresses(
@@ -323,7 +339,8 @@ impl Node {
             ),
             controller,
             relays: self.controller_addresses.clone(),
-            is_metered: self.link.config.is_metered,
+            is_metered,
+            capabilities: self.client.controller_release().capabilities,
         };
         self.run_unchecked(now, output, |plane, context| plane.set_underlay(context, underlay));
     }

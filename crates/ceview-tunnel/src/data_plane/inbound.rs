@@ -76,7 +76,7 @@ impl DataPlane {
             {
                 self.reassemble_message(context, Path::Relayed { relay, peer_id }, payload)
             }
-            (Some(frame), _) if relays.handle_frame(context, &frame) => Ok(()),
+            (Some(frame), _) if relays.handle_frame(context, &self.shared.clock, &frame) => Ok(()),
             _ => Err(DropReason::InvalidDatagram),
         };
         if let Err(reason) = result {

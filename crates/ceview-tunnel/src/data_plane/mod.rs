@@ -180,8 +180,20 @@ impl DataPlane {
     }
 
     /// Gives the controllers' addresses to a node that forwards before its first `Welcome`.
-    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>]) {
-        self.shared.relays.set_initial_relays(relays);
+    pub fn set_initial_relays(
+        &mut self,
+        context: &mut Context<'_>,
+        relays: &[Vec<SocketAddr>],
+        is_metered: bool,
+    ) {
+        self.shared.relays.set_initial_relays(relays, is_metered);
+        self.poll_relays(context);
+    }
+
+    /// Ends all traffic to relays until the next [`Self::set_underlay`]. The keepalives of a refused
+    /// instance would take the relayed traffic of the live one.
+    pub fn stop_relays(&mut self, context: &mut Context<'_>) {
+        self.shared.relays.stop_links(context);
     }
 
     /// Returns whether to resolve the controllers' names again, because a silent peer has published

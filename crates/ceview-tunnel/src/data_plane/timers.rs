@@ -100,7 +100,7 @@ impl DataPlane {
             self.announce_local_change(LocalChange::Address);
             self.sweep_tunnels(context);
         }
-        self.shared.relays.poll(context, &mut self.shared.clock);
+        self.shared.relays.poll(context, &mut self.shared.clock, 2 * self.shared.scheduling_delay);
         let working_tunnels =
             self.peers.values().filter(|state| state.tunnel.can_send(context.now));
         self.shared.relays.health.update_fault(working_tunnels);

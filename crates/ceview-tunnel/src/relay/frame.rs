@@ -20,10 +20,13 @@ const DELIVERY: u32 = 0x85;
 const PRESENCE_QUERY: u32 = 0x87;
 const LIVE: u32 = 0x88;
 const NOT_LIVE: u32 = 0x89;
+const NEWEST_TIMESTAMP: u32 = 0x8a;
 
 const BINDING_SIZE: usize = 62;
 const TAG_OFFSET: usize = 20;
 const TAG_SIZE: usize = 12;
+/// This part of a tag covers no payload, so that a node recognizes its header in a refusal.
+const TAG_PREFIX_SIZE: usize = 4;
 pub(super) const HEADER_SIZE: usize = TAG_OFFSET + TAG_SIZE;
 pub(super) const DELIVERY_HEADER_SIZE: usize = 8;
 
@@ -56,6 +59,18 @@ pub(crate) enum Frame<'a> {
         header: Header,
         is_live: bool,
     },
+    /// Has the timestamp that a frame has to exceed to move the node to another address.
+    NewestTimestamp(Header),
+}
+
+/// What a tag covers besides the header and the node's address.
+#[derive(Clone, Copy)]
+pub(super) enum TagScope<'a> {
+    /// The only scope that a relay of release 0.3.0 verifies.
+    HeaderOnly,
+    Payload(&'a [u8]),
+    PresenceQuery,
+    NewestTimestamp,
 }
 
 /// What a node needs to authenticate its frames to one relay.
@@ -85,14 +100,47 @@ impl FrameKey {
     }
 
     /// The tag covers `sender`, so a frame that is copied to another address is invalid there.
-    pub fn compute_tag(&self, header: &Header, sender: SocketAddr) -> [u8; TAG_SIZE] {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(&header.encode(FORWARD)[..TAG_OFFSET]).update(&encode_address(sender));
-        *hasher.finalize().as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
+    pub fn compute_tag(
+        &self,
+        header: &Header,
+        sender: SocketAddr,
+        scope: TagScope<'_>,
+    ) -> [u8; TAG_SIZE] {
+        let (scope_number, payload) = match scope {
+            TagScope::HeaderOnly => return self.compute_hash(header, sender, &[]),
+            TagScope::Payload(payload) => (1, payload),
+            TagScope::PresenceQuery => (2, &[][..]),
+            TagScope::NewestTimestamp => (3, &[][..]),
+        };
+        let mut tag = self.compute_hash(header, sender, &[&[scope_number], payload]);
+        tag[..TAG_PREFIX_SIZE].copy_from_slice(&self.compute_prefix(header, sender));
+        tag
     }
 
-    pub fn verify_tag(&self, header: &Header, sender: SocketAddr) -> bool {
-        self.compute_tag(header, sender).ct_eq(&header.tag).into()
+    pub fn verify_tag(&self, header: &Header, sender: SocketAddr, scope: TagScope<'_>) -> bool {
+        self.compute_tag(header, sender, scope).ct_eq(&header.tag).into()
+    }
+
+    /// Returns whether `header` has a tag of any scope, as far as that shows without the payload.
+    pub fn verify_header(&self, header: &Header, sender: SocketAddr) -> bool {
+        bool::from(self.compute_prefix(header, sender).ct_eq(&header.tag[..TAG_PREFIX_SIZE]))
+            || self.verify_tag(header, sender, TagScope::HeaderOnly)
+    }
+
+    fn compute_prefix(&self, header: &Header, sender: SocketAddr) -> [u8; TAG_PREFIX_SIZE] {
+        self.compute_hash(header, sender, &[&[0]])
+    }
+
+    fn compute_hash<const SIZE: usize>(
+        &self,
+        header: &Header,
+        sender: SocketAddr,
+        fields: &[&[u8]],
+    ) -> [u8; SIZE] {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(&header.encode(FORWARD)[..TAG_OFFSET]).update(&encode_address(sender));
+        let hash = fields.iter().fold(&mut hasher, |hasher, field| hasher.update(field)).finalize();
+        *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
     }
 }
 
@@ -121,6 +169,10 @@ impl Header {
 
     pub fn encode_presence(&self, is_live: bool) -> [u8; HEADER_SIZE] {
         self.encode(if is_live { LIVE } else { NOT_LIVE })
+    }
+
+    pub fn encode_newest_timestamp(&self) -> [u8; HEADER_SIZE] {
+        self.encode(NEWEST_TIMESTAMP)
     }
 
     pub fn encode_delivery(&self) -> [u8; DELIVERY_HEADER_SIZE] {
@@ -179,6 +231,7 @@ impl<'a> Frame<'a> {
             LIVE | NOT_LIVE => {
                 Self::Presence { header: Header::decode(bytes)?, is_live: frame_type == LIVE }
             }
+            NEWEST_TIMESTAMP => Self::NewestTimestamp(Header::decode(bytes)?),
             _ => return None,
         })
     }

@@ -9,7 +9,9 @@ use ceview_model::{Endpoints, Keys, NodeId, WireguardKey};
 use smallvec::SmallVec;
 
 use super::Hop;
-use super::frame::{Binding, DELIVERY_HEADER_SIZE, Frame, FrameKey, Header, encode_binding};
+use super::frame::{
+    Binding, DELIVERY_HEADER_SIZE, Frame, FrameKey, Header, TagScope, encode_binding,
+};
 use crate::{HashMap, Output, PrivateKey};
 
 /// A node behind NAT refreshes its address several times within this time.
@@ -108,18 +110,31 @@ impl RelayServer {
             Frame::Binding { .. }
             | Frame::Refusal(_)
             | Frame::Delivery { .. }
-            | Frame::Presence { .. } => return None,
+            | Frame::Presence { .. }
+            | Frame::NewestTimestamp(_) => return None,
         };
-        if !self.authenticate(directory, sender.get_address(), &header) {
+        let scope = payload.map_or(TagScope::PresenceQuery, TagScope::Payload);
+        let Some(key_index) = self.authenticate(directory, sender.get_address(), &header, scope)
+        else {
             if !self.defer_frame(directory, sender, frame, now) {
                 output.send_frame(sender, &header.encode_refusal());
             }
             return None;
-        }
-        if self.update_location(sender, &header, now)
-            && header.destination != header.source
-            && self.serve_pair(directory, sender, (&header, payload), now, output).is_none()
-        {
+        };
+        let is_keepalive = header.destination == header.source;
+        let Location { hop, timestamp, .. } = self.update_location(sender, &header, now);
+        if hop != sender && (is_keepalive || timestamp - header.timestamp >= REORDER_WINDOW_NANOS) {
+            // The frame is a replay, or the node has restarted with an earlier clock. Only the node
+            // can answer with a later timestamp.
+            let key = self.clients[&header.source].frame_keys[key_index].1.as_ref()?;
+            let mut notice = Header { timestamp, ..header };
+            notice.tag = key.compute_tag(&notice, sender.get_address(), TagScope::NewestTimestamp);
+            output.send_frame(sender, &notice.encode_newest_timestamp());
+        } else if is_keepalive {
+            if payload.is_none() {
+                output.send_frame(sender, &header.encode_presence(true));
+            }
+        } else if self.serve_pair(directory, sender, (&header, payload), now, output).is_none() {
             self.defer_frame(directory, sender, frame, now);
         }
         Some(header.source)
@@ -225,43 +240,46 @@ impl RelayServer {
         }
     }
 
+    /// Returns the index of the sender's frame key that authenticates `header`.
     fn authenticate(
         &mut self,
         directory: &mut impl RelayDirectory,
         sender: SocketAddr,
         header: &Header,
-    ) -> bool {
+        scope: TagScope<'_>,
+    ) -> Option<usize> {
         let Some(keys) = directory.get_keys(header.source) else {
             if !directory.is_stale() {
                 self.clients.remove(&header.source);
             }
-            return false;
+            return None;
         };
         let frame_keys = &mut self.clients.entry(header.source).or_default().frame_keys;
         frame_keys.retain(|(key, _)| keys.contains(*key));
-        keys.iter().any(|key| {
+        keys.iter().find_map(|key| {
             let index =
                 frame_keys.iter().position(|(other, _)| *other == key).unwrap_or_else(|| {
                     frame_keys.push((key, FrameKey::derive(&self.private_key, key)));
                     frame_keys.len() - 1
                 });
-            frame_keys[index].1.as_ref().is_some_and(|key| key.verify_tag(header, sender))
+            let key = frame_keys[index].1.as_ref()?;
+            let is_valid = |scope| key.verify_tag(header, sender, scope);
+            (is_valid(scope) || is_valid(TagScope::HeaderOnly)).then_some(index)
         })
     }
 
-    /// Moves the node to `sender` if `header` is its newest. Returns false for a replay.
-    fn update_location(&mut self, sender: Hop, header: &Header, now: Instant) -> bool {
+    /// Moves the node to `sender` if `header` is its newest. Returns where the node is then.
+    fn update_location(&mut self, sender: Hop, header: &Header, now: Instant) -> Location {
         let timestamp = header.timestamp;
         if let Some(location) = self.find_location(header.source, now)
             && location.timestamp >= timestamp
             && now < location.heard_at + REBOOT_TIME
         {
-            // A node that restarts with an earlier clock usually keeps its address.
-            return location.hop == sender || location.timestamp - timestamp < REORDER_WINDOW_NANOS;
+            return location;
         }
         let location = Location { hop: sender, timestamp, heard_at: now };
         self.clients.entry(header.source).or_default().location = Some(location);
-        true
+        location
     }
 
     fn find_location(&self, node_id: NodeId, now: Instant) -> Option<Location> {

@@ -38,6 +38,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 const ROUTE_CHECK_DELAY: Duration = Duration::from_millis(400);
 const OWN_RELAY_DELAY: Duration = Duration::from_secs(2);
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
+/// Replaces `OWN_RELAY_DELAY` when a working path fails, because P3 then limits the gap.
+const LOST_PATH_RELAY_DELAY: Duration = Duration::from_millis(900);
 
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
@@ -292,10 +294,17 @@ impl Reachability {
         let (home, is_exhaustive) =
             (relays.select_relay(context.peer), scope == PathScope::AllRelays);
         let needs_all_relays = is_exhaustive || relays.has_unknown_home(context.peer);
+        let delay = match self.probe {
+            Some(_) => OWN_RELAY_DELAY.min(LOST_PATH_RELAY_DELAY + get_overload_interval(context)),
+            None => OWN_RELAY_DELAY,
+        };
+        let own_relay = relays
+            .get_home()
+            .filter(|_| is_exhaustive && self.is_silent_for(delay, context.node.now));
+        // A firewall can make two nodes need a relay although neither publishes one.
+        let needs_relay = home.is_some() || self.path.is_some_and(Path::is_relayed);
         let standbys = (relays.iter_relays())
-            .filter(|&relay| needs_all_relays && home.is_some_and(|home| home != relay));
-        let own_relay = (relays.get_home())
-            .filter(|_| is_exhaustive && self.is_silent_for(OWN_RELAY_DELAY, context.node.now));
+            .filter(|&relay| needs_all_relays && needs_relay && Some(relay) != home.or(own_relay));
         let relayed = (standbys.chain(home.or(own_relay)))
             .filter(|_| scope != PathScope::Direct)
             .map(|relay| Path::Relayed { relay, peer_id });
@@ -354,6 +363,9 @@ impl Tunnel {
         if self.reachability.stream_stalls_at.take_if(|at| deadline.has_passed(*at)).is_some() {
             // Only an outbound datagram can show the peer and the relay a new public address.
             context.shared.relays.expedite_keepalive();
+            if !context.shared.relays.is_behind_nat() {
+                context.shared.relays.check_route(deadline.now);
+            }
             self.send_pong(context);
             self.reachability.checks_relay_at.get_or_insert(deadline.now);
         }

@@ -106,7 +106,7 @@ impl Tunnel {
         let Some(length) = packet_length else { return Ok(Plaintext::Handled) };
         self.record_activity(now);
         self.refused_until = None;
-        if context.shared.relays.is_behind_nat() {
+        if context.shared.relays.needs_stall_reports() {
             self.needs_poll |= self.reachability.watch_stream(now);
         }
         Ok(Plaintext::Packet(length))

@@ -206,8 +206,9 @@ impl Session {
             context.node.output.append_transport_message(destination, cipher, plaintext);
         } else {
             let size = get_datagram_size(plaintext.len());
-            let datagram = context.shared.allocate_datagram(context.node, path, size);
-            cipher.write_encrypted(plaintext, datagram);
+            context.shared.write_datagram(context.node, path, size, |datagram| {
+                cipher.write_encrypted(plaintext, datagram)
+            });
         }
         true
     }

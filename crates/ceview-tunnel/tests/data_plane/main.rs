@@ -11,6 +11,7 @@ mod nat;
 mod overload;
 mod peerings;
 mod relay_failover;
+mod relay_liveness;
 mod relay_load;
 mod relay_trust;
 mod retries;

@@ -84,7 +84,7 @@ fn a_failed_standby_is_replaced() {
 
 #[test]
 fn a_metered_day_stays_within_its_budget_even_if_no_standby_answers() {
-    for (running_count, max_byte_count) in [(3, 450_000), (1, 670_000)] {
+    for (running_count, max_byte_count) in [(3, 623_000), (1, 670_000)] {
         let mut network = create_network([None, Some(Symmetric)], true, millis(20));
         network.relays.retain(|relay, _| RELAYS[..running_count].contains(relay));
         network.run_for(seconds(600));

@@ -10,6 +10,7 @@ use crate::support::{
 };
 
 const LEAF_COUNT: usize = 20;
+const KEEPALIVE_ANSWER_TYPE: u8 = 0x88;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Topology {
@@ -43,18 +44,24 @@ fn run_echoes(network: &mut Network, duration: Duration) {
     assert_eq!(network.run_echoes(&pairs, seconds(1), duration, |_, _| {}).lost_count, 0);
 }
 
-/// Prints the packets to and from the relays for each leaf, and returns the total from them.
+/// Prints the packets to and from the relays for each leaf, and returns the total from them. That
+/// excludes the answers of the standby relays, each node's one in 10 s.
 fn count_relay_packets(
     network: &mut Network,
     label: &str,
     action: impl FnOnce(&mut Network),
 ) -> usize {
+    let started_at = network.now;
     let datagrams = network.capture_datagrams(action);
+    let answer_count = datagrams.iter().filter(|it| it.bytes[0] == KEEPALIVE_ANSWER_TYPE).count();
+    let standby_count = network.nodes.iter().filter(|node| node.nat.is_some()).count();
+    let check_count = (network.now - started_at).as_millis().div_ceil(10_000) as usize;
+    assert!(answer_count <= standby_count * check_count, "{label}: answer_count={answer_count}");
     let received_count = datagrams.iter().filter(|it| RELAYS.contains(&it.destination)).count();
     let sent_count = datagrams.iter().filter(|it| RELAYS.contains(&it.source)).count();
     let [received, sent] = [received_count, sent_count].map(|it| it as f64 / LEAF_COUNT as f64);
     println!("{label}: received={received:.2} sent={sent:.2}");
-    sent_count
+    sent_count - answer_count
 }
 
 #[test]

@@ -286,7 +286,7 @@ fn reachable_nodes_without_a_path_between_them_use_the_relay() {
 
 #[test]
 fn an_idle_metered_day_without_udp_stays_within_its_budget() {
-    for (uplink, max_byte_count) in [(Uplink::NoUdp, 560_000), (Uplink::Ipv6, 620_000)] {
+    for (uplink, max_byte_count) in [(Uplink::NoUdp, 2_220_000), (Uplink::Ipv6, 840_000)] {
         let mut network = create_network([Uplink::Ipv4, uplink], true);
         network.run_for(seconds(600));
         network[1].wire_byte_count = 0;

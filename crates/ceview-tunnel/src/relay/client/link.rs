@@ -1,18 +1,16 @@
 //! A node's state for one relay.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use ceview_model::{Keys, NodeId, WireguardKey};
 
+use super::liveness::{KeepaliveFailure, Liveness};
 use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
 use super::table::RelayAddresses;
-use ceview_wireguard::get_datagram_size;
-
-use crate::fragment::Fragment;
+use super::waiting::{WaitingPayload, WaitingQueue};
 use crate::relay::Hop;
-use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header};
+use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header, TagScope};
 use crate::time::{Deadline, TimestampClock};
 use crate::{Context, PrivateKey};
 
@@ -27,11 +25,12 @@ const UNUSED_LINK_TIMEOUT: Duration = Duration::from_secs(120);
 
 const MIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
-/// A connection that ends again within this time is replaced only by the next frame.
-const MIN_REDIAL_INTERVAL: Duration = Duration::from_secs(80);
+/// An idle link replaces a connection that the relay has ended at most once in this many keepalive
+/// intervals. A relay that lacks descriptors closes connections on purpose.
+const REDIAL_INTERVAL_COUNT: u32 = 3;
 
-const MAX_WAITING_COUNT: usize = 64;
-const WAITING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A keepalive over UDP asks the standby for an answer if that has been silent for this long.
+const STANDBY_CHECK_INTERVAL: Duration = Duration::from_secs(9);
 
 /// Whether the frame key has to be derived. A node that never sends a frame never does that.
 #[derive(PartialEq, Eq)]
@@ -59,6 +58,13 @@ pub(crate) enum RelayCheckResult {
 
 pub(super) struct Link {
     pub selector: RouteSelector,
+    /// See [`ceview_model::Capability::RelayVersion2`].
+    pub has_version_2: bool,
+    /// No control connection shows whether this relay still runs.
+    pub is_standby: bool,
+    liveness: Liveness,
+    /// Added to the timestamps, because the relay has a later one from an earlier run of the node.
+    timestamp_offset: u64,
     binding: Option<Binding>,
     /// Frames wait until a query has confirmed or replaced the binding.
     is_binding_stale: bool,
@@ -75,8 +81,7 @@ pub(super) struct Link {
     /// When an unchanged binding last answered a refusal, which leaves only the key as its cause.
     key_refused_at: Option<Instant>,
     redialed_at: Option<Instant>,
-    /// Payloads that wait for the binding and the key, with their destinations and deadlines.
-    waiting: VecDeque<(NodeId, Box<[u8]>, Instant)>,
+    waiting: WaitingQueue,
     /// `None` if no frame has been sent under the current binding.
     last_sent_at: Option<Instant>,
     /// The time of the newest payload or binding.
@@ -86,9 +91,13 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(addresses: RelayAddresses, route: Route, now: Instant) -> Self {
+    pub fn new(addresses: RelayAddresses, route: Route, has_version_2: bool, now: Instant) -> Self {
         Self {
             selector: RouteSelector::new(addresses, route, now),
+            has_version_2,
+            is_standby: false,
+            liveness: Liveness::default(),
+            timestamp_offset: 0,
             binding: None,
             is_binding_stale: true,
             key: None,
@@ -98,7 +107,7 @@ impl Link {
             reset_at: None,
             key_refused_at: None,
             redialed_at: None,
-            waiting: VecDeque::new(),
+            waiting: WaitingQueue::default(),
             last_sent_at: None,
             last_used_at: now,
             is_keepalive_expedited: false,
@@ -136,11 +145,24 @@ impl Link {
     }
 
     pub fn discard_waiting_packets(&mut self) {
-        self.waiting.retain(|(_, payload, _)| !is_packet_datagram(payload));
+        self.waiting.remove_packets();
     }
 
     pub fn send_keepalive(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
-        self.allocate_payload(context, clock, context.view.local.id, 0);
+        let (node_id, now) = (context.view.local.id, context.now);
+        let is_check_due = self.heard_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
+        let needs_answer = self.selector.route == Route::Tls || (self.is_standby && is_check_due);
+        if needs_answer && self.has_version_2 {
+            self.send_presence_query(context, clock, node_id);
+        } else {
+            self.send_payload(context, clock, node_id, 0, |_| {});
+        }
+        if needs_answer {
+            self.liveness.record_keepalive(now);
+            if !self.has_version_2 {
+                self.selector.request_answer(now, Duration::ZERO);
+            }
+        }
     }
 
     /// Sends nothing if the link has no key yet. The caller repeats its queries.
@@ -151,6 +173,7 @@ impl Link {
         peer_id: NodeId,
     ) {
         if let Some(header) = self.create_header(context, clock, peer_id) {
+            let header = self.add_tag(header, TagScope::PresenceQuery);
             context.output.send_frame(self.selector.get_hop(), &header.encode_presence_query());
         }
     }
@@ -158,6 +181,7 @@ impl Link {
     /// Holds frames back until the relay has answered a query.
     pub fn renew_binding(&mut self) {
         self.is_binding_stale = true;
+        self.liveness.cancel_checks();
         self.selector.start_query();
     }
 
@@ -190,21 +214,21 @@ impl Link {
     }
 
     /// Handles the end of the TLS connection, at which the relay forgets this node's location.
-    pub fn handle_stream_end(&mut self, must_stay_reachable: bool, now: Instant) {
-        if !self.selector.record_stream_end() {
-            return;
+    pub fn handle_stream_end(&mut self, now: Instant) {
+        if self.selector.record_stream_end(now) {
+            self.record_stream_loss(now);
         }
-        self.reset_at = Some(now);
-        // A relay that closes connections for lack of descriptors must not cause dials without pause.
-        if must_stay_reachable && self.redialed_at.is_none_or(|at| now >= at + MIN_REDIAL_INTERVAL)
-        {
-            self.redialed_at = Some(now);
-            self.renew_binding();
-        }
+    }
+
+    /// The next connection has another address, which the tags have to cover.
+    fn record_stream_loss(&mut self, now: Instant) {
+        (self.reset_at, self.is_binding_stale) = (Some(now), true);
+        self.liveness.cancel_checks();
     }
 
     pub fn record_delivery(&mut self, source: Hop, now: Instant) {
         self.heard_at = Some(now);
+        self.liveness.cancel_checks();
         if let Hop::Tls(_) = source {
             self.selector.record_stream_frame(now);
         }
@@ -237,47 +261,63 @@ impl Link {
         self.derivation = Derivation::Done;
     }
 
-    /// Announces a payload. Returns false if it will wait, and the link then needs a poll.
+    /// Announces a payload. Returns false if it will wait or causes a query, and the link then needs a poll.
     pub fn prepare(&mut self, now: Instant) -> bool {
         self.last_used_at = now;
         let lifetime = match self.selector.route {
             Route::Udp | Route::FallbackUdp => UDP_BINDING_LIFETIME,
             Route::Tls => TLS_BINDING_LIFETIME,
         };
-        if self.last_sent_at.take_if(|sent_at| now >= *sent_at + lifetime).is_some() {
+        if self.last_sent_at.take_if(|sent_at| now >= *sent_at + lifetime).is_some()
+            || self.needs_redial()
+        {
             self.renew_binding();
         }
-        self.get_credentials().is_some()
+        // Over UDP, the relay refuses a frame from a new mapping, and that repairs the link.
+        let needs_query = self.selector.route == Route::Tls && self.liveness.record_payload(now);
+        if needs_query {
+            self.selector.request_answer(now, Duration::ZERO);
+        }
+        self.get_credentials().is_some() && !needs_query
     }
 
-    pub fn allocate_payload<'a>(
-        &'a mut self,
-        context: &'a mut Context<'_>,
+    /// Sends or queues the `size` bytes that `write_payload` fills in.
+    pub fn send_payload(
+        &mut self,
+        context: &mut Context<'_>,
         clock: &mut TimestampClock,
         destination: NodeId,
         size: usize,
-    ) -> &'a mut [u8] {
+        write_payload: impl FnOnce(&mut [u8]),
+    ) {
         let Some(header) = self.create_header(context, clock, destination) else {
-            if self.waiting.len() >= MAX_WAITING_COUNT {
-                self.waiting.pop_front();
-            }
-            let entry = (destination, vec![0; size].into(), context.now + WAITING_TIMEOUT);
-            return &mut self.waiting.push_back_mut(entry).1;
+            let mut payload = vec![0; size];
+            write_payload(&mut payload);
+            return self.waiting.push_payload(destination, payload.into(), context.now);
         };
         let frame = context.output.append_frame(self.selector.get_hop(), HEADER_SIZE + size);
-        frame[..HEADER_SIZE].copy_from_slice(&header.encode_forward());
-        &mut frame[HEADER_SIZE..]
+        let (header_bytes, payload) = frame.split_at_mut(HEADER_SIZE);
+        write_payload(payload);
+        header_bytes
+            .copy_from_slice(&self.add_tag(header, TagScope::Payload(payload)).encode_forward());
     }
 
     /// Returns whether `frame` answers a query or a frame of this link.
-    pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) -> bool {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &TimestampClock,
+        frame: &Frame<'_>,
+    ) -> bool {
         let now = context.now;
         match *frame {
             Frame::Binding { nonce, binding } => {
                 let previous_answer_at = self.selector.answered_at;
+                let queried_at = self.selector.get_query_time();
                 if !self.selector.handle_answer(nonce, now, context.output) {
                     return false;
                 }
+                self.liveness.record_answer(queried_at, now);
                 let previous = self.binding.replace(binding);
                 if previous != Some(binding) {
                     self.last_refusal_at = None;
@@ -296,15 +336,61 @@ impl Link {
             }
             Frame::Refusal(header) if self.has_sent(&header) => {
                 self.reset_at = Some(now);
+                self.liveness.cancel_checks();
                 if self.last_refusal_at.is_none_or(|at| now >= at + FIRST_QUERY_INTERVAL * 2) {
                     self.last_refusal_at = Some(now);
                     self.renew_binding();
                 }
                 true
             }
-            Frame::Presence { header, .. } => self.has_sent(&header),
+            Frame::Presence { header, .. } if self.has_sent(&header) => {
+                if header.destination == header.source {
+                    self.liveness.record_answer(None, now);
+                }
+                self.record_delivery(self.selector.get_hop(), now);
+                true
+            }
+            Frame::NewestTimestamp(header)
+                if let Some((key, address)) = self.get_credentials()
+                    && key.verify_tag(&header, address, TagScope::NewestTimestamp) =>
+            {
+                let offset =
+                    header.timestamp.saturating_sub(clock.get_high_water().as_nanos() as u64);
+                // Two copies of one node must not exchange the location without pause.
+                if self.timestamp_offset == 0 && offset > 0 {
+                    self.last_sent_at = None;
+                }
+                self.timestamp_offset = self.timestamp_offset.max(offset);
+                self.expedite_keepalive();
+                self.liveness.cancel_checks();
+                true
+            }
             _ => false,
         }
+    }
+
+    /// Acts on a keepalive without an answer, and returns the failure of one that went over TLS.
+    pub fn poll_liveness(
+        &mut self,
+        context: &mut Context<'_>,
+        deadline: &mut Deadline,
+        timeout_factor: u32,
+        backlog_delay: Duration,
+    ) -> Option<KeepaliveFailure> {
+        let failure = self.liveness.poll_failure(deadline, timeout_factor, backlog_delay);
+        let uses_tls = self.selector.route == Route::Tls;
+        match failure {
+            Some(KeepaliveFailure::TimedOut) if uses_tls => {
+                self.selector.close_stream(context.output);
+                self.record_stream_loss(context.now);
+                self.selector.start_query();
+            }
+            Some(KeepaliveFailure::TimedOut) => {
+                self.selector.request_answer(context.now, Duration::ZERO);
+            }
+            Some(KeepaliveFailure::Overdue) | None => {}
+        }
+        failure.filter(|_| uses_tls)
     }
 
     /// Sends what is due. `keepalive_interval` is set if the node has to stay reachable here.
@@ -317,21 +403,33 @@ impl Link {
         keepalive_interval: Option<Duration>,
         options: RouteOptions,
     ) {
-        self.waiting.retain(|&(_, _, expires_at)| !deadline.has_passed(expires_at));
+        self.waiting.remove_expired(deadline);
+        if let Some(interval) = keepalive_interval.filter(|_| self.needs_redial())
+            && (self.redialed_at)
+                .is_none_or(|at| deadline.has_passed(at + REDIAL_INTERVAL_COUNT * interval))
+        {
+            self.redialed_at = Some(context.now);
+            self.renew_binding();
+        }
         if !self.waiting.is_empty() {
             self.selector.expedite_query();
         }
         let generate_nonce = || generate_nonce(nonce_key, clock, context.now);
+        let had_open_stream = self.selector.has_open_stream();
         self.selector.poll(context.output, deadline, options, generate_nonce);
+        if had_open_stream && !self.selector.has_open_stream() {
+            self.record_stream_loss(context.now);
+        }
         if keepalive_interval.is_some() || self.key.is_some() || !self.waiting.is_empty() {
             self.request_key();
         }
         if self.get_credentials().is_none() {
             return;
         }
-        for (destination, payload, _) in std::mem::take(&mut self.waiting) {
-            self.allocate_payload(context, clock, destination, payload.len())
-                .copy_from_slice(&payload);
+        for WaitingPayload { destination, bytes, .. } in self.waiting.take_payloads() {
+            self.send_payload(context, clock, destination, bytes.len(), |it| {
+                it.copy_from_slice(&bytes)
+            });
         }
         let Some(interval) = keepalive_interval else { return };
         let timeout = if self.is_keepalive_expedited { MIN_KEEPALIVE_INTERVAL } else { interval };
@@ -341,38 +439,40 @@ impl Link {
         }
     }
 
-    /// Returns the header of a frame that is sent at once, or `None` if the link cannot send.
+    /// Returns the header, without its tag, of a frame that is sent at once, or `None` if the link cannot send.
     fn create_header(
         &mut self,
         context: &Context<'_>,
         clock: &mut TimestampClock,
         destination: NodeId,
     ) -> Option<Header> {
-        let (key, public_address) = self.get_credentials()?;
+        self.get_credentials()?;
         clock.issue_timestamp(context.now);
-        let timestamp = clock.get_high_water().as_nanos() as u64;
+        let timestamp =
+            (clock.get_high_water().as_nanos() as u64).saturating_add(self.timestamp_offset);
         let source = context.view.local.id;
-        let mut header = Header { source, destination, timestamp, tag: Default::default() };
-        header.tag = key.compute_tag(&header, public_address);
         (self.last_sent_at, self.is_keepalive_expedited) = (Some(context.now), false);
-        Some(header)
+        Some(Header { source, destination, timestamp, tag: Default::default() })
+    }
+
+    fn add_tag(&self, header: Header, scope: TagScope<'_>) -> Header {
+        let (key, address) = self.get_credentials().expect("`create_header` has checked them");
+        let scope = if self.has_version_2 { scope } else { TagScope::HeaderOnly };
+        Header { tag: key.compute_tag(&header, address, scope), ..header }
     }
 
     fn has_sent(&self, header: &Header) -> bool {
-        self.get_credentials().is_some_and(|(key, address)| key.verify_tag(header, address))
+        self.get_credentials().is_some_and(|(key, address)| key.verify_header(header, address))
+    }
+
+    /// Returns whether the TLS connection has ended, and no query opens another.
+    fn needs_redial(&self) -> bool {
+        self.is_binding_stale && !self.selector.is_querying()
     }
 
     fn get_credentials(&self) -> Option<(&FrameKey, SocketAddr)> {
         Some((&self.key.as_ref()?.0, self.get_public_address()?))
     }
-}
-
-/// Returns whether `datagram` is a fragment, or a transport message long enough for an IP packet.
-fn is_packet_datagram(datagram: &[u8]) -> bool {
-    const TRANSPORT_TYPE: u8 = 4;
-    const IPV4_HEADER_SIZE: usize = 20;
-    (datagram.len() >= get_datagram_size(IPV4_HEADER_SIZE) && datagram[0] == TRANSPORT_TYPE)
-        || Fragment::decode(datagram).is_some()
 }
 
 /// Timestamps never repeat, so their keyed hashes are unique and unpredictable.

@@ -2,14 +2,18 @@
 
 mod health;
 mod link;
+mod liveness;
 mod route;
 mod standby;
 mod table;
+mod timers;
+mod translation;
+mod waiting;
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use ceview_model::{Capabilities, Endpoints, Keys, NodeId, Peer};
+use ceview_model::{Capabilities, Capability, Endpoints, Keys, NodeId, Peer};
 
 use super::{Frame, Hop};
 use crate::local_keys::LocalKeys;
@@ -19,46 +23,13 @@ use health::Health;
 pub use health::NetworkFault;
 use link::Link;
 pub(crate) use link::{RelayCheck, RelayCheckResult};
-use route::{Route, RouteOptions};
-use standby::{CHECK_INTERVAL, Standby};
+use liveness::TimeoutBackoff;
+use route::Route;
+use standby::Standby;
 pub use table::Underlay;
 use table::{RelayAddresses, RelayTable};
-
-struct Intervals {
-    /// Between keepalives to one relay. The home and the standby relay take turns, so a new public
-    /// address is noticed within half of it.
-    udp_keepalive: Duration,
-    tls_keepalive: Duration,
-    /// Between the queries that show a directly reachable node that UDP still works.
-    check: Duration,
-    /// Between attempts to return to UDP while no traffic is relayed.
-    idle_upgrade: Duration,
-}
-
-impl Intervals {
-    fn get_keepalive(&self, route: Route) -> Duration {
-        if route == Route::Tls { self.tls_keepalive } else { self.udp_keepalive }
-    }
-}
-
-const DEFAULT_INTERVALS: Intervals = Intervals {
-    udp_keepalive: Duration::from_secs(2),
-    tls_keepalive: Duration::from_secs(2),
-    check: Duration::from_secs(30),
-    idle_upgrade: UPGRADE_INTERVAL,
-};
-
-/// The strictest common NATs drop a UDP mapping after 30 s, and a TCP mapping after minutes. A
-/// keepalive has 60 bytes over UDP, and 162 over TLS with its acknowledgement.
-const METERED_INTERVALS: Intervals = Intervals {
-    udp_keepalive: Duration::from_secs(25),
-    tls_keepalive: Duration::from_secs(80),
-    check: CHECK_INTERVAL,
-    idle_upgrade: Duration::from_secs(120),
-};
-
-/// The longest interval between attempts to return to UDP while traffic is relayed.
-const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
+use timers::DEFAULT_CHECK_INTERVAL;
+use translation::TranslationCheck;
 
 /// Shorter than the interval between heartbeats, at which inbound packets are counted.
 const INBOUND_STALL_TIME: Duration = Duration::from_millis(1500);
@@ -78,7 +49,11 @@ pub(crate) struct RelayClient {
     /// Peers reach a node behind NAT here when its home relay fails.
     standby: Standby,
     table: RelayTable,
-    intervals: &'static Intervals,
+    translation: TranslationCheck,
+    timeouts: TimeoutBackoff,
+    /// See [`Capability::RelayVersion2`].
+    has_version_2: bool,
+    is_metered: bool,
     /// The route on which the home relay last answered. New links start with it.
     route: Route,
     pub health: Health,
@@ -104,7 +79,10 @@ impl RelayClient {
             previous_home: None,
             standby: Standby::default(),
             table: RelayTable::default(),
-            intervals: &METERED_INTERVALS,
+            translation: TranslationCheck::default(),
+            timeouts: TimeoutBackoff::default(),
+            has_version_2: false,
+            is_metered: true,
             route: Route::default(),
             health: Health::default(),
             packet_count: 0,
@@ -121,9 +99,25 @@ impl RelayClient {
     }
 
     /// Returns whether peers may need a relay to reach this node. That is also so without UDP, and
-    /// on IPv6, where a stateful firewall takes the place of NAT.
+    /// on IPv6, where a stateful firewall takes the place of NAT. A node that has not reached a controller
+    /// since it started assumes so.
     pub fn is_behind_nat(&self) -> bool {
+        if self.home.is_none() {
+            return self.table.iter().next().is_some();
+        }
         self.endpoints.as_ref().is_some_and(|endpoints| endpoints.relay.is_some())
+    }
+
+    /// Returns whether tunnels have to report that their inbound packets have stopped. Any other node
+    /// notices that with its heartbeats.
+    pub fn needs_stall_reports(&self) -> bool {
+        self.is_behind_nat() || (self.home.is_some() && self.is_metered)
+    }
+
+    /// Closes every link, and sends nothing until the next [`Self::set_underlay`].
+    pub fn stop_links(&mut self, context: &mut Context<'_>) {
+        self.links.iter_mut().for_each(|link| link.selector.close_stream(context.output));
+        *self = Self::new(self.nonce_key);
     }
 
     /// Returns whether `peer` publishes a relay address that this node has not resolved. Names can
@@ -162,14 +156,14 @@ impl RelayClient {
     pub fn select_relay(&self, peer: &Peer) -> Option<SocketAddr> {
         if let Some(relay) = peer.endpoints.relay {
             let known_relay = self.table.find_addresses(relay).map(|it| it.primary);
-            return known_relay.or(self.home).or_else(|| self.table.iter().next());
+            return known_relay.or(self.get_primary()).or_else(|| self.table.iter().next());
         }
         let direct = &peer.endpoints.direct;
         let lacks_family = |remote: &SocketAddr| {
             self.local_addresses.iter().all(|local| local.is_ipv4() != remote.is_ipv4())
         };
         let has_no_direct_path = self.route == Route::Tls || direct.iter().all(lacks_family);
-        self.home.filter(|_| has_no_direct_path && !direct.is_empty())
+        self.get_primary().filter(|_| has_no_direct_path && !direct.is_empty())
     }
 
     /// Returns the public IP address of the NAT that this node and `peer` are both behind.
@@ -190,9 +184,8 @@ impl RelayClient {
     }
 
     pub fn handle_stream_end(&mut self, remote: SocketAddr, now: Instant) {
-        let own_relays = [self.home, self.standby.relay];
-        for link in self.links.iter_mut().filter(|it| it.selector.addresses.fallback == remote) {
-            link.handle_stream_end(own_relays.contains(&Some(link.get_relay())), now);
+        for link in self.links.iter_mut().filter(|it| it.selector.stream_address == remote) {
+            link.handle_stream_end(now);
             self.needs_poll = true;
         }
     }
@@ -203,25 +196,33 @@ impl RelayClient {
     }
 
     /// Has no effect after the first [`Self::set_underlay`].
-    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>]) {
+    pub fn set_initial_relays(&mut self, relays: &[Vec<SocketAddr>], is_metered: bool) {
         if self.home.is_none() {
+            (self.is_metered, self.needs_poll) = (is_metered, true);
             self.table = RelayTable::without_connection(relays);
         }
     }
 
     pub fn set_underlay(&mut self, context: &mut Context<'_>, underlay: Underlay) {
         self.table = RelayTable::new(&underlay);
-        self.intervals = if underlay.is_metered { &METERED_INTERVALS } else { &DEFAULT_INTERVALS };
+        self.is_metered = underlay.is_metered;
+        self.has_version_2 = underlay.capabilities.contains(Capability::RelayVersion2);
         let home = self.table.resolve_address(underlay.controller).primary;
         if self.home != Some(home) && self.is_behind_nat() {
             self.previous_home = self.home.map(|relay| (relay, context.now + PREVIOUS_HOME_TIME));
         }
         let has_moved = self.home.is_some() && self.local_addresses != underlay.local_addresses;
+        if self.local_addresses != underlay.local_addresses {
+            self.translation = TranslationCheck::default();
+        }
         for link in &mut self.links {
-            let fallback = self.table.resolve_address(link.get_relay()).fallback;
-            if has_moved || fallback != link.selector.addresses.fallback {
-                link.selector.close_stream(context.output);
-                link.selector.addresses.fallback = fallback;
+            link.has_version_2 = self.has_version_2;
+            let (primary, selector) = (link.get_relay(), &link.selector);
+            let addresses = RelayAddresses { primary, ..self.table.resolve_address(primary) };
+            let dials_other_family =
+                selector.stream_address != addresses.stream && !selector.has_open_stream();
+            if has_moved || addresses != selector.addresses || dials_other_family {
+                link.selector.set_addresses(addresses, context.output);
                 link.renew_binding();
             } else if Some(link.get_relay()) == self.standby.relay {
                 // The controllers may have restarted together. The standby then has no address for
@@ -254,7 +255,7 @@ impl RelayClient {
     /// route passes its tests, their interval doubles.
     pub fn check_route_after_silence(&mut self, silent_since: Instant, now: Instant) {
         let is_due = self.find_home_link().is_some_and(|Link { selector, .. }| {
-            let interval = (selector.answered_at - silent_since).min(DEFAULT_INTERVALS.check);
+            let interval = (selector.answered_at - silent_since).min(DEFAULT_CHECK_INTERVAL);
             selector.is_querying() || now >= selector.answered_at + interval
         });
         if is_due {
@@ -311,27 +312,39 @@ impl RelayClient {
         self.links.iter_mut().for_each(Link::discard_waiting_packets);
     }
 
-    /// Returns a buffer of `size` bytes that `relay` forwards to `peer_id`.
-    pub fn allocate_payload<'a>(
-        &'a mut self,
-        context: &'a mut Context<'_>,
+    /// Has `relay` forward the `size` bytes that `write_payload` fills in to `peer_id`.
+    pub fn send_payload(
+        &mut self,
+        context: &mut Context<'_>,
         clock: &mut TimestampClock,
         relay: SocketAddr,
         peer_id: NodeId,
         size: usize,
-    ) -> &'a mut [u8] {
+        write_payload: impl FnOnce(&mut [u8]),
+    ) {
         let is_ready = self.get_link(context, relay).prepare(context.now);
         self.needs_poll |= !is_ready;
-        self.get_link(context, relay).allocate_payload(context, clock, peer_id, size)
+        self.get_link(context, relay).send_payload(context, clock, peer_id, size, write_payload);
     }
 
     /// Handles any frame but a `Delivery`. Returns false if it answers nothing that was sent.
-    pub fn handle_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) -> bool {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &TimestampClock,
+        frame: &Frame<'_>,
+    ) -> bool {
         let mut has_new_address = false;
         let is_valid = self.links.iter_mut().any(|link| {
             let address = link.get_last_public_address();
-            let is_valid = link.handle_frame(context, frame);
+            let is_valid = link.handle_frame(context, clock, frame);
             has_new_address = address.is_some() && address != link.get_last_public_address();
+            if is_valid && let Frame::Binding { binding, .. } = frame {
+                let is_translated = matches!(link.selector.get_hop(), Hop::Udp(SocketAddr::V4(_)))
+                    && !self.local_addresses.contains(&binding.public_address);
+                let public_address = is_translated.then_some(binding.public_address);
+                self.translation.record_answer(link.get_relay(), public_address);
+            }
             is_valid
         });
         if !is_valid {
@@ -341,7 +354,9 @@ impl RelayClient {
         if has_new_address {
             self.links.iter_mut().for_each(Link::expedite_keepalive);
         }
-        if let Frame::Presence { header, is_live } = *frame {
+        if let Frame::Presence { header, is_live } = *frame
+            && header.destination != header.source
+        {
             self.health.record_presence(header.destination, is_live, context.now);
         }
         self.needs_poll = true;
@@ -370,120 +385,18 @@ impl RelayClient {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.deadline
-    }
-
-    /// Sends the queries, keepalives and waiting frames that are due. Cheap when there are none.
-    pub fn poll(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
-        let now = context.now;
-        if !std::mem::take(&mut self.needs_poll) && self.deadline.is_none_or(|at| at > now) {
-            return;
-        }
-        let mut deadline = Deadline::new(now);
-        self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
-        self.poll_standby(context, &mut deadline);
-        self.poll_home(context, clock, &mut deadline);
-        let own_relays =
-            [self.home, self.standby.relay, self.previous_home.map(|(relay, _)| relay)];
-        let (is_behind_nat, intervals) = (self.is_behind_nat(), self.intervals);
-        let is_in_use =
-            |link: &Link| !link.is_unused_for(UPGRADE_INTERVAL, &mut Deadline::new(now));
-        let max_upgrade_interval = match self.links.iter().any(is_in_use) {
-            true => UPGRADE_INTERVAL,
-            false => intervals.idle_upgrade,
-        };
-        self.links.retain_mut(|link| {
-            let relay = link.get_relay();
-            let is_own = own_relays.contains(&Some(relay));
-            if !is_own && link.has_expired(&mut deadline) {
-                link.selector.close_stream(context.output);
-                return false;
-            }
-            let keepalive_interval =
-                (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
-            // Another relay that is silent while the home relay answers over UDP is down.
-            let may_use_tls = Some(relay) == self.home
-                || (self.route == Route::Tls && self.table.find_addresses(relay).is_some());
-            let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
-            let options = RouteOptions { worst_route, max_upgrade_interval };
-            link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval, options);
-            true
-        });
-        if is_behind_nat {
-            self.stagger_keepalives(context, clock, &mut deadline);
-        }
-        self.deadline = deadline.next;
-    }
-
-    fn poll_home(
-        &mut self,
-        context: &mut Context<'_>,
-        clock: &mut TimestampClock,
-        deadline: &mut Deadline,
-    ) {
-        // No peer asks a directly reachable node for a keepalive, so it has to test UDP by itself.
-        let needs_checks = !self.is_behind_nat();
-        let link = self.links.iter_mut().find(|link| Some(link.get_relay()) == self.home);
-        let Some(link) = link else { return };
-        if needs_checks
-            && !link.selector.is_querying()
-            && deadline.has_passed(link.selector.answered_at + self.intervals.check)
-        {
-            link.check_route(context.now);
-        }
-        for peer_id in self.health.poll(context.view, deadline) {
-            link.send_presence_query(context, clock, peer_id);
-        }
-    }
-
-    fn poll_standby(&mut self, context: &mut Context<'_>, deadline: &mut Deadline) {
-        let mut link =
-            self.links.iter_mut().find(|link| Some(link.get_relay()) == self.standby.relay);
-        if let Some(link) = &mut link
-            && !link.selector.is_querying()
-            && link.is_unused_for(CHECK_INTERVAL, deadline)
-        {
-            link.renew_binding();
-        }
-        let has_answered = link.is_some_and(|link| !link.selector.is_querying());
-        let (home, is_behind_nat) = (self.home, self.is_behind_nat());
-        let candidates = self.table.iter().filter(|&relay| is_behind_nat && Some(relay) != home);
-        let offset = context.view.local.id.0 as usize;
-        if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
-            self.get_link(context, relay).renew_binding();
-        }
-    }
-
-    /// Sends a keepalive to the home or the standby relay, whichever has waited longer, once
-    /// neither has had a frame for half of the interval.
-    fn stagger_keepalives(
-        &mut self,
-        context: &mut Context<'_>,
-        clock: &mut TimestampClock,
-        deadline: &mut Deadline,
-    ) {
-        let relays = [self.home, self.standby.relay];
-        let interval = self.intervals.get_keepalive(self.route) / 2;
-        let get_send_time = |link: &Link| {
-            link.get_last_send_time().filter(|_| relays.contains(&Some(link.get_relay())))
-        };
-        let Some(newest) = self.links.iter().filter_map(get_send_time).max() else { return };
-        let links = self.links.iter_mut().filter_map(|link| Some((get_send_time(link)?, link)));
-        if deadline.has_passed(newest + interval)
-            && let Some((_, link)) = links.min_by_key(|&(sent_at, _)| sent_at)
-        {
-            link.send_keepalive(context, clock);
-            deadline.record(Some(context.now + interval));
-        }
+    /// Returns the home relay. The standby takes its place until the node has reached a controller.
+    fn get_primary(&self) -> Option<SocketAddr> {
+        self.home.or(self.standby.relay)
     }
 
     fn find_home_link(&self) -> Option<&Link> {
-        self.links.iter().find(|link| Some(link.get_relay()) == self.home)
+        self.links.iter().find(|link| Some(link.get_relay()) == self.get_primary())
     }
 
     fn update_home_link(&mut self, action: impl FnOnce(&mut Link)) {
-        if let Some(link) = self.links.iter_mut().find(|link| Some(link.get_relay()) == self.home) {
+        let primary = self.get_primary();
+        if let Some(link) = self.links.iter_mut().find(|link| Some(link.get_relay()) == primary) {
             action(link);
             self.needs_poll = true;
         }
@@ -494,7 +407,7 @@ impl RelayClient {
         let index = index.unwrap_or_else(|| {
             let addresses = RelayAddresses { primary: relay, ..self.table.resolve_address(relay) };
             self.links.reserve_exact(1);
-            self.links.push(Link::new(addresses, self.route, context.now));
+            self.links.push(Link::new(addresses, self.route, self.has_version_2, context.now));
             self.links.len() - 1
         });
         &mut self.links[index]
@@ -520,11 +433,13 @@ impl RelayClient {
     fn announce_endpoints(&mut self, context: &mut Context<'_>) {
         let observed_address = self.find_home_link().and_then(Link::get_public_address);
         // Until the home relay answers, the previous finding about NAT stands.
-        if observed_address.is_none() && self.is_behind_nat() {
+        if self.home.is_none() || (observed_address.is_none() && self.is_behind_nat()) {
             return;
         }
         let public_address = observed_address
-            .filter(|address| self.route != Route::Tls && !self.local_addresses.contains(address));
+            .filter(|address| !self.local_addresses.contains(address))
+            .or(self.translation.get_public_address())
+            .filter(|_| self.route != Route::Tls);
         let is_filtered = |hop| !matches!(hop, Hop::Udp(SocketAddr::V4(_)));
         let needs_relay = public_address.is_some() || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);

@@ -1,5 +1,6 @@
 //! Finds the best protocol and address family on which one relay answers queries.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::table::RelayAddresses;
@@ -10,14 +11,17 @@ use crate::time::{Backoff, Deadline};
 
 pub(super) const FIRST_QUERY_INTERVAL: Duration = Duration::from_millis(200);
 /// The longest interval between queries while traffic depends on the answer, and otherwise.
-const MAX_URGENT_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
+pub(super) const MAX_URGENT_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 
 /// From this round on, a query also takes the routes that are worse than the current one. One lost
 /// datagram therefore costs no TLS handshake.
 const FALLBACK_ROUND: u32 = 2;
-/// In this round, a TLS connection that has been silent since the first round is replaced.
-const RECONNECT_ROUND: u32 = 3;
+/// An open TLS connection is replaced by the first round after this many first intervals in which
+/// a query is open and nothing arrives. That is the fourth round of a new query.
+const RECONNECT_INTERVAL_COUNT: u32 = 5;
+/// The same for a connection that has carried no answer yet. The driver's dial ends sooner.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// From best to worst.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +40,10 @@ pub(super) struct RouteOptions {
     pub worst_route: Route,
     /// The longest interval between attempts to return to a better route.
     pub max_upgrade_interval: Duration,
+    /// The longest interval between the rounds of a query for which no traffic waits.
+    pub max_query_interval: Duration,
+    /// How long an answer may wait in this node's own backlog.
+    pub backlog_delay: Duration,
 }
 
 #[derive(Default)]
@@ -48,7 +56,7 @@ struct Query {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stream {
     Closed,
-    Connecting,
+    Connecting { since: Instant },
     Open { heard_at: Instant },
 }
 
@@ -64,6 +72,9 @@ pub(super) struct RouteSelector {
     answer_timeout: Duration,
     upgrades: Backoff,
     stream: Stream,
+    pub stream_address: SocketAddr,
+    /// The dials that have failed since a connection last worked.
+    failed_dial_count: u8,
 }
 
 impl RouteSelector {
@@ -79,6 +90,8 @@ impl RouteSelector {
             answer_timeout: FIRST_QUERY_INTERVAL,
             upgrades: Backoff::default(),
             stream: Stream::Closed,
+            stream_address: addresses.stream,
+            failed_dial_count: 0,
         }
     }
 
@@ -88,6 +101,11 @@ impl RouteSelector {
 
     pub fn is_querying(&self) -> bool {
         self.query.is_some()
+    }
+
+    /// Returns when the open query was first sent.
+    pub fn get_query_time(&self) -> Option<Instant> {
+        self.query.as_ref()?.first_sent_at
     }
 
     pub fn start_query(&mut self) {
@@ -115,17 +133,35 @@ impl RouteSelector {
     }
 
     /// Returns whether the connection that has ended had worked.
-    pub fn record_stream_end(&mut self) -> bool {
-        let was_open = matches!(self.stream, Stream::Open { .. });
-        if was_open {
-            self.stream = Stream::Connecting;
+    pub fn record_stream_end(&mut self, now: Instant) -> bool {
+        let was_open = self.has_open_stream();
+        if self.stream == Stream::Closed {
+            return false;
+        }
+        self.stream = Stream::Connecting { since: now };
+        self.failed_dial_count = if was_open { 0 } else { self.failed_dial_count % 3 + 1 };
+        // Every third dial takes the other family.
+        if self.failed_dial_count > 1 {
+            let RelayAddresses { primary, fallback, .. } = self.addresses;
+            self.stream_address = if self.stream_address == primary { fallback } else { primary };
         }
         was_open
     }
 
+    pub fn has_open_stream(&self) -> bool {
+        matches!(self.stream, Stream::Open { .. })
+    }
+
+    /// Closes the TLS connection, whose successor goes to `addresses.stream`.
+    pub fn set_addresses(&mut self, addresses: RelayAddresses, output: &mut Output) {
+        self.close_stream(output);
+        (self.addresses, self.stream_address) = (addresses, addresses.stream);
+        self.failed_dial_count = 0;
+    }
+
     pub fn close_stream(&mut self, output: &mut Output) {
         if std::mem::replace(&mut self.stream, Stream::Closed) != Stream::Closed {
-            output.close_stream(self.addresses.fallback);
+            output.close_stream(self.stream_address);
         }
     }
 
@@ -141,7 +177,7 @@ impl RouteSelector {
             let timeout = FIRST_QUERY_INTERVAL.max((now - sent_at) * 5 / 4);
             self.first_interval = timeout.min(MAX_URGENT_QUERY_INTERVAL / 2);
             // The time of a TLS handshake or of an outage is no sample of the round trip.
-            let has_dialed = route == Route::Tls && self.stream == Stream::Connecting;
+            let has_dialed = route == Route::Tls && !self.has_open_stream();
             if !has_dialed && timeout <= MAX_URGENT_QUERY_INTERVAL {
                 self.answer_timeout = timeout;
             }
@@ -150,7 +186,9 @@ impl RouteSelector {
             self.upgrades = Backoff::default();
         }
         match route {
-            Route::Tls => self.stream = Stream::Open { heard_at: now },
+            Route::Tls => {
+                (self.stream, self.failed_dial_count) = (Stream::Open { heard_at: now }, 0)
+            }
             Route::Udp | Route::FallbackUdp => self.close_stream(output),
         }
         (self.route, self.answered_at) = (route, now);
@@ -171,31 +209,44 @@ impl RouteSelector {
             if current != Route::Udp
                 && self.upgrades.take_round(deadline, self.first_interval, max_interval).is_some()
             {
-                self.send_queries(output, |route| route < current);
+                self.send_queries(output, now, |route| route < current);
             }
             return;
         };
-        let round = query.retries.take_round(deadline, self.first_interval, MAX_QUERY_INTERVAL);
+        let round =
+            query.retries.take_round(deadline, self.first_interval, options.max_query_interval);
         let Some(round) = round else { return };
         let first_sent_at = *query.first_sent_at.get_or_insert(now);
         if query.last_sent_at.replace(now).is_none() {
             self.nonce = Some(generate_nonce());
         }
-        if round == RECONNECT_ROUND
-            && matches!(self.stream, Stream::Open { heard_at } if heard_at <= first_sent_at)
-        {
+        let silence_timeout =
+            RECONNECT_INTERVAL_COUNT * self.first_interval + options.backlog_delay;
+        let is_stream_dead = match self.stream {
+            Stream::Closed => false,
+            Stream::Connecting { since } => now >= since.max(first_sent_at) + FIRST_ANSWER_TIMEOUT,
+            Stream::Open { heard_at } => now >= heard_at.max(first_sent_at) + silence_timeout,
+        };
+        if is_stream_dead {
             self.close_stream(output);
         }
         let worst_route = if round < FALLBACK_ROUND { current } else { options.worst_route };
-        self.send_queries(output, |route| route <= worst_route.max(current));
+        self.send_queries(output, now, |route| route <= worst_route.max(current));
     }
 
-    fn send_queries(&mut self, output: &mut Output, is_selected: impl Fn(Route) -> bool) {
+    fn send_queries(
+        &mut self,
+        output: &mut Output,
+        now: Instant,
+        is_selected: impl Fn(Route) -> bool,
+    ) {
         let Some(nonce) = self.nonce else { return };
         for route in ROUTES.into_iter().filter(|&route| is_selected(route)) {
             match route {
                 Route::FallbackUdp if self.addresses.fallback == self.addresses.primary => continue,
-                Route::Tls if self.stream == Stream::Closed => self.stream = Stream::Connecting,
+                Route::Tls if self.stream == Stream::Closed => {
+                    self.stream = Stream::Connecting { since: now }
+                }
                 Route::Udp | Route::FallbackUdp | Route::Tls => {}
             }
             output.send_frame(self.to_hop(route), &encode_query(nonce.wrapping_add(route as u64)));
@@ -206,7 +257,7 @@ impl RouteSelector {
         match route {
             Route::Udp => Hop::Udp(self.addresses.primary),
             Route::FallbackUdp => Hop::Udp(self.addresses.fallback),
-            Route::Tls => Hop::Tls(self.addresses.fallback),
+            Route::Tls => Hop::Tls(self.stream_address),
         }
     }
 }

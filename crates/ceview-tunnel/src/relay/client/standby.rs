@@ -7,9 +7,7 @@ use crate::time::{Backoff, Deadline};
 
 /// How long a relay has to answer before the next one is tried. It doubles while none answers.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Keepalives get no answer, so only a query shows that the standby relay still runs.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Standby {
@@ -35,7 +33,7 @@ impl Standby {
             return None;
         }
         let last_index = candidates.clone().count().checked_sub(1)?;
-        let round = self.attempts.take_round(deadline, FIRST_ANSWER_TIMEOUT, CHECK_INTERVAL)?;
+        let round = self.attempts.take_round(deadline, FIRST_ANSWER_TIMEOUT, MAX_ANSWER_TIMEOUT)?;
         let next_index = match index {
             None => offset,
             Some(_) if round == 0 => return None,

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use ceview_model::Capabilities;
+
 /// Every node takes its standby from this many relays, and looks for its peers at all of them.
 const MAX_RELAY_COUNT: usize = 8;
 
@@ -16,6 +18,8 @@ pub struct Underlay {
     pub relays: Vec<Vec<SocketAddr>>,
     /// Spaces keepalives and checks out.
     pub is_metered: bool,
+    /// From the controller's `Welcome`.
+    pub capabilities: Capabilities,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,8 +27,16 @@ pub(super) struct RelayAddresses {
     /// Identifies the relay within this node. It is IPv4 if both ends have that family, because
     /// only a query over IPv4 reveals the public address that IPv4-only peers need.
     pub primary: SocketAddr,
-    /// In the family of the control connection, which is known to work.
+    /// In the other family, if both ends have that. A LAN can have a family that its uplink lacks.
     pub fallback: SocketAddr,
+    /// The one of these two that TLS dials first: in the family of the control connection.
+    pub stream: SocketAddr,
+}
+
+impl RelayAddresses {
+    fn from_address(address: SocketAddr) -> Self {
+        Self { primary: address, fallback: address, stream: address }
+    }
 }
 
 /// The only relays that a node uses: those at the addresses that it has resolved itself.
@@ -43,13 +55,14 @@ impl RelayTable {
     pub fn new(underlay: &Underlay) -> Self {
         let controller = underlay.controller;
         let has_ipv4 = underlay.local_addresses.iter().any(SocketAddr::is_ipv4);
+        let has_ipv6 = underlay.local_addresses.iter().any(SocketAddr::is_ipv6);
+        let is_fallback_ipv4 = controller.is_ipv4() && !(has_ipv4 && has_ipv6);
+        let families = [has_ipv4, is_fallback_ipv4, controller.is_ipv4()];
         let rank_address = |address| (address != controller, address);
-        let mut table =
-            Self::select_addresses(&underlay.relays, has_ipv4, controller.is_ipv4(), rank_address);
+        let mut table = Self::select_addresses(&underlay.relays, families, rank_address);
         // A lookup may be in progress, or have returned other addresses than that of the dial.
         if table.find_addresses(controller).is_none() {
-            let addresses = RelayAddresses { primary: controller, fallback: controller };
-            table.relays.push((addresses, [controller].into()));
+            table.relays.push((RelayAddresses::from_address(controller), [controller].into()));
         }
         table.home = Some(table.resolve_address(controller).primary);
         table
@@ -57,13 +70,12 @@ impl RelayTable {
 
     /// For a node that has had no control connection, and so knows nothing about its network.
     pub fn without_connection(relays: &[Vec<SocketAddr>]) -> Self {
-        Self::select_addresses(relays, true, false, |address| (false, address))
+        Self::select_addresses(relays, [true, false, true], |address| (false, address))
     }
 
     fn select_addresses(
         relays: &[Vec<SocketAddr>],
-        is_primary_ipv4: bool,
-        is_fallback_ipv4: bool,
+        [is_primary_ipv4, is_fallback_ipv4, is_stream_ipv4]: [bool; 3],
         rank_address: impl Fn(SocketAddr) -> (bool, SocketAddr),
     ) -> Self {
         let create_entry = |addresses: &Vec<SocketAddr>| {
@@ -71,9 +83,11 @@ impl RelayTable {
                 let family = addresses.iter().filter(|address| address.is_ipv4() == is_ipv4);
                 family.copied().min_by_key(|&address| rank_address(address))
             };
-            let fallback = find_in_family(is_fallback_ipv4).or(addresses.first().copied())?;
+            let fallback =
+                find_in_family(is_fallback_ipv4).or(find_in_family(!is_fallback_ipv4))?;
             let primary = find_in_family(is_primary_ipv4).unwrap_or(fallback);
-            Some((RelayAddresses { primary, fallback }, addresses.as_slice().into()))
+            let stream = find_in_family(is_stream_ipv4).unwrap_or(fallback);
+            Some((RelayAddresses { primary, fallback, stream }, addresses.as_slice().into()))
         };
         Self { relays: relays.iter().filter_map(create_entry).collect(), home: None }
     }
@@ -94,7 +108,6 @@ impl RelayTable {
 
     /// Like [`Self::find_addresses`], but also for a relay that has left the table while in use.
     pub fn resolve_address(&self, address: SocketAddr) -> RelayAddresses {
-        let default = RelayAddresses { primary: address, fallback: address };
-        self.find_addresses(address).unwrap_or(default)
+        self.find_addresses(address).unwrap_or(RelayAddresses::from_address(address))
     }
 }

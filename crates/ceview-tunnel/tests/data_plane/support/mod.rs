@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::{
-    Addresses, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector, Service, UDP,
+    Addresses, Capabilities, Endpoints, Keys, NodeId, Operation, Peer, Rule, RuleSet, Selector,
+    Service, UDP,
 };
 use ceview_tunnel::relay::{Hop, RelayDirectory, RelayServer, Underlay};
 use ceview_tunnel::{Context, DataPlane, Entropy, Event, Output, PrivateKey, StreamCommand};
@@ -86,6 +87,8 @@ pub struct Network {
     pub step_time: Duration,
     /// Every datagram that was sent, with its address after NAT, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
+    /// What the controllers announce.
+    pub capabilities: Capabilities,
     /// The relays that run.
     pub relays: BTreeMap<SocketAddr, RelayServer>,
     /// The keys that a relay still has for a node, because its controller lags.
@@ -161,6 +164,7 @@ impl Network {
             is_blocked: |_| false,
             step_time: Duration::from_micros(200),
             capture: None,
+            capabilities: Capabilities::SUPPORTED,
             relays: BTreeMap::from([(
                 RELAY,
                 RelayServer::new(PrivateKey::from_bytes(rng.random())),
@@ -354,7 +358,8 @@ impl Network {
     ) {
         let local_addresses = vec![self[index].socket_address];
         let relays = relays.iter().map(|&relay| vec![to_ipv6(relay), relay]).collect();
-        let underlay = Underlay { local_addresses, controller, relays, is_metered };
+        let capabilities = self.capabilities;
+        let underlay = Underlay { local_addresses, controller, relays, is_metered, capabilities };
         self.call(index, |data_plane, context| data_plane.set_underlay(context, underlay));
     }
 

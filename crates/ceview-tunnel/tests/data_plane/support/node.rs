@@ -35,6 +35,8 @@ pub struct Node {
     pub nat: Option<Nat>,
     /// Whether the node reaches the socket addresses of other such nodes without passing its NAT.
     pub is_on_lan: bool,
+    /// A relay that the node reaches without passing its NAT.
+    pub local_relay: Option<SocketAddr>,
     pub has_udp: bool,
     /// The TLS connections, by relay address.
     pub streams: BTreeMap<SocketAddr, Stream>,
@@ -48,6 +50,8 @@ pub struct Node {
     pub events: Vec<Event>,
     /// Sent and received, with all headers from IP upward.
     pub wire_byte_count: usize,
+    /// The TLS connections that the node has opened.
+    pub dial_count: usize,
     pub busy_until: Instant,
 }
 
@@ -82,6 +86,7 @@ impl Node {
             }),
             nat: None,
             is_on_lan: false,
+            local_relay: None,
             has_udp: true,
             streams: BTreeMap::new(),
             is_reachable: true,
@@ -90,6 +95,7 @@ impl Node {
             inbox: Vec::new(),
             events: Vec::new(),
             wire_byte_count: 0,
+            dial_count: 0,
             busy_until: now,
         }
     }
@@ -114,19 +120,24 @@ impl Node {
         now: Instant,
     ) -> SocketAddr {
         self.wire_byte_count += size + get_header_size(destination);
-        let is_local = self.is_on_lan && destination.ip() == self.socket_address.ip();
+        let is_local = self.is_local(destination);
         let nat = self.nat.as_mut().filter(|_| !is_local);
         nat.map_or(self.socket_address, |nat| nat.translate(destination, now))
     }
 
     pub fn accepts(&self, source: SocketAddr, destination: SocketAddr, now: Instant) -> bool {
-        let is_local = self.is_on_lan && source.ip() == self.socket_address.ip();
+        let is_local = self.is_local(source);
         self.is_reachable
             && self.has_udp
             && match self.nat.as_ref().filter(|_| !is_local) {
                 Some(nat) => nat.accepts(source, destination, now),
                 None => destination == self.socket_address,
             }
+    }
+
+    fn is_local(&self, remote: SocketAddr) -> bool {
+        (self.is_on_lan && remote.ip() == self.socket_address.ip())
+            || self.local_relay == Some(remote)
     }
 
     pub fn take_packets(&mut self) -> Vec<Vec<u8>> {

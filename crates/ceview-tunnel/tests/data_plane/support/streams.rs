@@ -46,6 +46,7 @@ impl Network {
                 let port = 30_000 + (self.datagram_count % 30_000) as u16;
                 let local = SocketAddr::new(node.socket_address.ip(), port);
                 let stream = Stream { local, opens_at: now + 4 * delay, is_stalled: false };
+                node.dial_count += usize::from(!node.streams.contains_key(&relay));
                 let stream = node.streams.entry(relay).or_insert(stream);
                 let (source, sent_at) = (stream.local, stream.opens_at.max(now));
                 node.wire_byte_count += frame.len() + FRAME_OVERHEAD;

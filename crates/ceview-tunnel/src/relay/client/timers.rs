@@ -1,0 +1,228 @@
+//! When a node sends queries and keepalives to which relays.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::RelayClient;
+use super::link::Link;
+use super::liveness::KeepaliveFailure;
+use super::route::{MAX_QUERY_INTERVAL, MAX_URGENT_QUERY_INTERVAL, Route, RouteOptions};
+use crate::Context;
+use crate::time::{Deadline, TimestampClock};
+
+pub(super) const DEFAULT_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+struct Intervals {
+    /// Between keepalives to one relay. The home and the standby relay take turns, so a new public
+    /// address is noticed within half of it.
+    udp_keepalive: Duration,
+    /// Shorter, unless the link is metered, because replacing a connection takes a timeout and a dial.
+    tls_keepalive: Duration,
+    /// Between the queries that show a directly reachable node that UDP still works.
+    check: Duration,
+    /// Between attempts to return to UDP while no traffic is relayed.
+    idle_upgrade: Duration,
+}
+
+impl Intervals {
+    fn get_keepalive(&self, route: Route) -> Duration {
+        if route == Route::Tls { self.tls_keepalive } else { self.udp_keepalive }
+    }
+}
+
+const DEFAULT_INTERVALS: Intervals = Intervals {
+    udp_keepalive: Duration::from_secs(2),
+    tls_keepalive: Duration::from_secs(1),
+    check: DEFAULT_CHECK_INTERVAL,
+    idle_upgrade: UPGRADE_INTERVAL,
+};
+
+/// The strictest common NATs drop a UDP mapping after 30 s. A keepalive has 60 bytes over UDP, and
+/// about 280 over TLS with its answer and acknowledgement.
+const METERED_INTERVALS: Intervals = Intervals {
+    udp_keepalive: Duration::from_secs(25),
+    tls_keepalive: Duration::from_secs(25),
+    check: Duration::from_secs(600),
+    idle_upgrade: Duration::from_secs(120),
+};
+
+/// The longest interval between attempts to return to UDP while traffic is relayed.
+const UPGRADE_INTERVAL: Duration = Duration::from_secs(5);
+
+impl RelayClient {
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Sends the queries, keepalives and waiting frames that are due. Cheap when there are none.
+    /// An answer may wait in this node's own backlog for `backlog_delay`.
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        backlog_delay: Duration,
+    ) {
+        if !std::mem::take(&mut self.needs_poll) && self.deadline.is_none_or(|at| at > context.now)
+        {
+            return;
+        }
+        let previous_timestamp = clock.get_high_water();
+        self.poll_links(context, clock, backlog_delay);
+        // A keepalive starts timers, and can start a query.
+        if clock.get_high_water() != previous_timestamp {
+            self.poll_links(context, clock, backlog_delay);
+        }
+    }
+
+    fn poll_links(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        backlog_delay: Duration,
+    ) {
+        let (now, intervals) = (context.now, self.get_intervals());
+        let mut deadline = Deadline::new(now);
+        self.poll_liveness(context, &mut deadline, backlog_delay);
+        self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
+        self.poll_standby(context, &mut deadline);
+        self.poll_home(context, clock, &mut deadline);
+        let unchecked_relays = self.query_unchecked_relays(context);
+        let own_relays =
+            [self.home, self.standby.relay, self.previous_home.map(|(relay, _)| relay)];
+        let (is_behind_nat, primary) = (self.is_behind_nat(), self.get_primary());
+        let is_in_use =
+            |link: &Link| !link.is_unused_for(UPGRADE_INTERVAL, &mut Deadline::new(now));
+        let max_upgrade_interval = match self.links.iter().any(is_in_use) {
+            true => UPGRADE_INTERVAL,
+            false => intervals.idle_upgrade,
+        };
+        self.links.retain_mut(|link| {
+            let relay = link.get_relay();
+            let is_own = own_relays.contains(&Some(relay));
+            if !is_own && !unchecked_relays.contains(&relay) && link.has_expired(&mut deadline) {
+                link.selector.close_stream(context.output);
+                return false;
+            }
+            let keepalive_interval =
+                (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
+            // Another relay that is silent while the home relay answers over UDP is down.
+            let may_use_tls = Some(relay) == primary
+                || (self.route == Route::Tls && self.table.find_addresses(relay).is_some());
+            let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
+            // Without a connection, dials take the place of keepalives.
+            let max_query_interval = keepalive_interval
+                .filter(|_| Some(relay) == primary && link.selector.route == Route::Tls)
+                .map_or(MAX_QUERY_INTERVAL, |it| MAX_URGENT_QUERY_INTERVAL.max(it / 2));
+            let options = RouteOptions {
+                worst_route,
+                max_upgrade_interval,
+                max_query_interval,
+                backlog_delay,
+            };
+            link.is_standby = Some(relay) == self.standby.relay;
+            link.poll(context, clock, &mut deadline, &self.nonce_key, keepalive_interval, options);
+            true
+        });
+        self.links.shrink_to_fit();
+        if is_behind_nat {
+            self.stagger_keepalives(context, clock, &mut deadline);
+        }
+        self.deadline = deadline.next;
+    }
+
+    fn poll_liveness(
+        &mut self,
+        context: &mut Context<'_>,
+        deadline: &mut Deadline,
+        backlog_delay: Duration,
+    ) {
+        let factor = self.timeouts.update_factor(self.get_intervals().tls_keepalive, context.now);
+        for index in 0..self.links.len() {
+            let failure = self.links[index].poll_liveness(context, deadline, factor, backlog_delay);
+            if failure == Some(KeepaliveFailure::TimedOut) {
+                self.timeouts.record_timeout(context.now);
+            }
+            // A NAT that has dropped one connection has probably dropped the others.
+            if failure.is_some() {
+                let others = self.links.iter_mut().enumerate().filter(|(it, _)| *it != index);
+                others.for_each(|(_, link)| link.expedite_keepalive());
+            }
+        }
+    }
+
+    /// Asks every relay once for the address of a node that its home relay sees without a NAT.
+    /// Returns the relays that have yet to answer.
+    fn query_unchecked_relays(&mut self, context: &mut Context<'_>) -> Vec<SocketAddr> {
+        if self.is_behind_nat() || !self.home.is_some_and(|it| self.translation.has_answered(it)) {
+            return Vec::new();
+        }
+        let relays =
+            Vec::from_iter(self.table.iter().filter(|&it| !self.translation.has_answered(it)));
+        for &relay in &relays {
+            let Link { selector, .. } = self.get_link(context, relay);
+            if !selector.is_querying() {
+                selector.start_query();
+            }
+        }
+        relays
+    }
+
+    fn poll_home(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        deadline: &mut Deadline,
+    ) {
+        // No peer asks a directly reachable node for a keepalive, so it has to test UDP by itself.
+        let (needs_checks, intervals) = (!self.is_behind_nat(), self.get_intervals());
+        let link = self.links.iter_mut().find(|link| Some(link.get_relay()) == self.home);
+        let Some(link) = link else { return };
+        if needs_checks
+            && !link.selector.is_querying()
+            && deadline.has_passed(link.selector.answered_at + intervals.check)
+        {
+            link.check_route(context.now);
+        }
+        for peer_id in self.health.poll(context.view, deadline) {
+            link.send_presence_query(context, clock, peer_id);
+        }
+    }
+
+    fn poll_standby(&mut self, context: &mut Context<'_>, deadline: &mut Deadline) {
+        let link = self.links.iter().find(|link| Some(link.get_relay()) == self.standby.relay);
+        let has_answered = link.is_some_and(|link| !link.selector.is_querying());
+        let (home, is_behind_nat) = (self.home, self.is_behind_nat());
+        let candidates = self.table.iter().filter(|&relay| is_behind_nat && Some(relay) != home);
+        let offset = context.view.local.id.0 as usize;
+        if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
+            self.get_link(context, relay).renew_binding();
+        }
+    }
+
+    /// Sends a keepalive to the home or the standby relay, whichever has waited longer, once
+    /// neither has had a frame for half of the interval.
+    fn stagger_keepalives(
+        &mut self,
+        context: &mut Context<'_>,
+        clock: &mut TimestampClock,
+        deadline: &mut Deadline,
+    ) {
+        let relays = [self.home, self.standby.relay];
+        let interval = self.get_intervals().get_keepalive(self.route) / 2;
+        let get_send_time = |link: &Link| {
+            link.get_last_send_time().filter(|_| relays.contains(&Some(link.get_relay())))
+        };
+        let Some(newest) = self.links.iter().filter_map(get_send_time).max() else { return };
+        let links = self.links.iter_mut().filter_map(|link| Some((get_send_time(link)?, link)));
+        if deadline.has_passed(newest + interval)
+            && let Some((_, link)) = links.min_by_key(|&(sent_at, _)| sent_at)
+        {
+            link.send_keepalive(context, clock);
+            deadline.record(Some(context.now + interval));
+        }
+    }
+
+    fn get_intervals(&self) -> &'static Intervals {
+        if self.is_metered { &METERED_INTERVALS } else { &DEFAULT_INTERVALS }
+    }
+}

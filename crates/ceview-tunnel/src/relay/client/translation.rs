@@ -1,0 +1,36 @@
+//! Finds a NAT that lies between a node and only some of the relays.
+//!
+//! A controller at the node's own site sees its private address. So a node counts as directly
+//! reachable only while no relay has reported another address.
+
+use std::net::SocketAddr;
+
+#[derive(Default)]
+pub(super) struct TranslationCheck {
+    /// The relays that have answered a query since the node's addresses last changed.
+    answered_relays: Vec<SocketAddr>,
+    /// A relay that sees none of the node's own addresses, and the address that it sees.
+    translation: Option<(SocketAddr, SocketAddr)>,
+}
+
+impl TranslationCheck {
+    pub fn has_answered(&self, relay: SocketAddr) -> bool {
+        self.answered_relays.contains(&relay)
+    }
+
+    pub fn get_public_address(&self) -> Option<SocketAddr> {
+        self.translation.map(|(_, address)| address)
+    }
+
+    /// `public_address` is `None` if `relay` sees one of the node's own addresses.
+    pub fn record_answer(&mut self, relay: SocketAddr, public_address: Option<SocketAddr>) {
+        if !self.has_answered(relay) {
+            self.answered_relays.push(relay);
+        }
+        // A symmetric NAT shows each relay another port, which is no reason to publish again.
+        self.translation.take_if(|(reporter, known)| {
+            *reporter == relay || public_address.is_some_and(|new| new.ip() != known.ip())
+        });
+        self.translation = self.translation.or(public_address.map(|address| (relay, address)));
+    }
+}

@@ -1,0 +1,205 @@
+//! A node stays reachable through a relay after faults that no packet of its own reveals.
+
+use std::time::Duration;
+
+use ceview_model::{Capabilities, UDP};
+use ceview_tunnel::{Config, DEFAULT_MTU, DataPlane, Entropy};
+
+use crate::support::NatKind::Symmetric;
+use crate::support::packets::build_udp;
+use crate::support::{
+    Nat, Network, RELAY, RELAYS, build_rule, get_old_address, millis, seconds, to_ipv6,
+};
+
+const SERVER: usize = 0;
+const GATEWAY: usize = 1;
+const MAX_GAP: Duration = seconds(2);
+
+fn block_udp(network: &mut Network) {
+    network[GATEWAY].has_udp = false;
+}
+
+fn add_nat(network: &mut Network) {
+    network[GATEWAY].nat = Some(Nat::new(Symmetric, 1));
+}
+
+fn add_two_nats(network: &mut Network) {
+    add_nat(network);
+    network[SERVER].nat = Some(Nat::new(Symmetric, 2));
+}
+
+/// The gateway has its home at `RELAY`, and the server at the next of three relays.
+fn create_network(is_metered: bool, configure: impl FnOnce(&mut Network)) -> Network {
+    let mut network = Network::new_pair(1);
+    network.delay = millis(20);
+    RELAYS.into_iter().for_each(|relay| network.restart_relay(relay));
+    configure(&mut network);
+    network.connect_controller(SERVER, RELAYS[1], &RELAYS, false);
+    network.connect_controller(GATEWAY, RELAY, &RELAYS, is_metered);
+    network.run_for(seconds(100));
+    network
+}
+
+fn stall_streams(network: &mut Network) {
+    network[GATEWAY].has_controller = false;
+    network[GATEWAY].streams.values_mut().for_each(|stream| stream.is_stalled = true);
+}
+
+#[test]
+fn an_idle_node_without_udp_is_reachable_after_its_nat_drops_every_mapping() {
+    for capabilities in [Capabilities::SUPPORTED, Capabilities::REQUIRED] {
+        for (is_metered, limit) in [(false, MAX_GAP), (true, seconds(14))] {
+            let measure_gap = |phase| {
+                let network = &mut create_network(is_metered, |network| {
+                    block_udp(network);
+                    network.capabilities = capabilities;
+                });
+                network.echo_for(seconds(1));
+                network.run_for(seconds(3) + millis(630) * phase);
+                stall_streams(network);
+                network.echo_for(seconds(20)).max_gap
+            };
+            let gap = (0..40).map(measure_gap).max().unwrap();
+            println!("is_metered={is_metered} gap={gap:?}");
+            assert!(gap < limit, "is_metered={is_metered} gap={gap:?} {capabilities:?}");
+        }
+    }
+}
+
+#[test]
+fn a_node_without_udp_replaces_connections_that_stall_repeatedly() {
+    let network = &mut create_network(true, block_udp);
+    let report =
+        network.run_echoes(&[(GATEWAY, SERVER)], millis(20), seconds(40), |network, elapsed| {
+            if elapsed < seconds(15) {
+                stall_streams(network);
+            }
+        });
+    assert!(report.max_gap < seconds(15 + 10), "{report:?}");
+}
+
+#[test]
+fn a_link_whose_delay_varies_causes_few_dials() {
+    let network = &mut create_network(true, block_udp);
+    network[GATEWAY].dial_count = 0;
+    for minute in 0..60 {
+        network.delay = millis([20, 700][minute % 2]);
+        network.run_for(seconds(60));
+    }
+    let dial_count = network[GATEWAY].dial_count;
+    assert!(dial_count <= 20, "dial_count={dial_count}");
+}
+
+#[test]
+fn an_idle_node_replaces_a_silent_standby_within_one_keepalive_interval() {
+    for configure in [add_nat, block_udp] {
+        for (is_metered, pause) in [(false, seconds(14)), (true, seconds(30))] {
+            for standby in [RELAYS[1], RELAYS[2]] {
+                let network = &mut create_network(is_metered, configure);
+                network[GATEWAY].has_controller = false;
+                network.relays.remove(&standby);
+                network.run_for(pause);
+                network.relays.remove(&RELAY);
+                let report = network.echo_for(seconds(5));
+                assert!(report.max_gap < MAX_GAP, "is_metered={is_metered} {report:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_node_whose_home_is_behind_the_same_nat_is_reachable() {
+    let network = &mut create_network(false, |network| {
+        add_two_nats(network);
+        network[GATEWAY].local_relay = Some(RELAY);
+    });
+    assert_eq!(network.echo_for(seconds(5)).lost_count, 0);
+}
+
+#[test]
+fn a_node_without_udp_has_traffic_after_a_start_without_a_controller() {
+    for pair in [(GATEWAY, SERVER), (SERVER, GATEWAY)] {
+        let network = &mut create_network(true, block_udp);
+        network.restart(GATEWAY);
+        network[GATEWAY].streams.clear();
+        let relays = RELAYS.map(|relay| vec![relay, to_ipv6(relay)]);
+        network.call(GATEWAY, |plane, context| plane.set_initial_relays(context, &relays, true));
+        let report = network.run_echoes(&[pair], millis(20), seconds(5), |_, _| {});
+        assert!(report.max_gap < MAX_GAP, "pair={pair:?} {report:?}");
+    }
+}
+
+#[test]
+fn a_node_that_restarts_at_a_new_address_with_an_earlier_clock_is_reachable_at_once() {
+    let network = &mut create_network(true, add_two_nats);
+    let (now, node) = (network.now, &mut network[GATEWAY]);
+    let config = Config { entropy: Entropy::Seeded([1; 32]), unix_time: seconds(1) };
+    node.data_plane = DataPlane::new(config, &node.view, now);
+    node.nat = Some(Nat::new(Symmetric, 99));
+    let keys = node.private_keys.clone();
+    network.call(GATEWAY, |plane, context| plane.set_private_keys(context, &keys));
+    network.call(GATEWAY, |plane, context| plane.set_forwarding(context, true));
+    network.connect_controller(GATEWAY, RELAY, &RELAYS, true);
+    let report = network.echo_for(seconds(5));
+    assert!(report.max_gap < seconds(1), "{report:?}");
+}
+
+#[test]
+fn nodes_that_publish_no_relay_fail_over_to_one_and_between_them() {
+    let network = &mut create_network(false, |_| {});
+    network.echo_for(seconds(3));
+    network.is_blocked =
+        |sent| ![sent.source, sent.destination].iter().any(|it| RELAYS.contains(it));
+    let first_gap = network.echo_for(seconds(5)).max_gap;
+    let relay = network[SERVER].get_status(GATEWAY, network.now).endpoint;
+    network.relays.remove(&relay).unwrap();
+    let gaps = [first_gap, network.echo_for(seconds(5)).max_gap];
+    assert!(gaps.iter().all(|&gap| gap < MAX_GAP), "gaps={gaps:?}");
+}
+
+#[test]
+fn a_metered_public_node_that_only_answers_notices_the_loss_of_udp() {
+    let network = &mut create_network(true, |_| {});
+    let report =
+        network.run_echoes(&[(SERVER, GATEWAY)], millis(20), seconds(15), |network, elapsed| {
+            network[GATEWAY].has_udp = elapsed < seconds(3);
+        });
+    assert!(report.max_gap < MAX_GAP, "{report:?}");
+}
+
+#[test]
+fn the_fragments_of_the_largest_datagram_wait_for_a_new_binding() {
+    let network = &mut create_network(false, block_udp);
+    network.echo_for(seconds(1));
+    network.set_rules(&[SERVER, GATEWAY], &[build_rule(SERVER, GATEWAY, UDP, None)]);
+    network.run_for(seconds(35));
+    let (source, destination) = ((get_old_address(SERVER), 1), (get_old_address(GATEWAY), 2));
+    let packet = build_udp(source, destination, &[0; DEFAULT_MTU - 28]);
+    let packet_count = 65_535_usize.div_ceil(DEFAULT_MTU - 24);
+    (0..packet_count).for_each(|_| network.send(SERVER, &packet));
+    network.run_for(seconds(1));
+    assert_eq!(network[GATEWAY].take_packets().len(), packet_count);
+}
+
+#[test]
+fn a_relay_forwards_no_header_with_another_payload() {
+    let network = &mut create_network(false, add_two_nats);
+    let mut frames = network.capture_datagrams(|network| {
+        network.echo_for(seconds(1));
+        // Silence also causes requests for a keepalive, and presence queries.
+        network[GATEWAY].is_reachable = false;
+        network.echo_for(seconds(8));
+    });
+    frames.retain(|sent| matches!(sent.bytes[0], 0x83 | 0x87));
+    assert!(frames.iter().any(|sent| sent.bytes[0] == 0x87));
+    let forged_payload = [0xee; 64];
+    let datagrams = network.capture_datagrams(|network| {
+        for sent in &frames {
+            let frame = [&[0x83], &sent.bytes[1..32], &forged_payload].concat();
+            network.inject(sent.source, sent.destination, &frame);
+        }
+        network.run_for(millis(100));
+    });
+    let mut answers = datagrams.iter().filter(|sent| RELAYS.contains(&sent.source));
+    assert!(answers.all(|sent| !sent.bytes.ends_with(&forged_payload)));
+}
