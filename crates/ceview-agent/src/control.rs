@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, ControllerMessage, NodeMessage};
 use ceview_node::{DialFailure, DialRequest, Node, Now};
-use ceview_proto::HandshakeError;
+use ceview_proto::{HandshakeError, SegmentSize};
 use ceview_tunnel::StreamCommand;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -127,6 +127,8 @@ impl ControlSockets {
 
     pub fn start_dial(&mut self, request: DialRequest) {
         let dialer = self.create_dialer(&request.cluster);
+        let dialer =
+            if request.needs_minimal_segments { dialer.with_minimal_segments() } else { dialer };
         self.dial = spawn_task(async move {
             match dialer.dial_session(request).await {
                 Ok(dialed) => ControlEvent::Dialed(dialed),
@@ -140,7 +142,13 @@ impl ControlSockets {
 
     pub fn create_dialer(&self, cluster: &Arc<ClusterInfo>) -> NodeDialer {
         let (dialer, platform) = (self.dialer.clone(), self.platform.clone());
-        NodeDialer { dialer, platform, cluster: cluster.clone(), source: self.source }
+        NodeDialer {
+            dialer,
+            platform,
+            cluster: cluster.clone(),
+            source: self.source,
+            segment_size: SegmentSize::Full,
+        }
     }
 
     /// Accepts other nodes' sessions on `address`, and carries them to the controllers of `node`.
@@ -190,7 +198,8 @@ impl ControlSockets {
         if commands.peek().is_none() {
             return 0;
         }
-        let dialer = self.create_dialer(cluster);
+        // A tunnel cannot wait until a stall has shown that the path drops full segments.
+        let dialer = self.create_dialer(cluster).with_minimal_segments();
         let streams = self.relay_streams.get_or_insert_with(|| {
             context.waker().wake_by_ref();
             Box::default()

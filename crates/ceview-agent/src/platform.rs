@@ -6,7 +6,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-pub use ceview_proto::StreamStatistics;
+pub use ceview_proto::{SegmentSize, StreamStatistics};
 pub use ceview_tunnel::Transmit;
 use futures::future::BoxFuture;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -36,6 +36,7 @@ pub trait Platform: Send + Sync {
         &self,
         source: Option<IpAddr>,
         remote: SocketAddr,
+        segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>>;
 
     /// Listens for the sessions that the node carries as a proxy.
@@ -70,18 +71,20 @@ impl Platform for OperatingSystem {
     }
 
     fn resolve_host<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<SocketAddr>>> {
-        Box::pin(async move { Ok(tokio::net::lookup_host(address).await?.collect()) })
+        Box::pin(ceview_proto::resolve_host(address))
     }
 
     fn connect_tcp(
         &self,
         source: Option<IpAddr>,
         remote: SocketAddr,
+        segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
             let socket = ceview_proto::create_tcp_socket(remote)?;
             socket.set_nodelay(true)?;
-            ceview_proto::configure_node_socket(&socket)?;
+            let segment_size = if remote.is_ipv4() { segment_size } else { SegmentSize::Full };
+            ceview_proto::set_segment_size(&socket, segment_size)?;
             socket2::SockRef::from(&socket)
                 .set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
             if let Some(source) = source {

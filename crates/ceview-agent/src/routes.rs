@@ -1,9 +1,10 @@
 //! Notices that the machine has another address, which no byte on the network has to pay for.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, OwnedFd};
 
+pub(crate) use ceview_proto::{bind_unspecified, find_source_address};
 use nix::sys::socket::{
     AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType, bind, recv, socket,
 };
@@ -55,13 +56,6 @@ fn discard_notification(netlink: &OwnedFd) -> io::Result<bool> {
     }
 }
 
-/// Returns the source address of the route to `remote`. It sends nothing.
-pub(crate) fn find_source_address(remote: SocketAddr) -> io::Result<IpAddr> {
-    let socket = bind_unspecified(remote)?;
-    socket.connect(remote)?;
-    Ok(socket.local_addr()?.ip())
-}
-
 /// Returns the machine's address in one family: the source of the route to one of `controllers`, or
 /// else of the default route, which a documentation address stands for. It sends nothing.
 pub(crate) fn find_family_source(
@@ -76,12 +70,4 @@ pub(crate) fn find_family_source(
     };
     let remotes = controllers.chain(default_routes).filter(|remote| remote.is_ipv4() == is_ipv4);
     remotes.filter_map(|remote| find_source_address(remote).ok()).find(is_routable)
-}
-
-/// Binds a UDP socket of the family of `remote` to a free port.
-pub(crate) fn bind_unspecified(remote: SocketAddr) -> io::Result<UdpSocket> {
-    match remote {
-        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
-        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
-    }
 }

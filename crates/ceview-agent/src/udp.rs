@@ -6,7 +6,9 @@ use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, UNIX_EPOCH};
 
-use ceview_proto::{bind_udp_socket, to_canonical_address, to_socket_family};
+use ceview_proto::{
+    BufferUsage, NeighborFilter, bind_udp_socket, to_canonical_address, to_socket_family,
+};
 use ceview_tunnel::Transmit;
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
@@ -104,6 +106,7 @@ pub struct TunnelSocket {
     socket: AsyncFd<UdpSocket>,
     state: UdpSocketState,
     local_address: SocketAddr,
+    neighbor_filter: NeighborFilter,
 }
 
 impl TunnelSocket {
@@ -120,7 +123,7 @@ impl TunnelSocket {
         let local_address = socket.local_addr()?;
         // SAFETY: `socket` owns its descriptor, and nothing replaces or closes it.
         let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
-        Ok(Self { socket, state, local_address })
+        Ok(Self { socket, state, local_address, neighbor_filter: NeighborFilter::default() })
     }
 }
 
@@ -157,6 +160,9 @@ impl DatagramSocket for TunnelSocket {
 
     fn send_transmit(&self, transmit: Transmit<'_>) -> usize {
         let Transmit { destination, contents, segment_size } = transmit;
+        if !self.neighbor_filter.admit_send(&self.socket, destination.ip(), contents.len()) {
+            return transmit.iter_datagrams().count();
+        }
         let destination = to_socket_family(destination, self.local_address);
         let chunks = contents.chunks(segment_size * self.state.max_gso_segments());
         chunks
@@ -198,16 +204,8 @@ fn send_segments(
 
 /// Returns whether over three quarters of the receive buffer of `socket` are in use.
 fn is_nearly_full(socket: &UdpSocket) -> bool {
-    // The first two values of `SO_MEMINFO`. They stay 0 if the call fails.
-    let mut values = [0_u32; 2];
-    let mut length = size_of_val(&values) as libc::socklen_t;
-    let (descriptor, pointer) = (socket.as_raw_fd(), values.as_mut_ptr().cast());
-    // SAFETY: the kernel writes at most `length` bytes, and any bytes are valid integers.
-    unsafe {
-        libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
-    };
-    let [used_byte_count, capacity] = values;
-    used_byte_count > capacity / 4 * 3
+    let usage = BufferUsage::read(socket);
+    usage.receive_byte_count > usage.receive_capacity / 4 * 3
 }
 
 #[cfg(test)]

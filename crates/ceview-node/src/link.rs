@@ -31,6 +31,11 @@ const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A welcomed connection that lasts this long resets the backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(2);
+/// A path that drops full segments stalls a handshake, or else a connection of at most this age,
+/// which gets the message that has stalled its predecessor. A metered node notices within it.
+const EARLY_STALL_AGE: Duration = Duration::from_secs(40);
+/// How long after such a stall dials ask for minimal segments.
+const MINIMAL_SEGMENT_TIME: Duration = Duration::from_secs(600);
 /// The nodes that learn of a proxy together spread their handshakes over this time.
 const PROXY_MOVE_JITTER: Duration = Duration::from_secs(2);
 /// A node that has left a proxy moves to none for this long. It exceeds the default `grace`, so that
@@ -90,6 +95,10 @@ pub(crate) struct ControlLink {
     /// a direct dial fails.
     suspension_deadline: Option<Instant>,
     handshake_timeout: Duration,
+    /// When a handshake or a new connection last stalled.
+    stalled_at: Option<Instant>,
+    /// The last connection ended with a stall.
+    has_stalled: bool,
     is_proxy: bool,
     /// The `time` of the newest [`Prompt`].
     prompt_time: (u64, u64),
@@ -115,6 +124,8 @@ impl ControlLink {
             has_left_proxy: false,
             suspension_deadline: None,
             handshake_timeout: MIN_HANDSHAKE_TIMEOUT,
+            stalled_at: None,
+            has_stalled: false,
             is_proxy: false,
             prompt_time: (0, 0),
             error: None,
@@ -218,6 +229,7 @@ impl ControlLink {
             DialFailure::Unreachable => FailureKind::Unreachable,
             DialFailure::Refused | DialFailure::UntrustedCertificate => FailureKind::Refused,
             DialFailure::HandshakeTimeout => {
+                self.stalled_at = Some(now);
                 self.handshake_timeout =
                     (self.handshake_timeout * 3 / 2).min(MAX_HANDSHAKE_TIMEOUT);
                 FailureKind::Refused
@@ -418,6 +430,10 @@ impl ControlLink {
         open.liveness.get_failover_time().into_iter().chain(suspension_deadline).min()
     }
 
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.get_failover_time().is_some_and(|time| time <= now)
+    }
+
     fn get_dial_time(&self, client: &ControlClient) -> Option<Instant> {
         let dials_at = self.dials_at.filter(|_| self.dial.is_none())?;
         let Some(open) = self.open.as_ref().filter(|_| self.move_target.is_none()) else {
@@ -466,7 +482,16 @@ impl ControlLink {
             is_move,
         });
         let handshake_timeout = self.handshake_timeout;
-        let request = DialRequest { targets, cluster, keys, handshake_timeout };
+        if self.has_stalled
+            && self.is_stalled(now)
+            && self.open.as_ref().is_some_and(|open| now < open.opened_at + EARLY_STALL_AGE)
+        {
+            self.stalled_at = Some(now);
+        }
+        let needs_minimal_segments =
+            self.stalled_at.is_some_and(|at| now < at + MINIMAL_SEGMENT_TIME);
+        let request =
+            DialRequest { targets, cluster, keys, handshake_timeout, needs_minimal_segments };
         self.actions.push_back(LinkAction::Dial(Box::new(request)));
     }
 
@@ -483,7 +508,9 @@ impl ControlLink {
     }
 
     fn take_connection(&mut self, now: Instant) -> Option<OpenConnection> {
+        let is_stalled = self.is_stalled(now);
         let open = self.open.take()?;
+        self.has_stalled = is_stalled;
         if open.is_stable(now) {
             self.backoff.reset_delay();
             self.controllers.clear_failures();

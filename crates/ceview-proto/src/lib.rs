@@ -3,25 +3,32 @@
 //! A node connects with a [`NodeConnector`] and a controller accepts with a [`NodeAcceptor`]. Each
 //! end gets a [`MessageStream`] of the messages in [`ceview_model::control`].
 
+mod address_race;
 mod authority;
 mod client_kind;
 mod file_lock;
 mod frame;
 mod identity;
+mod neighbor_filter;
+pub mod netlink;
 mod node_tls;
 mod record_stream;
 mod relay_tls;
+mod resolver;
 mod secret_file;
 mod socket;
 mod stream_age;
 pub mod tls;
 mod token;
+mod udp_listener;
 
+pub use address_race::{connect_any_address, interleave_families, is_no_route};
 pub use authority::{AuthorityError, CertificateAuthority, LeafKeyAlgorithm};
 pub use client_kind::ClientKind;
 pub use file_lock::retry_while_locked;
 pub use frame::{FrameError, MessageStream, StreamEvent, encode_frame};
 pub use identity::{ChannelBinding, IdentityKeyPair};
+pub use neighbor_filter::NeighborFilter;
 pub use node_tls::{
     AcceptedNode, ConnectedController, ControllerSideStream, MAX_CONTROLLER_FRAME_BYTES,
     MAX_HELLO_FRAME_BYTES, MAX_NODE_FRAME_BYTES, NODE_PROTOCOL, NodeAcceptor, NodeConnector,
@@ -31,10 +38,14 @@ pub use record_stream::RecordStream;
 pub use relay_tls::{
     FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, create_frame_queue,
 };
+pub use resolver::{resolve_host, resolve_or_use_cache};
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};
 pub use socket::{
-    StreamStatistics, bind_tcp_listener, bind_udp_socket, configure_node_socket, create_tcp_socket,
-    get_open_file_limit, raise_open_file_limit, to_canonical_address, to_socket_family,
+    BufferUsage, SegmentSize, StreamStatistics, bind_tcp_listener, bind_udp_socket,
+    bind_unspecified, configure_node_socket, create_tcp_socket, find_source_address,
+    get_open_file_limit, raise_open_file_limit, set_segment_size, to_canonical_address,
+    to_socket_family,
 };
 pub use tls::HandshakeError;
 pub use token::{EnrollmentToken, TokenError};
+pub use udp_listener::{UdpClient, UdpListener};

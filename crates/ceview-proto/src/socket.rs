@@ -9,8 +9,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Fits an MTU of 1,280 over IPv6, so that a connection needs no ICMP error to cross such a path.
-const MAX_SEGMENT_SIZE: u32 = 1220;
+/// The maximum segment size of a connection, which so needs no ICMP error to cross a small path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SegmentSize {
+    /// Fits an MTU of 1,280 over IPv6.
+    Full = 1220,
+    /// Fits an MTU of 576, the smallest of IPv4.
+    Minimal = 536,
+}
 
 /// The kernel's counters of one connection.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +60,29 @@ impl StreamStatistics {
     }
 }
 
+/// The first four values of `SO_MEMINFO`, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct BufferUsage {
+    pub receive_byte_count: u32,
+    pub receive_capacity: u32,
+    pub send_byte_count: u32,
+    pub send_capacity: u32,
+}
+
+impl BufferUsage {
+    /// Every value is 0 if the call fails.
+    pub fn read(socket: &impl AsFd) -> Self {
+        let (mut usage, mut length) = (Self::default(), size_of::<Self>() as libc::socklen_t);
+        let (descriptor, pointer) = (socket.as_fd().as_raw_fd(), (&raw mut usage).cast());
+        // SAFETY: the kernel writes at most `length` bytes, and any bytes are valid integers.
+        unsafe {
+            libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
+        };
+        usage
+    }
+}
+
 /// Creates an unbound socket of the family of `address`.
 pub fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
@@ -91,9 +120,29 @@ fn bind_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// Returns the source address of the route to `remote`. It sends nothing.
+pub fn find_source_address(remote: SocketAddr) -> io::Result<IpAddr> {
+    let socket = bind_unspecified(remote)?;
+    socket.connect(remote)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+/// Binds a UDP socket of the family of `remote` to a free port.
+pub fn bind_unspecified(remote: SocketAddr) -> io::Result<UdpSocket> {
+    match remote {
+        SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)),
+        SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)),
+    }
+}
+
 /// Prepares a TCP socket between a node and a controller, before it connects or accepts.
 pub fn configure_node_socket(socket: &impl AsFd) -> io::Result<()> {
-    SockRef::from(socket).set_tcp_mss(MAX_SEGMENT_SIZE)
+    set_segment_size(socket, SegmentSize::Full)
+}
+
+/// Limits both directions of a TCP socket that has yet to connect.
+pub fn set_segment_size(socket: &impl AsFd, size: SegmentSize) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_mss(size as u32)
 }
 
 /// Converts the IPv4-mapped address that a dual-stack socket reports to IPv4.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ceview_agent::hooks::{NodeEvent, Observer, PacketHandler};
 use ceview_agent::platform::{
-    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, ReceiveBuffer,
+    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, ReceiveBuffer, SegmentSize,
     StreamListener, Transmit,
 };
 use ceview_agent::{Host, NodeConfig, NodeHandle, PacketBatch};
@@ -66,8 +66,9 @@ impl<F: Fn(Socket) -> Socket + Send + Sync + 'static> Platform for WrappingPlatf
         &self,
         source: Option<IpAddr>,
         remote: SocketAddr,
+        segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
-        OperatingSystem.connect_tcp(source, remote)
+        OperatingSystem.connect_tcp(source, remote, segment_size)
     }
 
     fn listen_tcp(&self, address: SocketAddr) -> io::Result<Box<dyn StreamListener>> {

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::Node;
+use ceview_proto::UdpListener;
 use hickory_proto::op::{Edns, Message, MessageType, Metadata, OpCode, Query, ResponseCode};
 use hickory_proto::rr::rdata::PTR;
 use hickory_proto::rr::{DNSClass, Name, RData, Record, RecordType};
 use ipnet::IpNet;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
-use super::server::{accept_next, limit_request_time, receive_datagram, serve_connections};
+use super::server::{accept_next, limit_request_time, receive_request, serve_connections};
 use super::target::{DOMAIN, parse_target};
 use crate::{NodeHandle, Refusal};
 
@@ -64,21 +65,21 @@ fn convert_refusal(refusal: Refusal) -> ResponseCode {
     }
 }
 
-pub(super) async fn serve(socket: UdpSocket, listener: TcpListener, node: NodeHandle) {
+pub(super) async fn serve(socket: UdpListener, listener: TcpListener, node: NodeHandle) {
     let serve_tcp = serve_connections(listener, |client| serve_client(client, node.clone()));
     tokio::join!(serve_datagrams(Arc::new(socket), &node), serve_tcp);
 }
 
-async fn serve_datagrams(socket: Arc<UdpSocket>, node: &NodeHandle) {
+async fn serve_datagrams(socket: Arc<UdpListener>, node: &NodeHandle) {
     let mut queries = JoinSet::new();
     loop {
-        if let Ok((query, client)) = accept_next(receive_datagram(&socket), &mut queries).await
+        if let Ok((query, client)) = accept_next(receive_request(&socket), &mut queries).await
             && queries.len() < MAX_PENDING_QUERY_COUNT
         {
             let (socket, node) = (socket.clone(), node.clone());
             queries.spawn(async move {
                 let Some(response) = build_response(&query, &node).await else { return Ok(()) };
-                socket.send_to(&response, client).await.map(drop)
+                socket.send_to(&response, client).await
             });
         }
     }

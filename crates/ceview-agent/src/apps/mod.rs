@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 pub use arguments::{AppArgs, parse_listen_address};
+use ceview_proto::UdpListener;
 pub use ceview_stack::{Datagram, Stack, TcpListener, TcpStream, UdpSocket};
 pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
@@ -71,7 +72,7 @@ pub async fn start(node: &NodeHandle, arguments: &AppArgs) -> anyhow::Result<App
     if let Some(address) = arguments.dns {
         let socket = bind_udp("--dns", address).await?;
         let listener = bind_tcp("--dns", socket.local_addr()?)?;
-        tasks.spawn(dns::serve(socket, listener, node.clone()));
+        tasks.spawn(dns::serve(UdpListener::new(socket)?, listener, node.clone()));
     }
     Ok(Apps { sockets, _tasks: tasks, _listener_permits })
 }
@@ -162,7 +163,7 @@ async fn start_forward(
         }
         Transport::Udp => {
             let socket = bind_udp("--forward", forward.listen).await?;
-            tasks.spawn(udp_forward::forward_port(socket, sockets, target));
+            tasks.spawn(udp_forward::forward_port(UdpListener::new(socket)?, sockets, target));
         }
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Context;
+use ceview_proto::{UdpClient, UdpListener};
 use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
@@ -98,4 +99,11 @@ pub(super) async fn receive_datagram(socket: &UdpSocket) -> io::Result<(Vec<u8>,
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Like [`receive_datagram`], for a socket that answers several clients.
+pub(super) async fn receive_request(listener: &UdpListener) -> io::Result<(Vec<u8>, UdpClient)> {
+    let mut buffer = vec![0; u16::MAX.into()];
+    let (length, client) = listener.receive_from(&mut buffer).await?;
+    Ok((buffer[..length].to_vec(), client))
 }

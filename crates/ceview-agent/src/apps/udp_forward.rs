@@ -9,13 +9,14 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ceview_proto::UdpListener;
 use foldhash::HashMap;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::Sockets;
-use super::server::receive_datagram;
+use super::server::{receive_datagram, receive_request};
 use super::target::HostPort;
 use crate::descriptors::{look_up_host, reserve_descriptor_for};
 use crate::quota::Quota;
@@ -28,9 +29,9 @@ const SESSION_QUEUE_LENGTH: usize = 512;
 pub(super) type Payloads = mpsc::Receiver<Vec<u8>>;
 
 /// Carries local datagrams to `target` in the mesh.
-pub(super) async fn forward_port(listener: UdpSocket, sockets: Sockets, target: HostPort) {
+pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target: HostPort) {
     let listener = Arc::new(listener);
-    let receive = || receive_datagram(&listener);
+    let receive = || receive_request(&listener);
     let start_session = |client, payloads| {
         let (listener, sockets, target) = (listener.clone(), sockets.clone(), target.clone());
         async move {
@@ -40,7 +41,7 @@ pub(super) async fn forward_port(listener: UdpSocket, sockets: Sockets, target: 
                 payloads,
                 |payload| async move { mesh.send(&payload).await },
                 || async move { Ok(mesh.recv_from().await?.payload) },
-                |reply| async move { listener.send_to(&reply, client).await.map(drop) },
+                |reply| async move { listener.send_to(&reply, client).await },
             )
             .await
         }

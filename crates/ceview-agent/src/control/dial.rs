@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,13 +10,13 @@ use ceview_model::IdentityKey;
 use ceview_model::control::ClusterInfo;
 use ceview_node::{DialRequest, KeyPair};
 use ceview_proto::{
-    ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector, RelayStream,
+    ConnectedController, HandshakeError, IdentityKeyPair, NodeConnector, RelayStream, SegmentSize,
+    connect_any_address, interleave_families, resolve_or_use_cache,
 };
 use futures::StreamExt;
-use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep_until, timeout};
@@ -27,8 +26,6 @@ use crate::platform::{ByteStream, Platform};
 
 /// Allows for one lost SYN, which Linux retransmits after a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
-/// How long IPv4 is tried alone before IPv6 joins it (RFC 8305).
-const SECOND_FAMILY_DELAY: Duration = Duration::from_millis(250);
 /// For the connections of relays and proxies.
 const AUXILIARY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The handshakes that a host has in progress with one controller. More would only wait in the
@@ -51,11 +48,7 @@ pub enum DialError {
 
 impl DialError {
     pub fn is_no_route(&self) -> bool {
-        let Self::Connect(error) = self else { return false };
-        matches!(
-            error.raw_os_error(),
-            Some(libc::ENETUNREACH | libc::EADDRNOTAVAIL | libc::EAFNOSUPPORT)
-        )
+        matches!(self, Self::Connect(error) if ceview_proto::is_no_route(error))
     }
 }
 
@@ -90,9 +83,14 @@ pub struct NodeDialer {
     pub platform: Arc<dyn Platform>,
     pub cluster: Arc<ClusterInfo>,
     pub source: Option<IpAddr>,
+    pub segment_size: SegmentSize,
 }
 
 impl NodeDialer {
+    pub fn with_minimal_segments(self) -> Self {
+        Self { segment_size: SegmentSize::Minimal, ..self }
+    }
+
     /// An error comes with the index of the target that came nearest to success.
     pub async fn dial_session(
         &self,
@@ -139,7 +137,7 @@ impl NodeDialer {
     /// Completes a TLS handshake with a controller through the proxy at `remote`. The key is a new
     /// one and no `Hello` follows, so the node's session is not affected.
     pub async fn probe_proxy(&self, remote: SocketAddr) -> Result<(), DialError> {
-        let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
+        let tcp = self.connect_tcp(remote).await?;
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = IdentityKeyPair::from_seed(rand::random());
         let handshake = connector.connect(tcp.stream, &identity);
@@ -151,7 +149,7 @@ impl NodeDialer {
         &self,
         remote: SocketAddr,
     ) -> Result<(RelayStream<Box<dyn ByteStream>>, Duration), DialError> {
-        let tcp = self.dialer.connect_tcp(&*self.platform, self.source, remote).await?;
+        let tcp = self.connect_tcp(remote).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
         self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await
     }
@@ -188,71 +186,49 @@ impl NodeDialer {
         Err(failure)
     }
 
-    /// Prefers IPv4, whose headers cost a metered link less.
+    /// A lookup that exceeds `lookup_timeout` continues, and serves a later dial.
     async fn connect_any_family(
         &self,
         address: &str,
         lookup_timeout: Duration,
     ) -> Result<TcpConnection, DialError> {
         let resolve = timeout(lookup_timeout, self.resolve_addresses(address));
-        let (first, second) = resolve.await.map_err(|_| DialError::Timeout)??;
-        let connect = |remote| self.dialer.connect_tcp(&*self.platform, self.source, remote);
-        let Some(second) = second else { return connect(first).await };
-        let (mut first, second) = (pin!(connect(first)), pin!(connect(second)));
-        let (result, other) = match timeout(SECOND_FAMILY_DELAY, &mut first).await {
-            Ok(result) => (result, second),
-            Err(_) => match select(first, second).await {
-                Either::Left(outcome) | Either::Right(outcome) => outcome,
-            },
-        };
-        match result {
-            // A family without a route says nothing about the controller.
-            Err(error) => other.await.map_err(|last| if last.is_no_route() { error } else { last }),
-            connection => connection,
-        }
+        let remotes = resolve.await.map_err(|_| DialError::Timeout)??;
+        let connect = |remote| self.connect_tcp(remote);
+        connect_any_address(remotes, connect, DialError::is_no_route).await
     }
 
-    /// Returns a random address of each family that the name has, IPv4 first.
-    async fn resolve_addresses(
-        &self,
-        address: &str,
-    ) -> io::Result<(SocketAddr, Option<SocketAddr>)> {
+    async fn connect_tcp(&self, remote: SocketAddr) -> Result<TcpConnection, DialError> {
+        let slot =
+            timeout(CONNECT_TIMEOUT, self.dialer.get_handshake_slots(remote).acquire_owned());
+        let _slot = slot.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?;
+        let started_at = Instant::now();
+        let connect = timeout(
+            CONNECT_TIMEOUT,
+            self.platform.connect_tcp(self.source, remote, self.segment_size),
+        );
+        let stream = connect.await.map_err(|_| DialError::Timeout)??;
+        Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), _slot })
+    }
+
+    /// Returns the addresses in a random order that starts with IPv4, whose headers cost a metered
+    /// link less.
+    async fn resolve_addresses(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
         let Self { source, platform, .. } = self;
-        let remotes = platform.resolve_host(address).await?;
-        let mut choices = [true, false]
-            .into_iter()
-            .filter(|&is_ipv4| source.is_none_or(|source| source.is_ipv4() == is_ipv4))
-            .filter_map(|is_ipv4| {
-                remotes
-                    .iter()
-                    .copied()
-                    .filter(|it| it.is_ipv4() == is_ipv4)
-                    .choose(&mut rand::rng())
-            });
-        let first = choices
-            .next()
-            .ok_or_else(|| io::Error::other("it has no address of the source address's family"))?;
-        Ok((first, choices.next()))
+        let mut remotes = resolve_or_use_cache(address, platform.resolve_host(address)).await?;
+        remotes.retain(|it| source.is_none_or(|source| source.is_ipv4() == it.is_ipv4()));
+        if remotes.is_empty() {
+            return Err(io::Error::other("it has no address of the source address's family"));
+        }
+        remotes.shuffle(&mut rand::rng());
+        remotes.sort_by_key(SocketAddr::is_ipv6);
+        Ok(interleave_families(remotes))
     }
 }
 
 impl Dialer {
     pub fn new(budget: CryptoBudget) -> Self {
         Self { budget, connector: Mutex::default(), handshake_slots: Mutex::default() }
-    }
-
-    async fn connect_tcp(
-        &self,
-        platform: &dyn Platform,
-        source: Option<IpAddr>,
-        remote: SocketAddr,
-    ) -> Result<TcpConnection, DialError> {
-        let slot = timeout(CONNECT_TIMEOUT, self.get_handshake_slots(remote).acquire_owned());
-        let _slot = slot.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?;
-        let started_at = Instant::now();
-        let connect = timeout(CONNECT_TIMEOUT, platform.connect_tcp(source, remote));
-        let stream = connect.await.map_err(|_| DialError::Timeout)??;
-        Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), _slot })
     }
 
     /// Runs a TLS handshake within the host's budget for cryptography. `handshake_timeout` includes

@@ -6,17 +6,15 @@ use ceview_model::control::ClusterInfo;
 
 use crate::platform::Platform;
 
-/// Returns the addresses of each controller. One lookup at a time bounds the descriptors in use.
+/// Returns the addresses of each controller. The nodes of a process share each lookup.
 pub async fn resolve_controllers(
     platform: &dyn Platform,
     cluster: &ClusterInfo,
 ) -> Vec<Vec<SocketAddr>> {
-    let mut controllers = Vec::new();
-    for address in &cluster.controllers {
-        let result = platform.resolve_host(address).await;
+    let lookups = cluster.controllers.iter().map(|address| async move {
         let log_error =
             |error: &_| tracing::debug!(%address, %error, "cannot resolve a controller");
-        controllers.push(result.inspect_err(log_error).unwrap_or_default());
-    }
-    controllers
+        platform.resolve_host(address).await.inspect_err(log_error).unwrap_or_default()
+    });
+    futures::future::join_all(lookups).await
 }

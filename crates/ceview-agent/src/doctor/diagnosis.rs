@@ -124,18 +124,13 @@ fn check_clock(measurements: &Measurements) -> Outcome {
 fn check_mtu(measurements: &Measurements) -> Outcome {
     const REMEDY: &str =
         "raise the path's MTU to 1,280, or set the uplink's MTU to that of the path";
-    let [min_mtu, _, segment_mtu, _] = PROBED_MTUS;
-    let is_black_hole = |path: &Path| match &path.tls {
-        Ok(tls) => !tls.carries_full_segments,
-        // The controller's certificate is the first large segment.
-        Err(DialError::HandshakeTimeout) => measurements.mtu.is_some_and(|mtu| mtu < segment_mtu),
-        Err(_) => false,
-    };
+    let [min_mtu, ..] = PROBED_MTUS;
+    let is_narrow = |path: &Path| path.tls.as_ref().is_ok_and(|tls| !tls.carries_full_segments);
     let is_intact = |path: &Path| path.tls.as_ref().is_ok_and(|tls| tls.carries_full_segments);
-    if measurements.iter_paths().any(is_black_hole) && !measurements.iter_paths().any(is_intact) {
-        return Outcome::without_direct_path(
-            measurements,
-            "the path to the controllers drops full TCP segments silently",
+    if measurements.iter_paths().any(is_narrow) && !measurements.iter_paths().any(is_intact) {
+        return Outcome::warning(
+            "the path to the controllers drops full TCP segments silently, so a new control \
+             connection works only after a timeout",
             REMEDY,
         );
     }
@@ -356,7 +351,10 @@ mod tests {
             (|it, _| it.unrouted_peers.push([10, 10, 0, 2].into()), Some(("routes", Failed))),
             (|_, path| path.tls.as_mut().unwrap().clock_offset_s = -61.0, Some(("clock", Warning))),
             (|it, _| it.mtu = Some(0), Some(("mtu", Failed))),
-            (|_, it| it.tls.as_mut().unwrap().carries_full_segments = false, Some(("mtu", Failed))),
+            (
+                |_, it| it.tls.as_mut().unwrap().carries_full_segments = false,
+                Some(("mtu", Warning)),
+            ),
             (|_, path| path.tls = Err(DialError::Timeout), Some(("controllers", Failed))),
             (|_, path| path.public_address = None, Some(("udp", Warning))),
             (

@@ -19,7 +19,8 @@ use crate::control::{DialError, NodeDialer};
 use crate::platform::{DatagramSocket, ReceiveBuffer};
 use crate::routes::find_source_address;
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Allows for two silent nameservers, for each of which the resolver waits 5 s.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(5);
 /// Takes more than one full TCP segment.
 const LARGE_FRAME_SIZE: usize = 1500;
@@ -160,18 +161,27 @@ async fn probe_controller(dialer: &NodeDialer, name: &str) -> Controller {
 
 async fn probe_tls(dialer: &NodeDialer, remote: SocketAddr) -> Result<TlsMeasurement, DialError> {
     let started_at = Instant::now();
-    let (stream, controller_time) = dialer.dial_relay(remote).await?;
+    let (_, controller_time) = dialer.clone().with_minimal_segments().dial_relay(remote).await?;
     let local_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let clock_offset_s = local_time.as_secs_f64() - controller_time.as_secs_f64();
     let handshake_time = started_at.elapsed();
 
-    let ((frames, mut queue), (sender, mut answers)) = (create_frame_queue(), mpsc::channel(1));
-    frames.send_frame(&build_padded_query(0, LARGE_FRAME_SIZE));
-    let carries_full_segments = tokio::select! {
-        Err(error) = stream.exchange_frames(&mut queue, &sender, drop) => return Err(error.into()),
-        answer = timeout(LARGE_FRAME_TIMEOUT, answers.recv()) => answer.is_ok(),
+    let carries_full_segments = match probe_full_segments(dialer, remote).await {
+        // The controller's certificate is the first large segment.
+        Err(DialError::HandshakeTimeout) => false,
+        result => result?,
     };
     Ok(TlsMeasurement { clock_offset_s, handshake_time, carries_full_segments })
+}
+
+async fn probe_full_segments(dialer: &NodeDialer, remote: SocketAddr) -> Result<bool, DialError> {
+    let (stream, _) = dialer.dial_relay(remote).await?;
+    let ((frames, mut queue), (sender, mut answers)) = (create_frame_queue(), mpsc::channel(1));
+    frames.send_frame(&build_padded_query(0, LARGE_FRAME_SIZE));
+    tokio::select! {
+        Err(error) = stream.exchange_frames(&mut queue, &sender, drop) => Err(error.into()),
+        answer = timeout(LARGE_FRAME_TIMEOUT, answers.recv()) => Ok(answer.is_ok()),
+    }
 }
 
 async fn probe_udp(socket: &dyn DatagramSocket, measurements: &mut Measurements) {

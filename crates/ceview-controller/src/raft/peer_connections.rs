@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ceview_proto::{HandshakeError, MessageStream, tls};
+use ceview_proto::{
+    HandshakeError, MessageStream, connect_any_address, interleave_families, is_no_route,
+    resolve_host, resolve_or_use_cache, tls,
+};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -19,6 +22,7 @@ use super::messages::{Greeting, MAX_FRAME_BYTES, Purpose, Request, Response};
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
+/// Applies separately to the lookup, to each address and to the handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// One for the batches of reports, and one for an operator's request beside them.
 const MIN_IDLE_CONNECTIONS_PER_PEER: usize = 2;
@@ -190,9 +194,7 @@ impl PeerConnections {
         let address = self
             .get_address(target)
             .with_context(|| format!("controller {target} has no address"))?;
-        let result =
-            timeout(CONNECT_TIMEOUT, self.connect_to_address(&address, target, purpose)).await;
-        let result = result.context("the connection timed out").flatten();
+        let result = self.connect_to_address(&address, target, purpose).await;
         if result.is_err() {
             let mut peers = self.peers.lock();
             peers.entry(target).or_default().greeted_address.take_if(|greeted| *greeted == address);
@@ -208,15 +210,25 @@ impl PeerConnections {
         target: ControllerId,
         purpose: Purpose,
     ) -> Result<PeerIo> {
-        let mut result = Err(anyhow!("the host name has no address"));
-        for socket_address in tokio::net::lookup_host(address).await? {
-            result = self.connect_socket(socket_address).await.map_err(Into::into);
-            if result.is_ok() {
-                break;
-            }
-        }
+        let lookup = timeout(CONNECT_TIMEOUT, resolve_or_use_cache(address, resolve_host(address)));
+        let remotes = interleave_families(lookup.await.context("the name lookup timed out")??);
+        let connect = |remote| async move {
+            let result = timeout(CONNECT_TIMEOUT, self.connect_socket(remote)).await;
+            result.map_err(|_| std::io::Error::other("the connection timed out"))?
+        };
+        let socket = connect_any_address(remotes, connect, is_no_route).await?;
+        let handshake = timeout(CONNECT_TIMEOUT, self.run_handshake(socket, target, purpose));
+        handshake.await.context("the connection timed out")?
+    }
+
+    async fn run_handshake(
+        &self,
+        socket: TcpStream,
+        target: ControllerId,
+        purpose: Purpose,
+    ) -> Result<PeerIo> {
         let connect =
-            self.credentials.get_peer_connector().connect(tls::get_controller_name(), result?);
+            self.credentials.get_peer_connector().connect(tls::get_controller_name(), socket);
         let mut io = PeerIo::new(connect.await.map_err(classify_handshake_error)?.into())?;
         let greeting = Greeting {
             cluster_id: self.identity.cluster_id,

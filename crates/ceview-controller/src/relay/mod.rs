@@ -2,13 +2,15 @@
 //! connections that this listener hands over. All of it runs on the relay's own runtime.
 
 mod directory;
+mod sources;
 mod streams;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_proto::{bind_udp_socket, to_canonical_address};
+use ceview_model::Prompt;
+use ceview_proto::{NeighborFilter, UdpClient, UdpListener, bind_udp_socket};
 use ceview_session::AddressedPrompt;
 use ceview_tunnel::relay::{Hop, RelayServer};
 use ceview_tunnel::{Output, PrivateKey};
@@ -19,12 +21,15 @@ use tokio::time::MissedTickBehavior;
 
 use crate::state::SharedState;
 use directory::CachedDirectory;
+use sources::SourceTable;
 use streams::StreamEvent;
 pub(crate) use streams::{RelayListener, Streams};
 
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Holds the queries of a reconnect storm. The kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
+/// Holds a round of prompts. The kernel lowers it to `net.core.wmem_max`.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
 const MAX_DATAGRAM_SIZE: usize = 65_536;
 /// How often the relay tries to read the state while frames wait for it.
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -36,7 +41,8 @@ pub(crate) async fn serve(
     mut prompts: mpsc::Receiver<AddressedPrompt>,
     state: Arc<SharedState>,
 ) {
-    let mut socket: Option<UdpSocket> = None;
+    let mut socket: Option<UdpListener> = None;
+    let (mut sources, neighbors) = (SourceTable::new(Instant::now()), NeighborFilter::default());
     let mut bind_attempts = tokio::time::interval(BIND_RETRY_INTERVAL);
     let mut server = RelayServer::new(PrivateKey::from_bytes(rand::random()));
     let mut directory = CachedDirectory::new(&state);
@@ -44,14 +50,20 @@ pub(crate) async fn serve(
     let mut deferral_polls = tokio::time::interval(DEFERRAL_POLL_INTERVAL);
     deferral_polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
+        let mut udp_sender = None;
         tokio::select! {
             // A controller without a UDP socket still relays over TLS.
             _ = bind_attempts.tick(), if socket.is_none() => socket = bind_socket(address),
-            Some(received) = async { Some(socket.as_ref()?.recv_from(&mut buffer).await) } => {
+            Some(received) = async { Some(socket.as_ref()?.receive_from(&mut buffer).await) } => {
                 // An error concerns one datagram, and the nodes retransmit.
                 let Ok((length, sender)) = received else { continue };
-                let (sender, now) = (to_canonical_address(sender), Instant::now());
-                server.handle_datagram(&mut directory, sender, &buffer[..length], now, &mut output);
+                let (hop, frame, now) = (Hop::Udp(sender.remote), &buffer[..length], Instant::now());
+                let node_id = server.handle_frame(&mut directory, hop, frame, now, &mut output);
+                if let Some(local_ip) = sender.local_ip {
+                    sources.record_arrival(local_ip);
+                    node_id.inspect(|_| sources.record_node(sender.remote, local_ip, now));
+                }
+                udp_sender = Some(sender);
             }
             Some(AddressedPrompt { node_id, endpoints, datagram }) = prompts.recv() => {
                 let (node, now) = ((node_id, &*endpoints), Instant::now());
@@ -67,6 +79,7 @@ pub(crate) async fn serve(
             }
             event = streams.next_event() => match event {
                 StreamEvent::Frame(sender, frame) => {
+                    streams.get_local_ip(sender).inspect(|&ip| sources.record_arrival(ip));
                     let frame = (Hop::Tls(sender), &*frame);
                     handle_frame(&mut server, &mut directory, &mut streams, frame, &mut output);
                 }
@@ -76,11 +89,23 @@ pub(crate) async fn serve(
         output.iter_stream_commands().for_each(|command| streams.run_command(command));
         for transmit in output.iter_transmits() {
             let Some(socket) = &socket else { break };
-            // Linux accepts an IPv4 destination on a dual-stack socket.
-            let destination = transmit.destination;
+            let remote = transmit.destination;
             for datagram in transmit.iter_datagrams() {
-                if let Err(error) = socket.send_to(datagram, destination).await {
-                    tracing::trace!(%error, %destination, "cannot relay");
+                // A send that waited would delay every other node's frames and prompts.
+                let send_from = |local_ip| {
+                    if neighbors.admit_send(socket, remote.ip(), datagram.len())
+                        && let Err(error) =
+                            socket.try_send_to(datagram, UdpClient { remote, local_ip })
+                    {
+                        tracing::trace!(%error, %remote, "cannot relay");
+                    }
+                };
+                match udp_sender.filter(|sender| sender.remote == remote) {
+                    _ if !address.ip().is_unspecified() => send_from(None),
+                    Some(sender) => send_from(sender.local_ip),
+                    // A directly reachable node accepts a prompt from any address.
+                    None if Prompt::has_type(datagram) => send_from(sources.find_dialed_ip(remote)),
+                    None => sources.select_sources(remote, Instant::now()).for_each(send_from),
                 }
             }
         }
@@ -103,10 +128,11 @@ fn handle_frame(
     }
 }
 
-fn bind_socket(address: SocketAddr) -> Option<UdpSocket> {
+fn bind_socket(address: SocketAddr) -> Option<UdpListener> {
     let socket = bind_udp_socket(address).and_then(|socket| {
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        UdpSocket::from_std(socket)
+        SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+        UdpListener::new(UdpSocket::from_std(socket)?)
     });
     let log_error = |error: &std::io::Error| tracing::warn!(%error, %address, "cannot bind the relay to UDP; nodes use TLS until the port is free");
     socket.inspect_err(log_error).ok()

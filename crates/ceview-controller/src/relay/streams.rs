@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,7 @@ pub(super) enum StreamEvent {
 
 struct Connection {
     frames: FrameSender,
+    local_ip: IpAddr,
     node_id: Option<NodeId>,
     expires_at: Instant,
     /// Dropping it ends the connection's task, even during a stalled write.
@@ -134,8 +135,9 @@ async fn run_connection(
     let _is_available = SockRef::from(&socket).set_tcp_congestion(b"bbr");
     let ((frames, mut queue), (close_guard, closed)) = (create_frame_queue(), oneshot::channel());
     let expires_at = Instant::now() + AUTHENTICATION_TIMEOUT;
+    let local_ip = socket.local_addr()?.ip().to_canonical();
     let connection =
-        Connection { frames, node_id: None, expires_at, close_guard: Some(close_guard) };
+        Connection { frames, local_ip, node_id: None, expires_at, close_guard: Some(close_guard) };
     inputs.send(Input::Opened(address, connection, budget)).await?;
     let exchange_frames = async {
         let stream = Box::pin(acceptor.accept(TcpStream::from_std(socket)?)).await?;
@@ -222,6 +224,11 @@ impl Streams {
         if let Some(connection) = self.connections.get_mut(&address) {
             (connection.node_id, connection.expires_at) = (Some(node_id), now + IDLE_TIMEOUT);
         }
+    }
+
+    /// Returns the address that the node at `address` has dialed.
+    pub(super) fn get_local_ip(&self, address: SocketAddr) -> Option<IpAddr> {
+        Some(self.connections.get(&address)?.local_ip)
     }
 
     pub(super) fn run_command(&self, command: StreamCommand<'_>) {

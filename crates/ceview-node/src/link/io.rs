@@ -56,6 +56,8 @@ pub struct DialRequest {
     pub cluster: Arc<ClusterInfo>,
     pub keys: KeyPair,
     pub handshake_timeout: Duration,
+    /// The path may drop full TCP segments without an ICMP error.
+    pub needs_minimal_segments: bool,
 }
 
 /// A controller, or a proxy, which the caller dials in the same way.

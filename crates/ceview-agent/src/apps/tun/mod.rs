@@ -9,7 +9,6 @@ mod firewall;
 mod ingress;
 mod interface;
 mod links;
-mod netlink;
 mod nftables;
 mod packets;
 mod plan;
@@ -26,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use ceview_proto::netlink;
 use nix::sys::socket::SockProtocol;
 use tokio::sync::watch;
 use tokio::time::sleep;

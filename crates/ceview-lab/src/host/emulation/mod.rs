@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ceview_agent::platform::{
-    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, StreamListener,
+    ByteStream, DatagramSocket, DiskWrite, OperatingSystem, Platform, SegmentSize, StreamListener,
 };
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -91,9 +91,11 @@ impl Platform for EmulatedPlatform {
         &self,
         source: Option<IpAddr>,
         remote: SocketAddr,
+        segment_size: SegmentSize,
     ) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
-            let stream = EmulatedStream::connect(self.link.clone(), source, remote).await?;
+            let stream =
+                EmulatedStream::connect(self.link.clone(), source, remote, segment_size).await?;
             Ok(Box::new(stream) as Box<dyn ByteStream>)
         })
     }

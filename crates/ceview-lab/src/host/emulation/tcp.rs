@@ -10,7 +10,9 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use ceview_agent::ControlCounters;
-use ceview_agent::platform::{ByteStream, OperatingSystem, Platform, StreamStatistics};
+use ceview_agent::platform::{
+    ByteStream, OperatingSystem, Platform, SegmentSize, StreamStatistics,
+};
 use ceview_proto::ClientKind;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -149,6 +151,7 @@ impl EmulatedStream {
         link: Arc<EmulatedLink>,
         source: Option<IpAddr>,
         remote: SocketAddr,
+        segment_size: SegmentSize,
     ) -> io::Result<Self> {
         let route = wait_for_route(&link, remote).await;
         let now = Instant::now();
@@ -157,7 +160,7 @@ impl EmulatedStream {
         if established_at > now {
             tokio::time::sleep_until(established_at.into()).await;
         }
-        let mut stream = OperatingSystem.connect_tcp(source, remote).await?;
+        let mut stream = OperatingSystem.connect_tcp(source, remote, segment_size).await?;
         if link.underlay.network.find_node(remote).is_some() {
             stream.write_u32(link.node).await?;
         }

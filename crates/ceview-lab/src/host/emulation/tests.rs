@@ -44,7 +44,7 @@ impl Testbed {
         let listener = proxy.listen_tcp(self.underlay.network.get_node_address(0)).unwrap();
         let address = Scope::Site(0).encode_address(0).to_string();
         let remote = node.resolve_host(&address).await.unwrap()[0];
-        let dialed = node.connect_tcp(None, remote).await.unwrap();
+        let dialed = node.connect_tcp(None, remote, SegmentSize::Full).await.unwrap();
         let accepted = listener.accept_stream().await.unwrap().0;
         [(proxy, accepted), (node, dialed)]
     }
@@ -141,7 +141,10 @@ async fn stream_keeps_its_bytes_through_a_partition_and_obeys_the_rate() {
     let link = Link { rate_kbit_s: 800.try_into().ok(), ..Link::default() };
     let platform = Testbed::new().create_platform(0, Uplink { link, ..Uplink::default() });
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut client = platform.connect_tcp(None, listener.local_addr().unwrap()).await.unwrap();
+    let mut client = platform
+        .connect_tcp(None, listener.local_addr().unwrap(), SegmentSize::Full)
+        .await
+        .unwrap();
     let mut server = listener.accept().await.unwrap().0;
     let payload = Vec::from_iter((0..30_000).map(|index| (index % 251) as u8));
 

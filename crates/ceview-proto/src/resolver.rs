@@ -1,0 +1,111 @@
+//! Resolves the controllers' names without making a connection depend on a slow nameserver.
+//!
+//! The system's resolver waits 5 s for each silent nameserver, which is longer than any dial. So a
+//! lookup continues after its callers have timed out, and its answer serves their next attempts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// How long a dial waits for a current answer if it has an earlier one.
+const CURRENT_ANSWER_TIMEOUT: Duration = Duration::from_millis(50);
+
+type Answer = Result<Vec<SocketAddr>, Arc<io::Error>>;
+
+#[derive(Default)]
+struct Entry {
+    /// From the last lookup that succeeded.
+    addresses: Option<Vec<SocketAddr>>,
+    /// The lookup in progress, which all callers share.
+    lookup: Option<watch::Receiver<Option<Answer>>>,
+}
+
+static ENTRIES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
+
+/// Returns the current addresses of `host_and_port`, however long the lookup takes.
+pub async fn resolve_host(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+    match host_and_port.parse() {
+        Ok(address) => Ok(vec![address]),
+        Err(_) => run_lookup(host_and_port, |name| Ok(name.to_socket_addrs()?.collect())).await,
+    }
+}
+
+/// Returns the result of `lookup`, which is based on [`resolve_host`]. If that is slow or fails,
+/// returns the previous addresses of `host_and_port`, if there are any.
+pub async fn resolve_or_use_cache(
+    host_and_port: &str,
+    lookup: impl Future<Output = io::Result<Vec<SocketAddr>>>,
+) -> io::Result<Vec<SocketAddr>> {
+    let cached = ENTRIES.lock().get(host_and_port).and_then(|entry| entry.addresses.clone());
+    let Some(cached) = cached else { return lookup.await };
+    let current = tokio::time::timeout(CURRENT_ANSWER_TIMEOUT, lookup).await;
+    Ok(current.ok().and_then(Result::ok).unwrap_or(cached))
+}
+
+/// Waits for the lookup of `name` that is in progress, or starts one that calls `look_up`.
+async fn run_lookup(
+    name: &str,
+    look_up: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
+) -> io::Result<Vec<SocketAddr>> {
+    let mut lookup = match &mut ENTRIES.lock().entry(name.into()).or_default().lookup {
+        Some(lookup) => lookup.clone(),
+        lookup @ None => {
+            let ((sender, receiver), name) = (watch::channel(None), name.to_owned());
+            // A runtime would wait for a blocking task when it shuts down.
+            std::thread::Builder::new().name("resolver".into()).spawn(move || {
+                let answer = look_up(&name).map_err(Arc::new);
+                let mut entries = ENTRIES.lock();
+                let entry = entries.entry(name).or_default();
+                let addresses = answer.clone().ok().or(entry.addresses.take());
+                *entry = Entry { addresses, lookup: None };
+                sender.send_replace(Some(answer));
+            })?;
+            lookup.insert(receiver).clone()
+        }
+    };
+    let answer = lookup.wait_for(Option::is_some).await.map_err(io::Error::other)?.clone();
+    answer.expect("`wait_for` has checked it").map_err(|error| io::Error::new(error.kind(), error))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_answer_serves_later_dials_while_lookups_are_slow_or_fail() {
+        const NAME: &str = "controller.test:7100";
+        let [old, new] = [1, 2].map(|host| vec![SocketAddr::from(([127, 0, 0, host], 7100))]);
+        // Each lookup ends with the result that the test sends it.
+        let create_lookup = || {
+            let (sender, receiver) = mpsc::channel();
+            (sender, run_lookup(NAME, move |_| receiver.recv().unwrap()))
+        };
+        let finish_lookup = async |sender: mpsc::Sender<_>, result| {
+            let mut shared = Box::pin(create_lookup().1);
+            assert!((&mut shared).now_or_never().is_none());
+            sender.send(result).unwrap();
+            shared.await
+        };
+
+        let (sender, lookup) = create_lookup();
+        assert!(resolve_or_use_cache(NAME, lookup).now_or_never().is_none());
+        assert_eq!(finish_lookup(sender, Ok(old.clone())).await.unwrap(), old);
+
+        let failure = || Err(io::Error::other("no nameserver"));
+        for (expected, result) in [(&old, failure()), (&old, Ok(new.clone())), (&new, failure())] {
+            let (sender, lookup) = create_lookup();
+            assert_eq!(&resolve_or_use_cache(NAME, lookup).await.unwrap(), expected);
+            let is_success = result.is_ok();
+            assert_eq!(finish_lookup(sender, result).await.is_ok(), is_success);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Nodes and relays work with a silent nameserver, a small MTU, several addresses on one machine,
+//! and absent hosts in their subnet. Every address exists only in a test's own network namespaces.
+
+mod nat_support;
+mod support;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use ceview_agent::platform::{OperatingSystem, Platform, Transmit};
+use nat_support::*;
+use socket2::{Domain, Socket, Type};
+use support::{exchange_echo, wait_until};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Adds a subnet in which no host answers ARP requests, and returns addresses in it.
+fn add_absent_hosts() -> Vec<SocketAddr> {
+    run_script(
+        "ip link add name lan type veth peer name switch
+         ip address add 192.168.9.1/24 dev lan
+         ip link set lan up
+         ip link set switch up",
+    );
+    (2..130).map(|host| ([192, 168, 9, host], 9000).into()).collect()
+}
+
+fn build_relay_query() -> Vec<u8> {
+    [&[0x81][..], &[0; 61]].concat()
+}
+
+/// Returns the source of the answer to `request`.
+fn exchange_datagram(request: &[u8], destination: SocketAddr) -> std::io::Result<SocketAddr> {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+    socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+    socket.send_to(request, destination)?;
+    Ok(socket.recv_from(&mut [0; 512])?.1)
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn an_agent_enrolls_although_each_lookup_outlasts_a_dial() {
+    let (cluster, _controllers) = start_controllers_at(&[DUAL_STACK_HOST]);
+    let token = cluster.create_token("tag:gateway");
+    let _silent_nameserver = UdpSocket::bind((Ipv4Addr::LOCALHOST, 53)).unwrap();
+    for (name, contents) in [
+        ("resolv.conf", "nameserver 127.0.0.1\noptions timeout:3 attempts:1\n"),
+        ("nsswitch.conf", "hosts: dns files\n"),
+    ] {
+        let path = cluster.get_path(name);
+        std::fs::write(&path, contents).unwrap();
+        run_script(&format!("mount --bind {path:?} /etc/{name}"));
+    }
+    cluster.spawn_agent("gateway", &["--token", &token]).wait_until_forwarding();
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_path_that_drops_full_segments_carries_generations_and_relayed_traffic() {
+    // The handshake passes the second, and only a large generation stalls.
+    for mtu in [576, 1100] {
+        let (cluster, _controllers) = start_controllers(1);
+        let site = Site::create(1, SYMMETRIC);
+        site.limit_mtu(mtu);
+        site.block_udp();
+        let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+        let transfer = Transfer::start(TcpStream::connect(FORWARD_ADDRESS).unwrap());
+        transfer.wait_for_progress();
+        transfer.finish();
+        let services: Vec<_> = (1..2000).map(|index| format!("tcp:{}", 2 * index)).collect();
+        let policy = serde_json::json!({"grants": [{"src": ["*"], "dst": ["*"], "ip": services}]});
+        cluster.apply_policy(&policy.to_string(), "complete");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and iproute2"]
+async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {
+    enter_new_namespace();
+    let absent_hosts = add_absent_hosts();
+    let socket = OperatingSystem.bind_udp((Ipv4Addr::UNSPECIFIED, 0).into(), 0).unwrap();
+    let live_peer = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let count_refused = |destination| {
+        socket.send_transmit(Transmit { destination, contents: &[0; 1200], segment_size: 1200 })
+    };
+    for round in 0..200 {
+        let discarded_count: usize = absent_hosts.iter().copied().map(count_refused).sum();
+        let refused_count = count_refused(live_peer.local_addr().unwrap());
+        assert_eq!(refused_count, 0, "round={round} discarded_count={discarded_count}");
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn datagrams_for_absent_hosts_do_not_stall_the_relay() {
+    let (_cluster, _controllers) = start_controllers(1);
+    let (relay, query) = (SocketAddr::from(([127, 0, 0, 1], FIRST_NODE_PORT)), build_relay_query());
+    for absent_host in add_absent_hosts() {
+        // The answers to these queries wait for ARP.
+        let socket = Socket::new(Domain::IPV4, Type::DGRAM, None).unwrap();
+        socket.set_ip_transparent_v4(true).unwrap();
+        socket.bind(&absent_host.into()).unwrap();
+        for _ in 0..100 {
+            socket.send_to(&query, &relay.into()).unwrap();
+        }
+        exchange_datagram(&query, relay).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn the_relay_and_an_agent_answer_from_a_secondary_address() {
+    const SECONDARY_IP: &str = "198.51.100.2";
+    let (cluster, _controllers) = start_controllers_at(&[SECONDARY_IP]);
+    run_script(&format!("ip address add {SECONDARY_IP}/32 dev lo"));
+    let [first, second] = [1, 2].map(|number| Site::create(number, SYMMETRIC));
+    let agents = start_agents(&cluster, &first.host, &second, &["--dns", "0.0.0.0:53"]);
+    for agent in &agents {
+        agent.wait_for_status(|status| status["relay"]["protocol"] == "udp");
+    }
+    first.host.run(|| {
+        exchange_echo(&TcpStream::connect(FORWARD_ADDRESS).unwrap()).unwrap();
+        let server = SocketAddr::from(([127, 0, 0, 2], 53));
+        let query = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x06client\0\0\x01\0\x01";
+        assert_eq!(exchange_datagram(query, server).unwrap(), server);
+    });
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_node_behind_an_ipv4_proxy_reaches_its_relay_over_an_ipv6_uplink() {
+    let (cluster, _controllers) = start_controllers_at(&[DUAL_STACK_HOST]);
+    let site = Site::create(1, SYMMETRIC);
+    site.switch_to_ipv6();
+    site.host.run(|| {
+        run_script("ip address add 192.168.1.2/24 dev eth0; ip route add default via 192.168.1.1")
+    });
+    site.drop_packets("ipv6_only", "meta nfproto ipv4");
+    cluster.run_ok(&["settings", "set", "proxy_tags=tag:server"]);
+    let token = cluster.create_token("tag:server");
+    let _proxy = site
+        .host
+        .run(|| cluster.spawn_agent("server", &["--listen", "[::]:7200", "--token", &token]));
+    let client_site = Site::create(2, SYMMETRIC);
+    let [_client, gateway] = start_agents(&cluster, &client_site.host, &site, &[]);
+    cluster.wait_for_proxy(&["gateway"], Some("server"));
+    gateway.wait_for_status(|status| status["relay"].is_object());
+    let connection = client_site.host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap());
+    exchange_echo(&connection).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_revoked_agent_sends_nothing() {
+    let (cluster, _controllers) = start_controllers(1);
+    let site = Site::create(1, SYMMETRIC);
+    let [_client, gateway] = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+    gateway.wait_for_status(|status| status["relay"].is_object());
+    cluster.submit_change(&["node", "revoke", "gateway"], "complete");
+    gateway.wait_for_status(|status| status["stop_reason"] == "revoked");
+    // The control connection closes first.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(site.measure_traffic(Duration::from_secs(3)), 0);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_node_that_starts_without_a_controller_is_reachable_through_a_relay() {
+    let (cluster, _controllers) = start_controllers(1);
+    cluster.run_ok(&["settings", "set", "offline_start_tags=tag:gateway"]);
+    let [first, second] = [1, 2].map(|number| Site::create(number, SYMMETRIC));
+    let [_client, mut gateway] = start_agents(&cluster, &first.host, &second, &[]);
+    let connect = || first.host.run(|| exchange_echo(&TcpStream::connect(FORWARD_ADDRESS)?));
+    connect().unwrap();
+    second.drop_packets("control", "meta l4proto tcp");
+    second.host.run(|| gateway.restart());
+    gateway.wait_for_status(|status| status["relay"].is_object());
+    wait_until(connect, Result::is_ok).unwrap();
+}
