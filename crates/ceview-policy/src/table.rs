@@ -8,6 +8,7 @@ use crate::names::quote;
 use crate::{MAX_CSV_BYTES, find_similar};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const LINE_BREAKS: [char; 2] = ['\r', '\n'];
 /// The header must be among this many non-empty rows at the start of a file.
 const MAX_PREAMBLE_ROW_COUNT: usize = 20;
 
@@ -38,13 +39,10 @@ pub(crate) fn read_table<const N: usize>(
     }
     let (mut rows, header) = find_header(text, columns);
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
+    rows.check_quotes(header.len())?;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
-        if rows.has_unclosed_quote() {
-            return Err(
-                rows.build_error("a quoted cell includes the next rows: close its quote".into())
-            );
-        }
+        rows.check_quotes(header.len())?;
         if record.iter().eq(&header) {
             continue;
         }
@@ -66,6 +64,7 @@ pub(crate) fn read_table<const N: usize>(
 struct Rows<'a> {
     text: &'a str,
     reader: Reader<&'a [u8]>,
+    delimiter: char,
     /// The line and the offset at which the last row starts.
     line: usize,
     offset: usize,
@@ -75,7 +74,8 @@ impl<'a> Rows<'a> {
     fn new(text: &'a str, delimiter: u8) -> Self {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
-        Self { text, reader: builder.from_reader(text.as_bytes()), line: 1, offset: 0 }
+        let reader = builder.from_reader(text.as_bytes());
+        Self { text, reader, delimiter: delimiter.into(), line: 1, offset: 0 }
     }
 
     fn read(&mut self, record: &mut StringRecord) -> bool {
@@ -98,14 +98,48 @@ impl<'a> Rows<'a> {
     }
 
     /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
-    /// drop rows unnoticed if the cell is in an ignored column.
-    fn has_unclosed_quote(&self) -> bool {
-        let row = self.text[self.offset..self.reader.position().byte() as usize].trim_end();
-        row.contains(['\r', '\n']) && row.matches('"').count() % 2 == 1
+    /// drop rows or cells unnoticed. Refuses the last row if it can have such a quote.
+    fn check_quotes(&self, column_count: usize) -> Result<(), CsvError> {
+        let row = &self.text[self.offset..self.reader.position().byte() as usize];
+        let row = row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS);
+        let is_whole_row = |line: &str| line.split(self.delimiter).count() == column_count;
+        let mut lines = row.split(LINE_BREAKS);
+        // Two stray quotes are valid CSV if the second one ends its cell.
+        let joins_rows =
+            [lines.next(), lines.next_back()].iter().all(|it| it.is_some_and(is_whole_row));
+        if !joins_rows && !has_unclosed_quote(row, self.delimiter) {
+            return Ok(());
+        }
+        let message = match row.contains(LINE_BREAKS) {
+            true => "a quoted cell includes the next rows: close its quote on this line",
+            false => "a quoted cell includes the next cells: close its quote",
+        };
+        Err(self.build_error(message.into()))
     }
 
     fn build_error(&self, message: String) -> CsvError {
         CsvError { line: self.line, message }
+    }
+}
+
+/// Returns whether a quoted cell of `row` contains `delimiter` or a line break, and does not end
+/// with its closing quote.
+fn has_unclosed_quote(mut row: &str, delimiter: char) -> bool {
+    loop {
+        let mut has_separator = false;
+        // An escaped quote reads as the end of one quoted part and the start of the next.
+        while let Some(tail) = row.strip_prefix('"') {
+            let parts = tail.split_once('"');
+            has_separator |= parts.map_or(tail, |it| it.0).contains([delimiter, '\r', '\n']);
+            let Some((_, rest)) = parts else { return has_separator };
+            row = rest;
+        }
+        let (suffix, next_cells) = row.split_once(delimiter).unwrap_or((row, ""));
+        let is_unclosed = has_separator && !suffix.trim().is_empty();
+        if is_unclosed || next_cells.is_empty() {
+            return is_unclosed;
+        }
+        row = next_cells;
     }
 }
 

@@ -53,6 +53,27 @@ fn errors_name_the_line_and_the_value() {
 }
 
 #[test]
+fn stray_quotes_drop_no_row_or_cell() {
+    for (text, line) in [
+        ("name,tags,note\na,x,\"Dock 4\nb,x,\nc,x,19\" rack\nd,x,\n", 2),
+        ("name,tags,note\na,x,\"Dock 4\nb,x,rack of 19\"\n", 2),
+        ("note,name,tags\n\"Dock 4,a,x\n19\",b,x\n", 2),
+        ("name,tags,note\na,x,Dock 4\nb,x,\"\nc,x,\"\n", 3),
+        ("name,tags,\"note\na,x,19\" rack\nb,x,\n", 1),
+        ("name,note,tags\na,\"Dock 4,x", 2),
+        ("name,note,tags,size\na,\"Dock 4,x,19\" rack\n", 2),
+    ] {
+        assert_eq!(read_inventory(text).map_err(|error| error.line), Err(line), "text={text:?}");
+    }
+    for note in ["19\" rack", "\"Big\" rack", "\"19\"\" rack\"", "\"Dock 4\nask Ada, Bo or Cy\""] {
+        for text in [format!("name,tags,note\na,x,{note}\n"), format!("note,name,tags\n{note},a,x")]
+        {
+            assert_eq!(read_inventory(&text), read_inventory("name,tags\na,x"), "text={text:?}");
+        }
+    }
+}
+
+#[test]
 fn address_and_user_columns_are_optional() {
     let inventory = read_inventory("name,tags\ndb,a\n").unwrap();
     assert_eq!((inventory.rows[0].address, inventory.has_user_column), (None, false));
