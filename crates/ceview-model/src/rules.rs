@@ -226,6 +226,16 @@ impl RuleDelta {
         self.removed.is_empty() && self.added.is_empty()
     }
 
+    /// Returns one delta with the effect that `deltas` have in order on any set. Unlike in
+    /// [`Self::compose`], they may add a rule that is present, or remove one that is absent.
+    pub fn merge_all(deltas: &[&Self]) -> Self {
+        let mut merged = Self::default();
+        for (rule, is_added) in list_last_edits(deltas) {
+            if is_added { &mut merged.added } else { &mut merged.removed }.push(rule.clone());
+        }
+        merged
+    }
+
     /// Returns the delta that undoes this one.
     pub fn invert(&self) -> Self {
         Self { removed: self.added.clone(), added: self.removed.clone() }
@@ -318,28 +328,74 @@ impl RuleSet {
     }
 
     pub fn apply_delta(&mut self, delta: &RuleDelta) {
-        let mut rules = std::mem::take(&mut self.rules);
         if delta.removed.len() + delta.added.len() > MAX_IN_PLACE_EDIT_COUNT {
-            rules.retain(|rule| delta.removed.binary_search(rule).is_err());
-            rules.extend_from_slice(&delta.added);
-            return *self = rules.into();
+            return self.apply_deltas(&[delta]);
         }
         for rule in &delta.removed {
-            if let Ok(index) = rules.binary_search(rule) {
-                rules.remove(index);
+            if let Ok(index) = self.rules.binary_search(rule) {
+                self.rules.remove(index);
             }
         }
         for rule in &delta.added {
-            if let Err(index) = rules.binary_search(rule) {
-                rules.insert(index, rule.clone());
+            if let Err(index) = self.rules.binary_search(rule) {
+                self.rules.insert(index, rule.clone());
             }
         }
-        let mut edited = delta.removed.iter().chain(&delta.added);
-        if edited.any(|rule| rule.get_prefix_length_bits() != 0) {
-            self.prefix_lengths = list_prefix_lengths(&rules);
-        }
-        self.rules = rules;
+        self.refresh_prefix_lengths(delta.removed.iter().chain(&delta.added));
     }
+
+    /// Applies `deltas` in order. It moves each rule once, and compares only the edited ones.
+    pub fn apply_deltas(&mut self, deltas: &[&RuleDelta]) {
+        match deltas {
+            [] => return,
+            [delta] if delta.removed.len() + delta.added.len() <= MAX_IN_PLACE_EDIT_COUNT => {
+                return self.apply_delta(delta);
+            }
+            _ => {}
+        }
+        let edits = list_last_edits(deltas);
+        let capacity = self.rules.len() + edits.iter().filter(|(_, is_added)| *is_added).count();
+        let mut previous =
+            std::mem::replace(&mut self.rules, Vec::with_capacity(capacity)).into_iter();
+        for &(rule, is_added) in &edits {
+            let kept_count = count_rules_before(previous.as_slice(), rule);
+            self.rules.extend(previous.by_ref().take(kept_count));
+            if previous.as_slice().first() == Some(rule) {
+                previous.next();
+            }
+            self.rules.extend(is_added.then(|| rule.clone()));
+        }
+        self.rules.extend(previous);
+        self.refresh_prefix_lengths(edits.iter().map(|&(rule, _)| rule));
+    }
+
+    fn refresh_prefix_lengths<'a>(&mut self, mut edited: impl Iterator<Item = &'a Rule>) {
+        if edited.any(|rule| rule.get_prefix_length_bits() != 0) {
+            self.prefix_lengths = list_prefix_lengths(&self.rules);
+        }
+    }
+}
+
+/// Lists the rules of `deltas` in ascending order, each with whether its last edit adds it.
+fn list_last_edits<'a>(deltas: &[&'a RuleDelta]) -> Vec<(&'a Rule, bool)> {
+    let mut edits = Vec::new();
+    // The newest edits go first, and the sort is stable.
+    for delta in deltas.iter().rev() {
+        edits.extend(delta.added.iter().map(|rule| (rule, true)));
+        edits.extend(delta.removed.iter().map(|rule| (rule, false)));
+    }
+    edits.sort_by_key(|&(rule, _)| rule);
+    edits.dedup_by_key(|&mut (rule, _)| rule);
+    edits
+}
+
+/// Searches exponentially, so that the cost is logarithmic in the result.
+fn count_rules_before(rules: &[Rule], rule: &Rule) -> usize {
+    let mut bound = 1;
+    while bound < rules.len() && rules[bound - 1] < *rule {
+        bound *= 2;
+    }
+    bound / 2 + rules[bound / 2..bound.min(rules.len())].partition_point(|it| it < rule)
 }
 
 fn list_prefix_lengths(rules: &[Rule]) -> u64 {

@@ -43,6 +43,20 @@ pub struct Update {
     pub deltas: Vec<(Generation, Delta)>,
 }
 
+impl Update {
+    pub fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.deltas.iter().flat_map(|(_, delta)| delta.iter())
+    }
+
+    pub fn list_rule_edits(&self) -> SmallVec<[&RuleDelta; 4]> {
+        let edits = self.iter_operations().filter_map(|operation| match operation {
+            Operation::EditRules(delta) => Some(&**delta),
+            _ => None,
+        });
+        edits.collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
     #[error("update starts at {from:?}, but the node is at {head:?}")]
@@ -145,9 +159,10 @@ impl NodeView {
     pub fn apply_update(&mut self, update: &Update) -> Result<ViewChange, UpdateError> {
         self.validate_update(update)?;
         let mut change = ViewChange::default();
-        for operation in update.deltas.iter().flat_map(|(_, delta)| delta.iter()) {
+        for operation in update.iter_operations() {
             self.apply_operation(operation, &mut change);
         }
+        self.rules.apply_deltas(&update.list_rule_edits());
         self.head = update.to;
         Ok(change)
     }
@@ -208,6 +223,7 @@ impl NodeView {
         Ok(())
     }
 
+    /// Only records an `EditRules` in `change`: the caller applies all of those in one pass.
     fn apply_operation(&mut self, operation: &Operation, change: &mut ViewChange) {
         if let Some(node_id) = operation.get_node_id() {
             let entry = change.previous_records.entry(node_id);
@@ -215,7 +231,6 @@ impl NodeView {
         }
         match operation {
             Operation::EditRules(delta) => {
-                self.rules.apply_delta(delta);
                 if !std::mem::replace(&mut change.has_rule_changes, true) {
                     change.edited_services = EditedServices::Only(SmallVec::new());
                 }

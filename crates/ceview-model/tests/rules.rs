@@ -119,3 +119,28 @@ proptest! {
         prop_assert_eq!(first.diff(&second).invert(), second.diff(&first));
     }
 }
+
+proptest! {
+    #[test]
+    fn merged_deltas_equal_the_edits_in_order(
+        rules in vec((generate_rule(), 0..128_u8), 0..40),
+    ) {
+        let select = |bit: u8| {
+            RuleSet::from_iter(rules.iter().filter(|it| it.1 & bit != 0).map(|it| it.0.clone()))
+        };
+        let deltas = [2, 8, 32].map(|bit| {
+            let [removed, added] = [bit, 2 * bit].map(|bit| select(bit).as_slice().to_vec());
+            ceview_model::RuleDelta { removed, added }
+        });
+        let mut expected = select(1).as_slice().to_vec();
+        for delta in &deltas {
+            expected.retain(|rule| !delta.removed.contains(rule));
+            expected.extend_from_slice(&delta.added);
+        }
+        let [mut applied, mut merged] = [select(1), select(1)];
+        applied.apply_deltas(&deltas.each_ref());
+        merged.apply_delta(&ceview_model::RuleDelta::merge_all(&deltas.each_ref()));
+        prop_assert_eq!(&applied, &RuleSet::from(expected));
+        prop_assert_eq!(applied, merged);
+    }
+}

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ceview_model::{
     Addresses, Endpoints, Generation, Head, HistoryHash, Keys, NodeId, NodeRecord, NodeView,
-    Operation, Peer, Rule, RuleDelta, Selector, Service, TCP, Update, UpdateError, WireguardKey,
+    Operation, Peer, Rule, RuleDelta, RuleSet, Selector, Service, TCP, Update, UpdateError,
+    WireguardKey,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -67,6 +69,30 @@ fn short_key_steps_give_the_same_view_as_full_ones_and_only_in_order() {
         assert!(matches!(result, Err(UpdateError::InvalidKeyStep { .. })), "result={result:?}");
         assert_eq!(view, build_view());
     }
+}
+
+fn build_user_rules(users: std::ops::Range<u32>) -> RuleSet {
+    let build_rule = |user, port| Rule {
+        source: Selector::User(format!("employee{user}@example.com").into()),
+        destination: Selector::Any,
+        service: Service { protocol: TCP, first_port: port, last_port: port },
+    };
+    users.flat_map(|user| (1..=10).map(move |port| build_rule(user, port))).collect()
+}
+
+/// The packet path waits for an update. It has no time for a pass over all rules for each edit.
+#[test]
+fn long_backlog_of_small_rule_edits_is_applied_within_the_gap_limit() {
+    let (user_count, edit_count) = (16_000, 2000);
+    let edits = Vec::from_iter((0..edit_count).map(|index| {
+        let [old, new] = [index, user_count + index].map(|user| build_user_rules(user..user + 1));
+        Operation::EditRules(Arc::new(old.diff(&new)))
+    }));
+    let mut view = NodeView { rules: build_user_rules(0..user_count), ..build_view() };
+    let (update, start) = (build_update(10, &edits), Instant::now());
+    view.apply_update(&update).unwrap();
+    assert!(start.elapsed() < Duration::from_secs(2), "elapsed={:?}", start.elapsed());
+    assert!(view.rules == build_user_rules(edit_count..user_count + edit_count));
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {

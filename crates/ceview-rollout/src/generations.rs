@@ -2,6 +2,7 @@
 
 mod delta_table;
 mod draft;
+mod large_updates;
 mod shared_edits;
 mod step;
 
@@ -16,6 +17,7 @@ use triomphe::Arc;
 
 use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
+use self::large_updates::merge_large_rule_edits;
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
@@ -200,7 +202,7 @@ impl GenerationLog {
                 (generation, delta.expect("a backlog entry keeps its delta"))
             },
         );
-        Update { from, to: self.head(), deltas: deltas.collect() }
+        merge_large_rule_edits(Update { from, to: self.head(), deltas: deltas.collect() })
     }
 
     /// Appends `draft` as the next generation. Only active nodes receive it: the others get a

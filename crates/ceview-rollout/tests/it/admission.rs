@@ -46,6 +46,29 @@ fn a_returning_node_replays_400_generations_in_one_update() {
 }
 
 #[test]
+fn a_backlog_of_rule_edits_beyond_the_message_limit_is_replayed() {
+    let mut fleet = Fleet::new(&["server-1"]);
+    fleet.take_offline("server-1");
+    let users = Vec::from_iter((0..500).map(|index| format!("{index:0240}@example.com")));
+    let services = |first| Vec::from_iter((0..100).map(|it| format!("tcp:{}", first + 4 * it)));
+    let requests = [1, 3].map(|first_port| {
+        let [users, services] = [&users, &services(first_port)].map(|it| it.join("\", \""));
+        fleet.make_policy_request(&[(&users, "tag:server", &services)])
+    });
+    for request in requests.iter().cycle().take(12) {
+        fleet.submit(Action::ApplyPolicy(request.clone()));
+    }
+    let mut view = fleet.get_view("server-1").clone();
+    let Admission::Accept(_, output) = admit(&fleet, "server-1", view.head) else {
+        panic!("not accepted")
+    };
+    let ControllerMessage::Update(update) = &output.messages[2] else { panic!("no replay") };
+    assert!(Chunk::ENCODING.encode(update).len() < ControllerMessage::MAX_BYTES);
+    view.apply_update(update).unwrap();
+    assert!(view == fleet.mesh.build_view(view.local.id));
+}
+
+#[test]
 fn only_a_node_with_the_capability_gets_short_key_steps() {
     let mut fleet = Fleet::new_site();
     fleet.take_offline("scanner-1");
