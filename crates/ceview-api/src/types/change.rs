@@ -90,6 +90,17 @@ pub struct ChangeDetail {
     pub old_keys: Vec<OldKey>,
     #[serde(default)]
     pub old_key_count: u64,
+    /// The nodes that a rule change or revocation affects and that have not acknowledged it, also
+    /// once it is complete. Null from a controller before release 0.4.0.
+    pub lagging_nodes: Option<LaggingNodes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LaggingNodes {
+    /// The live ones first, then those that went offline last. Cut to the request's `limit`.
+    pub names: Vec<String>,
+    pub total_count: u64,
+    pub live_count: u64,
 }
 
 /// A key from before a rotation that still gives access.

@@ -1,7 +1,8 @@
 //! Describes what an open change waits for, with names, times and the commands that resolve it.
 
 use ceview_api::{
-    Change, ChangeDetail, Hold, HoldKind, NodeState, OldKey, OpenFlow, Step, Straggler, Stragglers,
+    Change, ChangeDetail, Hold, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
+    Straggler, Stragglers,
 };
 use ceview_model::{ChangeId, NodeId, Service};
 use ceview_rollout::{self as rollout, Mesh, PendingResponse, Progress, format_examples};
@@ -42,6 +43,18 @@ pub fn describe_progress(
         cut_off_count: cut_off_nodes().count() as u64,
         old_keys: old_keys.collect(),
         old_key_count: progress.old_keys.len() as u64,
+        lagging_nodes: Some(describe_lagging_nodes(mesh, id, limit)),
+    }
+}
+
+fn describe_lagging_nodes(mesh: &Mesh, id: ChangeId, limit: usize) -> LaggingNodes {
+    let is_live = |node: &rollout::Node| get_node_state(mesh, node) == NodeState::Live;
+    let mut nodes = mesh.list_lagging_nodes(id);
+    nodes.sort_by_cached_key(|node| std::cmp::Reverse((is_live(node), node.offline_since)));
+    LaggingNodes {
+        names: nodes.iter().take(limit).map(|node| node.name().to_string()).collect(),
+        total_count: nodes.len() as u64,
+        live_count: nodes.partition_point(|node| is_live(node)) as u64,
     }
 }
 

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use ceview_model::{ChangeId, Generation, NodeId};
+use roaring::MultiOps;
 
+use crate::node_map::iter_ids;
 use crate::rule_change::OpenFlowIndex;
-use crate::{Change, ChangeKind, ChangeState, Mesh, OpenFlow};
+use crate::{Change, ChangeKind, ChangeState, Mesh, Node, OpenFlow};
 
 impl Mesh {
     /// Lists the flows that stay open after change `id` if every node acknowledges it, except those
@@ -20,6 +22,22 @@ impl Mesh {
         let mut flows = self.list_open_flows(change, &self.index_flows_of(change, &is_absent));
         flows.retain(|flow| is_absent(flow.destination));
         flows
+    }
+
+    /// Lists the nodes that the rule change or revocation `id` affects, and that have not
+    /// acknowledged it. A rule change that affects no node stands for the earlier ones.
+    pub fn list_lagging_nodes(&self, id: ChangeId) -> Vec<&Node> {
+        let Ok(change) = self.changes.find(id) else { return Vec::new() };
+        let get_pending = |it: &Change| Some(self.common.generations.get_pending(it.generation?));
+        let nodes = match change.kind {
+            ChangeKind::Policy if change.generation.is_some() && change.audience_count == 0 => {
+                let earlier = self.iter_changes().filter(|it| it.kind == change.kind && it.id < id);
+                earlier.filter_map(get_pending).union()
+            }
+            ChangeKind::Policy | ChangeKind::Revocation => get_pending(change).union(),
+            ChangeKind::Renumber | ChangeKind::KeyRotation => return Vec::new(),
+        };
+        iter_ids(&nodes).map(|node_id| &self.common.members[node_id]).collect()
     }
 
     /// `index` is that of `change`. A change does not wait for earlier revocations, so their flows

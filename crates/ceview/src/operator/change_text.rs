@@ -1,8 +1,8 @@
 //! Renders a change: its state, its steps, and what it waits for.
 
 use ceview_api::{
-    Change, ChangeDetail, ChangeState, HoldKind, NodeState, OldKey, OpenFlow, Step, Straggler,
-    Stragglers,
+    Change, ChangeDetail, ChangeState, HoldKind, LaggingNodes, NodeState, OldKey, OpenFlow, Step,
+    Straggler, Stragglers,
 };
 
 use super::format::{
@@ -12,6 +12,7 @@ use super::format::{
 
 const BAR_WIDTH: u64 = 30;
 const MAX_TAG_COUNT: usize = 6;
+const MAX_LAGGING_NAME_COUNT: usize = 5;
 
 pub fn format_state(change: &Change) -> String {
     match change.state {
@@ -65,6 +66,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         render_hold(detail),
         render_stragglers("Waits for", &detail.stragglers),
         render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
+        render_lagging_nodes(detail),
         render_old_keys(detail),
         render_cut_offs(detail),
         render_next_steps(detail),
@@ -105,7 +107,9 @@ pub fn summarize_wait(detail: &ChangeDetail) -> String {
         let names = format_list(nodes.iter().map(|node| &node.name));
         format!("waiting for {}: {names}{ellipsis}", count_stragglers(&detail.stragglers))
     });
-    hold.into_iter().chain(stragglers).collect::<Vec<_>>().join("\n")
+    let lagging = detail.lagging_nodes.as_ref().filter(|it| it.live_count > 0);
+    let nodes = stragglers.or(lagging.map(|it| format!("waiting for {}", format_lagging(it))));
+    hold.into_iter().chain(nodes).collect::<Vec<_>>().join("\n")
 }
 
 fn count_stragglers(stragglers: &Stragglers) -> String {
@@ -118,6 +122,22 @@ fn format_node_counts(total_count: u64, live_count: u64) -> String {
         0 => nodes,
         count if count == total_count => format_quantity(count, "offline node"),
         count => format!("{nodes} ({} offline)", format_count(count)),
+    }
+}
+
+fn format_lagging(&LaggingNodes { ref names, total_count, live_count }: &LaggingNodes) -> String {
+    let names = &names[..names.len().min(MAX_LAGGING_NAME_COUNT)];
+    let ellipsis = if names.len() as u64 == total_count { "" } else { " ..." };
+    format!("{}: {}{ellipsis}", format_node_counts(total_count, live_count), format_list(names))
+}
+
+/// Names the nodes without which a change has become `enforced` or `complete`.
+pub fn render_lagging_nodes(ChangeDetail { change, lagging_nodes, .. }: &ChangeDetail) -> String {
+    match lagging_nodes {
+        Some(nodes) if nodes.total_count > 0 && change.state >= ChangeState::Enforced => {
+            format!("Not acknowledged by {} (`ceview node list --lag`)\n", format_lagging(nodes))
+        }
+        _ => String::new(),
     }
 }
 

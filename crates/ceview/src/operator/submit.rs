@@ -14,7 +14,7 @@ use super::policy_cache::PolicyCache;
 use super::preview_text::render_preview;
 use super::usage_text::{count_unknown_pairs, render_impact};
 use super::wait::{
-    Milestone, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
+    Milestone, note_queue_cause, wait_and_print, wait_for_advance_and_print, wait_for_milestone,
     warn_of_remaining_access,
 };
 use crate::options::GlobalOptions;
@@ -64,10 +64,10 @@ pub struct RuleChangeArguments {
     /// Refuse unless this is the newest saved rule change; 0 stands for none
     #[arg(long, value_name = "ID")]
     if_match: Option<u64>,
-    /// Start at once, along with any queued rule changes [default: the overlap setting]
+    /// Start at once, along with any queued rule changes, although flows that earlier ones removed may still pass
     #[arg(long)]
     overlap: bool,
-    /// Start only once no flow that an earlier rule change removed can pass
+    /// Start only once no flow that an earlier rule change removed can pass [default, unless the overlap setting is on]
     #[arg(long, conflicts_with = "overlap")]
     no_overlap: bool,
     /// Refuse if the change ends more connections than this, open now or used in the last 24 h
@@ -146,6 +146,7 @@ pub fn submit_change(
         let _ = cache.map(|cache| cache.save(client));
         let change = get_change(outcome)?;
         if arguments.wait == Milestone::Saved {
+            note_queue_cause(client, &change).await;
             return print_result(options.json, &change, render_headline);
         }
         if matches!(operation, Operation::AdvanceRenumber(..) | Operation::RevertRenumber(..))

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::IsTerminal;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ceview_api::{
     Change, ChangeDetail, ChangeKind, ChangeState, Client, ClientError, HoldKind, MAX_PAGE_SIZE,
@@ -12,8 +12,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 
 use super::change_text::{
-    render_headline, render_old_keys, render_open_flows, render_queue_cause, render_steps,
-    summarize_wait,
+    render_headline, render_lagging_nodes, render_old_keys, render_open_flows, render_queue_cause,
+    render_steps, summarize_wait,
 };
 use super::format::format_quantity;
 use crate::exit::Failure;
@@ -26,6 +26,10 @@ const FRAME_INTERVAL: Duration = Duration::from_millis(250);
 /// Without a terminal, a line is printed at most this often, and only if it differs from the last.
 const LINE_INTERVAL: Duration = Duration::from_secs(3);
 const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ENFORCED_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A controller sets the `enforced` time of a complete change within this time of the last
+/// acknowledgement, unless it has stopped tracking that change.
+const MAX_ENFORCED_DELAY: Duration = Duration::from_secs(1);
 /// Limits the reads that explain a queued change, which is saved whatever their result.
 const QUEUE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_QUEUE_FLOW_COUNT: usize = 10;
@@ -84,17 +88,11 @@ pub async fn wait_and_print(
     {
         note(&format!("waiting: {} (`ceview change show {id}`)", hold.message));
     }
-    if milestone == Milestone::Enforced && latest.enforced_unix_ms.is_none() {
-        warn(&format!(
-            "change {id} is complete, but a live node did not acknowledge it within step_timeout; \
-             `ceview node list --lag` lists the nodes that are behind"
-        ));
-    }
     Ok(())
 }
 
-/// Names every pair of nodes between which traffic that `change` denies can still pass (R9), and
-/// every node whose old key outlasts the rotation `change` (R12).
+/// Names every pair of nodes between which traffic that `change` denies can still pass (R9), the
+/// nodes that lack it, and every node whose old key outlasts the rotation `change` (R12).
 pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Result<(), Failure> {
     let &Change { id, kind, state, .. } = change;
     let claims_success = match kind {
@@ -123,6 +121,10 @@ pub async fn warn_of_remaining_access(client: &Client, change: &Change) -> Resul
                 .trim_end(),
         );
     }
+    let lagging_nodes = render_lagging_nodes(&detail);
+    if !lagging_nodes.is_empty() {
+        note(lagging_nodes.trim_end());
+    }
     if detail.old_key_count > 0 {
         let keys = format_quantity(detail.old_key_count, "key");
         warn(&format!("change {id} has not invalidated {keys}"));
@@ -138,11 +140,38 @@ pub async fn wait_for_milestone(
     milestone: Milestone,
     timeout: Option<Duration>,
 ) -> Result<(), Failure> {
-    if change.state >= milestone.to_state().min(ChangeState::Complete) {
+    // A rule change can be complete before a live node has applied it.
+    let lacks_enforcement = |change: &Change| {
+        (milestone, change.kind, change.state)
+            == (Milestone::Enforced, ChangeKind::Policy, ChangeState::Complete)
+            && change.enforced_unix_ms.is_none()
+    };
+    let (id, state) = (change.id, milestone.to_state());
+    if change.state >= state.min(ChangeState::Complete) && !lacks_enforcement(change) {
         return Ok(());
     }
-    let wait = client.wait_for_change(change.id, milestone.to_state());
+    let wait = async {
+        match client.wait_for_change(id, state).await? {
+            change if lacks_enforcement(&change) => wait_for_enforcement(client, id).await,
+            change => Ok(change),
+        }
+    };
     wait_with_progress(client, change, wait, timeout).await
+}
+
+/// Returns the complete rule change `id` once each node has acknowledged it or is offline.
+async fn wait_for_enforcement(client: &Client, id: u64) -> Result<Change, ClientError> {
+    let mut last_lagging_at = Instant::now();
+    loop {
+        let ChangeDetail { change, lagging_nodes, .. } = client.get_change(id, 0).await?;
+        if lagging_nodes.is_none_or(|nodes| nodes.live_count > 0) {
+            last_lagging_at = Instant::now();
+        }
+        if change.enforced_unix_ms.is_some() || last_lagging_at.elapsed() > MAX_ENFORCED_DELAY {
+            return Ok(change);
+        }
+        sleep(ENFORCED_POLL_INTERVAL).await;
+    }
 }
 
 /// Says what holds `change` and what releases it, if it is a queued rule change (R9).
