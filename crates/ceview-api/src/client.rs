@@ -92,7 +92,10 @@ impl Client {
     pub async fn submit(&self, operation: &Operation) -> Result<Outcome, ClientError> {
         let outcome = self.send_operation(operation, false).await?;
         if let Operation::ApplyPolicy(request) = operation {
-            self.known_policy.lock().text = request.text.as_str().into();
+            let mut known = self.known_policy.lock();
+            known.text = request.text.as_str().into();
+            // Only a read shows that the controllers accept `last_read`.
+            known.last_read = known.last_read.and(outcome.change.as_ref().map(|change| change.id));
         }
         Ok(outcome)
     }

@@ -1,5 +1,6 @@
 //! Address literals: single addresses, CIDRs and ranges.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::ops::Range;
 
@@ -7,6 +8,8 @@ use ipnet::{Ipv4Net, Ipv4Subnets, Ipv6Net};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+use crate::alias::References;
+use crate::document::Document;
 use crate::names::quote;
 
 /// An IPv4 address, CIDR or address range in the policy text.
@@ -20,6 +23,29 @@ pub struct Literal {
     pub suffix: SmolStr,
     /// Ascending and adjacent.
     pub networks: SmallVec<[Ipv4Net; 1]>,
+}
+
+/// An address literal, with what distinguishes it from others of the same value.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LiteralUse {
+    /// The entry of `hosts` or `ipsets` that has it, if any.
+    pub definition: Option<SmolStr>,
+    pub is_removal: bool,
+    /// Ascending and adjacent.
+    pub networks: Vec<Ipv4Net>,
+}
+
+/// Lists the literals of the valid policy `text`. Its rules do not show them, because an `ipsets`
+/// entry merges and subtracts its own.
+pub fn list_literal_uses(text: &str) -> BTreeSet<LiteralUse> {
+    let References { literals, mut definitions, .. } = Document::parse(text).0.references;
+    definitions.sort_unstable_by_key(|(span, _)| span.start);
+    let to_use = |Literal { span, prefix, networks, .. }| {
+        let next = definitions.get(definitions.partition_point(|it| it.0.end <= span.start));
+        let definition = next.filter(|it| it.0.contains(&span.start)).map(|it| it.1.clone());
+        LiteralUse { definition, is_removal: prefix == "remove ", networks: networks.into_vec() }
+    };
+    literals.into_iter().map(to_use).collect()
 }
 
 /// Returns false only if the policy `text` has no IPv4 literal. This is faster than parsing it.

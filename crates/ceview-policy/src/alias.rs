@@ -2,6 +2,8 @@
 
 mod ip_sets;
 
+use std::ops::Range;
+
 use ceview_model::Selector;
 use foldhash::{HashMap, HashSet};
 use jsonc_parser::ast::{ObjectProp, StringLit, Value};
@@ -29,6 +31,8 @@ pub struct References {
     /// Each use of a node name, with its offset.
     pub node_names: Vec<(SmolStr, usize)>,
     pub host_names: Vec<SmolStr>,
+    /// The bytes and the name of each entry of `hosts`, `ipsets` and the like.
+    pub definitions: Vec<(Range<usize>, SmolStr)>,
 }
 
 #[derive(Default)]
@@ -209,6 +213,7 @@ impl Resolver {
         for entry in self.diagnostics.record(read_map(section)).unwrap_or_default() {
             let name = SmolStr::from(normalize_name(entry.name.as_str()));
             if names.insert(name.clone()) {
+                self.references.definitions.push((entry.start()..entry.end(), name.clone()));
                 entries.push((name, entry));
                 continue;
             }

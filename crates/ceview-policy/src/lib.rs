@@ -24,7 +24,7 @@ mod text_patch;
 mod token_diff;
 mod unified_diff;
 
-pub use address::may_have_literals;
+pub use address::{LiteralUse, list_literal_uses, may_have_literals};
 pub use diff::{FlowChange, FlowDiff, diff_flows};
 pub use error::{Location, PolicyError, PolicyErrors};
 pub use inventory::{
@@ -37,5 +37,6 @@ pub use names::{find_similar, validate_name, validate_tag, validate_user};
 pub use policy::{CheckReport, Explanation, Policy, PolicyEntry, RuleMatch};
 pub use service::parse_probe;
 pub use table::{CsvError, write_table};
+pub use test_runner::TestedNodes;
 pub use text_patch::{Splice, TextPatch};
 pub use unified_diff::diff_texts;

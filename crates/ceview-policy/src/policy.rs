@@ -11,7 +11,7 @@ use crate::error::{Diagnostic, Diagnostics, Location, PolicyError, PolicyErrors}
 use crate::names::quote;
 use crate::rewrite::rewrite_literals;
 use crate::statement::Statement;
-use crate::test_runner::run_assertions;
+use crate::test_runner::{TestedNodes, run_assertions};
 
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -123,21 +123,35 @@ impl Policy {
         assertions.any(|it| it.source.matches(subject) || it.destination.matches(subject))
     }
 
-    /// Verifies that each node name in the policy is one of `subjects`, then runs the `tests`.
+    /// Returns whether a rule or a test names the node `name`.
+    pub fn has_node_name(&self, name: &str) -> bool {
+        self.document.references.node_names.iter().any(|(it, _)| it == name)
+    }
+
+    /// Like [`Self::check_nodes`], for `subjects` whose mesh's range is not known.
     pub fn check(&self, subjects: &[Subject<'_>]) -> Result<CheckReport, PolicyErrors> {
-        let assertions = &self.document.assertions;
+        self.check_nodes(TestedNodes::new(subjects, None))
+    }
+
+    /// Verifies that each node name in the policy is one of `nodes`, then runs the `tests`.
+    pub fn check_nodes(&self, nodes: TestedNodes<'_>) -> Result<CheckReport, PolicyErrors> {
         let mut diagnostics = Diagnostics::default();
-        validate_node_names(&self.document, subjects, &mut diagnostics);
-        if diagnostics.get_error_count() == 0 {
-            let parts = self.document.ineffective_parts.iter();
-            let notes = Vec::from_iter(parts.map(|part| part.clone().locate(&self.text)));
-            run_assertions(assertions, &self.rules, subjects, &notes, &mut diagnostics);
-        }
+        validate_node_names(&self.document, nodes.subjects, &mut diagnostics);
         diagnostics.into_result(&self.text)?;
+        self.run_tests(nodes)?;
         Ok(CheckReport {
             rule_count: self.rules.as_slice().len(),
-            assertion_count: assertions.len(),
+            assertion_count: self.document.assertions.len(),
         })
+    }
+
+    /// Runs the `tests`, except those with a node name that is not one of `nodes`.
+    pub fn run_tests(&self, nodes: TestedNodes<'_>) -> Result<(), PolicyErrors> {
+        let mut diagnostics = Diagnostics::default();
+        let parts = self.document.ineffective_parts.iter();
+        let notes = Vec::from_iter(parts.map(|part| part.clone().locate(&self.text)));
+        run_assertions(&self.document.assertions, &self.rules, nodes, &notes, &mut diagnostics);
+        diagnostics.into_result(&self.text)
     }
 
     /// Returns the text with each address, CIDR and address range replaced by its translation, or

@@ -1,11 +1,13 @@
 //! Runs the `tests` of a policy against the nodes of a mesh.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 
 use ceview_model::{Identity, RuleSet, Selector, Service, Subject};
 use foldhash::{HashMap, HashSet};
 use ipnet::Ipv4Net;
+use rangemap::RangeInclusiveSet;
 use smallvec::SmallVec;
 
 use crate::coverage::{BlockIndex, Coverage};
@@ -32,21 +34,37 @@ impl Assertion {
     }
 }
 
+/// The nodes on which assertions run.
+#[derive(Clone, Copy)]
+pub struct TestedNodes<'a> {
+    pub subjects: &'a [Subject<'a>],
+    /// The mesh's address range. `None` infers it from `subjects`.
+    pub range: Option<Ipv4Net>,
+    /// Tests only the pairs of which this one of `subjects` is an end.
+    pub required_end: Option<Subject<'a>>,
+}
+
+impl<'a> TestedNodes<'a> {
+    pub fn new(subjects: &'a [Subject<'a>], range: Option<Ipv4Net>) -> Self {
+        Self { subjects, range, required_end: None }
+    }
+}
+
 /// Reports each assertion that fails. `ineffective_parts` may be why a rule is missing.
 pub fn run_assertions(
     assertions: &[Assertion],
     rules: &RuleSet,
-    subjects: &[Subject<'_>],
+    nodes: TestedNodes<'_>,
     ineffective_parts: &[PolicyError],
     diagnostics: &mut Diagnostics,
 ) {
     let Some(first) = assertions.first() else { return };
-    if report_failures(assertions, rules, subjects, ineffective_parts, diagnostics).is_err() {
+    if report_failures(assertions, rules, nodes, ineffective_parts, diagnostics).is_err() {
         let message = format!(
             "{} assertions on {} rules and {} nodes exceed the work limit for tests",
             assertions.len(),
             rules.as_slice().len(),
-            subjects.len()
+            nodes.subjects.len()
         );
         let help = "write fewer tests, or select nodes by tag in the rules";
         diagnostics.add_error(Diagnostic::new(first.offset, message).with_help(help));
@@ -56,18 +74,22 @@ pub fn run_assertions(
 fn report_failures(
     assertions: &[Assertion],
     rules: &RuleSet,
-    subjects: &[Subject<'_>],
+    nodes: TestedNodes<'_>,
     ineffective_parts: &[PolicyError],
     diagnostics: &mut Diagnostics,
 ) -> Bounded<()> {
     let selectors = assertions.iter().flat_map(|item| [&item.source, &item.destination]);
     let rule_ends = rules.as_slice().iter().flat_map(|rule| [&rule.source, &rule.destination]);
-    let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends), subjects);
+    // `required_end` gets index 0.
+    let subjects = nodes.required_end.iter().chain(nodes.subjects).copied();
+    let mut subjects = deduplicate_subjects(selectors.clone().chain(rule_ends.clone()), subjects);
     let mut members = select_members(selectors, &subjects);
+    let free_address = LazyCell::new(|| find_placeholder_address(nodes, rule_ends));
     let mut placeholders = Vec::new();
     for (selector, nodes) in members.iter_mut().filter(|(_, nodes)| nodes.is_empty()) {
+        let Some(placeholder) = build_placeholder(selector, *free_address) else { continue };
         nodes.push((subjects.len() + placeholders.len()) as u32);
-        placeholders.push(build_placeholder(selector));
+        placeholders.push(placeholder);
     }
     subjects.extend(
         placeholders.iter().map(|(identity, address)| Subject { identity, address: *address }),
@@ -76,6 +98,7 @@ fn report_failures(
     let mut builder = NodeSetsBuilder::default();
     let ids: HashMap<_, _> =
         members.iter().map(|(selector, nodes)| (*selector, builder.intern(nodes))).collect();
+    let required_end = nodes.required_end.map(|_| builder.intern(&[0]));
     let blocks = builder.evaluate(&Vec::from_iter(rules.as_slice()), &subjects)?;
     let sets = builder.build(subjects.len());
     let index = BlockIndex::new(&sets, blocks.into_iter().map(|(_, block)| block));
@@ -84,8 +107,19 @@ fn report_failures(
         if diagnostics.is_stopped() {
             break;
         }
-        for assertion in entry {
-            let ends = (ids[&assertion.source], ids[&assertion.destination]);
+        let cases = entry.iter().flat_map(|assertion| {
+            let (source, destination) = (ids[&assertion.source], ids[&assertion.destination]);
+            let cases = match required_end {
+                None => [Some((source, destination)), None],
+                Some(end) => [
+                    sets.get(source).contains(0).then_some((end, destination)),
+                    sets.get(destination).contains(0).then_some((source, end)),
+                ],
+            };
+            cases.into_iter().flatten().map(move |ends| (assertion, ends))
+        });
+        let has_nodes = |id| !sets.get(id).is_empty();
+        for (assertion, ends) in cases.filter(|(_, ends)| has_nodes(ends.0) && has_nodes(ends.1)) {
             if let Some((source, destination)) =
                 find_counterexample(&sets, &index, assertion, ends)?
             {
@@ -102,7 +136,7 @@ fn report_failures(
 /// tells them apart by name or address.
 fn deduplicate_subjects<'a, 's>(
     selectors: impl Iterator<Item = &'a Selector>,
-    subjects: &[Subject<'s>],
+    subjects: impl Iterator<Item = Subject<'s>>,
 ) -> Vec<Subject<'s>> {
     let (mut names, mut networks) = (HashSet::default(), HashSet::default());
     for selector in selectors {
@@ -122,20 +156,53 @@ fn deduplicate_subjects<'a, 's>(
         names.contains(&identity.name)
             || seen_keys.insert((&identity.tags, &identity.user, network))
     };
-    subjects.iter().copied().filter(is_distinct).collect()
+    subjects.filter(is_distinct).collect()
 }
 
 /// Returns a node that has only the attribute that `selector` names. It is tested when no real
-/// node matches, so that no test passes for lack of nodes.
-fn build_placeholder(selector: &Selector) -> (Identity, Ipv4Addr) {
-    let (mut identity, mut address) = (Identity::default(), Ipv4Addr::UNSPECIFIED);
+/// node matches, so that no test passes for lack of nodes. An unknown name has its own error.
+fn build_placeholder(selector: &Selector, mut address: Ipv4Addr) -> Option<(Identity, Ipv4Addr)> {
+    let mut identity = Identity::default();
     match selector {
         Selector::Tag(tag) => identity.tags.push(tag.clone()),
         Selector::User(user) => identity.user = Some(user.clone()),
         Selector::Network(network) => address = network.addr(),
+        Selector::Node(_) => return None,
         _ => {}
     }
-    (identity, address)
+    Some((identity, address))
+}
+
+/// Finds an address that a new node could get: a free one in the range, if possible outside the
+/// parts of it that `rule_ends` name.
+fn find_placeholder_address<'a>(
+    nodes: TestedNodes<'_>,
+    rule_ends: impl Iterator<Item = &'a Selector>,
+) -> Ipv4Addr {
+    let addresses = nodes.subjects.iter().map(|it| it.address).filter(|it| !it.is_unspecified());
+    let Some(range) = nodes.range.or_else(|| infer_range(addresses.clone())) else {
+        return Ipv4Addr::UNSPECIFIED;
+    };
+    let hosts = range.network().to_bits() + 1..=range.broadcast().to_bits() - 1;
+    let mut excluded =
+        RangeInclusiveSet::from_iter(addresses.map(|it| it.to_bits()..=it.to_bits()));
+    let find_gap = |set: &RangeInclusiveSet<u32>| set.gaps(&hosts).next().map(|gap| *gap.start());
+    let first_free = find_gap(&excluded);
+    for selector in rule_ends {
+        if let Selector::Network(network) = selector
+            && !network.contains(&range)
+        {
+            excluded.insert(network.network().to_bits()..=network.broadcast().to_bits());
+        }
+    }
+    find_gap(&excluded).or(first_free).unwrap_or(*hosts.start()).into()
+}
+
+/// Returns the smallest network of at least a /16 that has all `addresses`.
+fn infer_range(addresses: impl Iterator<Item = Ipv4Addr> + Clone) -> Option<Ipv4Net> {
+    let (first, last) = (addresses.clone().min()?, addresses.max()?);
+    let prefix_length = (first.to_bits() ^ last.to_bits()).leading_zeros().min(16);
+    Some(Ipv4Net::new_assert(first, prefix_length as u8).trunc())
 }
 
 /// Returns a source and a destination node with the verdict that `assertion` does not expect.

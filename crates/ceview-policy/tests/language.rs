@@ -219,6 +219,21 @@ fn tests_do_not_pass_for_lack_of_nodes() {
 }
 
 #[test]
+fn assumed_node_has_an_address_in_the_range() {
+    for (source, is_allowed) in
+        [("10.10.0.0/16", true), ("10.0.0.0/8", true), ("10.10.0.0/24", false)]
+    {
+        for (key, is_expected) in [("accept", is_allowed), ("deny", !is_allowed)] {
+            let text = format!(
+                r#"{{"grants": [{{"src": ["{source}"], "dst": ["tag:db"], "ip": ["tcp:1"]}}],
+                    "tests": [{{"src": "tag:new", "{key}": ["tag:db:1"]}}]}}"#
+            );
+            assert_eq!(check_policy(&text).is_ok(), is_expected, "text={text}");
+        }
+    }
+}
+
+#[test]
 fn input_over_a_limit_is_refused() {
     let names: Vec<_> = (0..1001).map(|index| format!("n{index}")).collect();
     let names = names.join("\", \"");

@@ -190,6 +190,9 @@ pub struct Request {
     /// The token that authorized the request, which must still be valid when the entry is applied.
     #[serde(with = "ceview_model::encoding::added")]
     pub token_hash: Option<TokenHash>,
+    /// Set by `Mesh::prepare_request` for a rename, which was checked against that policy's tests.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub policy_basis: Option<PolicyBasis>,
 }
 
 impl Request {
@@ -202,6 +205,7 @@ impl Request {
             translation: None,
             expected_event_sequence: None,
             token_hash: None,
+            policy_basis: None,
         }
     }
 }
@@ -310,6 +314,9 @@ pub struct PolicyRequest {
     /// Wait for earlier rule changes, whatever the settings say (R9).
     #[serde(with = "ceview_model::encoding::added")]
     pub is_serial: bool,
+    /// For a rollback: nodes from this ID on joined after its literals were checked (R22).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub next_node_id: Option<NodeId>,
 }
 
 /// The state of the policy store on which a request was prepared.

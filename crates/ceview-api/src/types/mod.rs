@@ -108,7 +108,8 @@ pub struct WriteQuery {
     pub dry_run: bool,
     /// The reason, in up to 1,000 bytes. It is kept with the change and in the audit log.
     pub message: Option<String>,
-    /// The `id` from the caller's last `GET /v1/policy`. Unless `force` or `if_match` is set, a
+    /// The `id` from the caller's last `GET /v1/policy`, or of the policy that it applied after that.
+    /// Unless `force` or `if_match` is set, a
     /// policy is refused if another operator has changed it since then and since the caller did.
     pub last_read: Option<u64>,
     /// Overwrite changes to the policy that the caller has not read.

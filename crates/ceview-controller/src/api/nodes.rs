@@ -6,7 +6,6 @@ use ceview_api::{
     NodeState, Outcome, Page, PageQuery, ReadQuery, RenameRequest, WriteQuery,
 };
 use ceview_model::Identity;
-use ceview_policy::Policy;
 use ceview_rollout::{self as rollout, Action, Mesh, Refusal, Reservation};
 use smol_str::SmolStr;
 use utoipa_axum::routes;
@@ -17,6 +16,7 @@ use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::paging::{Order, build_page, encode_page, resolve_limit};
 use super::paths::{SessionCounts, find_controller, get_node_error, get_proxy_id};
+use super::policy_queries::parse_saved_policy;
 use super::progress::get_known_node;
 use super::reader::Reader;
 use super::submission::{BulkSubmission, Submission};
@@ -74,7 +74,7 @@ async fn list_nodes(
     Query(filter): Query<NodeFilter>,
     Query(paging): Query<PageQuery>,
 ) -> Result<Response, ApiError> {
-    let tag = filter.tag.as_deref().map(qualify_tag);
+    let tag = filter.tag.as_deref().map(|tag| qualify_tag(&tag.to_ascii_lowercase()));
     let search = filter.search.map(|text| text.trim().to_lowercase());
     reader
         .scan(move |mesh| {
@@ -184,21 +184,21 @@ async fn rename_node(Path(name): Path<SmolStr>, submission: Submission) -> JsonR
     submission.submit(prepare).await
 }
 
-/// A test that names a node which no longer exists would refuse every later policy.
+/// A test of the old name would refuse every later policy, and one of `new_name` has not run on `node`.
 fn check_tests_after_rename(
     mesh: &Mesh,
     node: &rollout::Node,
     new_name: &SmolStr,
 ) -> Result<(), Refusal> {
-    let Ok(policy) = Policy::parse_saved(&mesh.get_saved_policy().1.text) else { return Ok(()) };
-    let identity = Identity { name: new_name.clone(), ..Identity::clone(&node.record.identity) };
-    let check = |identities| policy.check(&mesh.list_subjects(&identities));
-    match check([(node.id(), identity.into())].into()) {
-        Err(error) if check([].into()).is_ok() => {
-            Err(Refusal::conflict(format!("the policy would fail after the rename: {error}"))
-                .with_help("select the node by tag or address until it is renamed"))
-        }
-        _ => Ok(()),
+    let policy = parse_saved_policy(&mesh.get_saved_policy().1.text)?;
+    // The state machine refuses a name that is taken, with a better message.
+    let free_name = Some(new_name).filter(|name| mesh.find_node(name).is_err());
+    match [node.name()].into_iter().chain(free_name).find(|name| policy.has_node_name(name)) {
+        Some(name) => Err(Refusal::conflict(format!(
+            "the policy would fail after the rename: a rule or test names {name}"
+        ))
+        .with_help("select the node by tag or address until it is renamed")),
+        None => Ok(()),
     }
 }
 

@@ -5,8 +5,8 @@ use ceview_api::{
     TagRequest, WriteQuery,
 };
 use ceview_model::{ChangeId, Identity, Selector, Subject};
-use ceview_policy::{Policy, diff_texts};
-use ceview_rollout::{self as rollout, Action, Mesh, Refusal, VersionEntry, format_examples};
+use ceview_policy::{Policy, TestedNodes, diff_texts};
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, format_examples};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -69,11 +69,12 @@ async fn roll_back_policy(submission: Submission) -> JsonResult<Outcome> {
     let prepare = move |mesh: &Mesh| {
         let (plan, mut warnings) = mesh.plan_rollback(ChangeId(id))?;
         warnings.extend(describe_restored_tags(&plan.retags));
-        let rollout::PolicyRequest { policy, retags, restored_id, .. } = plan;
+        let rollout::PolicyRequest { policy, retags, restored_id, next_node_id, .. } = plan;
         let request = rollout::PolicyRequest {
             policy,
             retags,
             restored_id,
+            next_node_id,
             ..build_request(mesh, options, true)?
         };
         Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
@@ -127,28 +128,21 @@ fn build_request(
 fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<Proposal, Refusal> {
     let PolicyRequest { text, inventory, options } = body;
     let mut request = build_request(mesh, *options, !inventory.is_empty())?;
-    request.retags = list_retags(mesh, inventory)?;
-    let (policy, mut warnings) = mesh.compile_policy_with_warnings(text, &request.retags)?;
+    let (plan, mut warnings) = mesh.plan_policy(text, list_retags(mesh, inventory)?)?;
+    (request.retags, request.if_match) = (plan.retags, request.if_match.or(plan.if_match));
+    let policy = plan.policy.expect("the plan has a policy");
     if *policy.text != **text {
         warnings.push("literals were translated to the addresses of the open renumber; `ceview policy get` prints the saved text".into());
     }
     let is_change = policy.text != mesh.get_saved_policy().1.text || !request.retags.is_empty();
     if is_change && !writer.query.force && options.if_match.is_none() {
-        // A later ID than the newest was read before a restore.
-        let last_read_id = writer
-            .query
-            .last_read
-            .map(ChangeId)
-            .filter(|&id| id <= mesh.get_saved_policy().0)
-            .unwrap_or_default();
-        let unseen = mesh.list_unseen_versions(&writer.name, last_read_id, &request.retags);
-        match describe_unseen_versions(mesh, &unseen) {
+        match describe_unseen_changes(mesh, writer, &request.retags) {
             Some(refusal) if writer.query.dry_run => warnings.push(refusal.message),
             Some(refusal) => return Err(refusal),
             None => {}
         }
     }
-    match mesh.check_rewritten_literals(&policy.rules) {
+    match mesh.check_rewritten_literals(&policy) {
         Err(refusal) if writer.query.force || writer.query.dry_run => {
             warnings.push(refusal.message)
         }
@@ -158,18 +152,18 @@ fn prepare_policy(mesh: &Mesh, writer: &Writer, body: &PolicyRequest) -> Result<
     Ok(Proposal { action: Action::ApplyPolicy(request), warnings })
 }
 
-fn describe_unseen_versions(mesh: &Mesh, unseen: &[VersionEntry<'_>]) -> Option<Refusal> {
+fn describe_unseen_changes(mesh: &Mesh, writer: &Writer, retags: &[Identity]) -> Option<Refusal> {
+    let last_read_id = writer.query.last_read.map(ChangeId);
+    let unseen = mesh.find_unseen_changes(&writer.name, last_read_id, retags)?;
     let (newest_id, saved) = mesh.get_saved_policy();
-    let diff = diff_texts(&mesh.get_policy_before(*unseen.last()?).text, &saved.text);
+    let diff = unseen.previous_text.map(|it| diff_texts(&it, &saved.text)).unwrap_or_default();
     let mut message =
         "another operator has changed the policy since you last read or applied it:".to_owned();
-    for VersionEntry { version, .. } in unseen.iter().take(MAX_LISTED_COUNT) {
-        message +=
-            &format!("\n  change {} by {}: {}", version.id, version.actor, version.description);
-        message.extend(version.message.as_ref().map(|reason| format!(" ({reason:?})")));
+    for description in unseen.descriptions.iter().take(MAX_LISTED_COUNT) {
+        message.extend(["\n  ", description]);
     }
-    if unseen.len() > MAX_LISTED_COUNT {
-        message += &format!("\n  and {} earlier", unseen.len() - MAX_LISTED_COUNT);
+    if unseen.descriptions.len() > MAX_LISTED_COUNT {
+        message += &format!("\n  and {} earlier", unseen.descriptions.len() - MAX_LISTED_COUNT);
     }
     let mut help = format!(
         "merge it from `ceview policy get`, give --if-match {newest_id} if your file has it, or overwrite it with --force"
@@ -249,8 +243,9 @@ fn edit_identity(current: &Identity, edit: &TagRequest) -> Result<Identity, Refu
     Ok(identity)
 }
 
-/// Returns whether a test concerns the node `previous` that gets `identity`. A policy that fails
-/// already, for example because a node that it names was removed, blocks no retag.
+/// Returns whether a test concerns the node `previous` that gets `identity`. A test that fails
+/// already, for example for a node that enrolled later, blocks only the retags of the nodes for which
+/// it still fails.
 fn check_tests_after_retag(
     mesh: &Mesh,
     previous: Subject<'_>,
@@ -263,14 +258,18 @@ fn check_tests_after_retag(
     else {
         return Ok(false);
     };
-    let check = |retags| -> Result<_, Refusal> {
-        Ok(policy.check(&mesh.list_subjects(&mesh.list_future_identities(retags)?)))
+    let run_tests = |retags, required_end| -> Result<_, Refusal> {
+        let identities = mesh.list_future_identities(retags)?;
+        let (subjects, range) = (&mesh.list_subjects(&identities), mesh.get_range());
+        Ok(policy.run_tests(TestedNodes { subjects, range, required_end }))
     };
-    match check(std::slice::from_ref(identity))? {
-        Err(error) if check(&[])?.is_ok() => {
-            Err(Refusal::invalid(format!("the policy's tests would fail: {error}"))
-                .with_help("change both at once with `ceview policy apply FILE --inventory CSV`"))
-        }
-        _ => Ok(true),
+    let retags = std::slice::from_ref(identity);
+    let mut result = run_tests(retags, None)?;
+    if result.is_err() && run_tests(&[], None)?.is_err() {
+        result = run_tests(retags, Some(Subject { identity, ..previous }))?;
     }
+    result.map(|()| true).map_err(|error| {
+        Refusal::invalid(format!("the policy's tests would fail: {error}"))
+            .with_help("change both at once with `ceview policy apply FILE --inventory CSV`")
+    })
 }

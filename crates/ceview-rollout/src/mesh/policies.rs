@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity, NodeId, RuleSet, Subject};
-use ceview_policy::{Policy, PolicyError, PolicyErrors};
+use ceview_policy::{Policy, PolicyError, PolicyErrors, TestedNodes};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
@@ -68,19 +68,21 @@ impl Mesh {
         text: &str,
         retags: &[Identity],
     ) -> Result<CompiledPolicy, Refusal> {
-        self.compile_policy_with_warnings(text, retags).map(|(policy, _)| policy)
+        let (request, _) = self.plan_policy(text, retags.to_vec())?;
+        Ok(request.policy.expect("the plan has a policy"))
     }
 
-    /// Like [`Mesh::compile_policy`], and also lists the parts of `text` that have no effect.
-    pub fn compile_policy_with_warnings(
+    /// Returns the rule change that applies `text` and `retags`, and the parts of `text` that have
+    /// no effect.
+    pub fn plan_policy(
         &self,
         text: &str,
-        retags: &[Identity],
-    ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
+        retags: Vec<Identity>,
+    ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
         match Policy::parse(text) {
             Ok(policy) => self.check_policy(self.translate_for_saving(policy)?, retags),
             Err(errors) => {
-                let identities = self.list_future_identities(retags)?;
+                let identities = self.list_future_identities(&retags)?;
                 let result = Policy::parse_and_check(text, || self.list_subjects(&identities));
                 Err(to_invalid(result.err().unwrap_or(errors)))
             }
@@ -88,19 +90,26 @@ impl Mesh {
     }
 
     /// Runs the tests of `policy`, whose literals name the addresses that rules match now.
+    /// If they or a node name make it depend on the nodes, the request is conditional on the newest
+    /// rule change.
     pub(super) fn check_policy(
         &self,
         policy: Policy,
-        retags: &[Identity],
-    ) -> Result<(CompiledPolicy, Vec<String>), Refusal> {
-        let identities = self.list_future_identities(retags)?;
+        retags: Vec<Identity>,
+    ) -> Result<(PolicyRequest, Vec<String>), Refusal> {
+        let identities = self.list_future_identities(&retags)?;
         if policy.needs_subjects() {
-            policy.check(&self.list_subjects(&identities)).map_err(to_invalid)?;
+            let subjects = self.list_subjects(&identities);
+            policy
+                .check_nodes(TestedNodes::new(&subjects, self.get_range()))
+                .map_err(to_invalid)?;
         }
+        let if_match = policy.needs_subjects().then_some(self.get_saved_policy().0);
         let warnings = policy.warnings().iter().map(PolicyError::to_string).collect();
         let address_version = self.policies.current().address_version;
         let (text, rules) = (policy.text().into(), Arc::new(policy.into_rules()));
-        Ok((CompiledPolicy { text, rules, address_version }, warnings))
+        let policy = Some(CompiledPolicy { text, rules, address_version });
+        Ok((PolicyRequest { policy, retags, if_match, ..PolicyRequest::default() }, warnings))
     }
 
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.

@@ -1,22 +1,22 @@
 //! Reads earlier versions of the policy, and plans a rollback to one (R22).
 
-use std::collections::{BTreeMap, BTreeSet};
+mod rewritten_literals;
+mod unseen_changes;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Identity, NodeId, Rule, RuleSet, Selector, Subject};
+use ceview_model::{ChangeId, Identity, NodeId, Rule, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors};
-use ipnet::Ipv4Net;
+use foldhash::HashSet;
 
-use crate::address_pool::NetworkSet;
 use crate::policy_store::{INITIAL_POLICY_TEXT, TextId};
 use crate::{
     AddressPlan, Change, ChangeKind, Mesh, Node, PolicyRequest, PolicyVersion, Refusal,
-    VersionEntry, VersionState, format_examples,
+    VersionEntry, VersionState,
 };
 
 const HISTORY_HELP: &str = "`ceview policy history` prints the IDs";
-/// A new policy is compared with this many of the newest renumbers that rewrote a literal.
-const MAX_FOLLOWED_PLAN_COUNT: usize = 64;
 
 /// The policy text, and the nodes' tags and addresses, at one point in the history.
 pub struct PolicySnapshot<'a> {
@@ -80,26 +80,6 @@ impl Mesh {
         self.build_policy_snapshot(entry.position, Some(entry.version.previous_text))
     }
 
-    /// Lists the changes by other operators, newest first, that a policy and `retags` from `actor`
-    /// would overwrite unseen. `actor` has seen change `last_read_id`, and its own texts.
-    pub fn list_unseen_versions(
-        &self,
-        actor: &str,
-        last_read_id: ChangeId,
-        retags: &[Identity],
-    ) -> Vec<VersionEntry<'_>> {
-        let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
-        let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
-        self.iter_rule_changes_after(last_read_id)
-            .take_while(|entry| !(entry.version.actor == actor && entry.version.is_text_from_actor))
-            .filter(|&VersionEntry { version, .. }| {
-                let mut retagged = self.policies.iter_retagged(version);
-                version.actor != actor
-                    && (version.edits_text() || retagged.any(|origin| origins.contains(&origin)))
-            })
-            .collect()
-    }
-
     /// Iterates over the rule changes after `id` that were not aborted, newest first.
     pub(super) fn iter_rule_changes_after(
         &self,
@@ -135,23 +115,43 @@ impl Mesh {
             let is_changed = (&then.tags, &then.user) != (&saved.tags, &saved.user);
             is_changed.then(|| Identity { name: node.name().clone(), ..then.clone() })
         });
-        let retags: Vec<_> = retags.collect();
-        let (policy, warnings) = self.check_policy(policy, &retags)?;
+        let (request, warnings) = self.check_policy(policy, retags.collect())?;
+        let rules = &request.policy.as_ref().expect("the plan has a policy").rules;
 
-        // A rule that is in force already gives no node anything new.
-        let added = self.get_saved_policy().1.rules.diff(&policy.rules).added;
-        if let Some((literal, node)) = self.find_new_match(&added, entry, &snapshot) {
-            let name = node.name();
-            return Err(refuse(format!("{literal} did not select the node that is now {name}")));
+        // A CIDR whose rule is in force already gives a later node nothing new. A name or a single
+        // address stands for one node, which loses the rule to its successor.
+        let added = self.get_saved_policy().1.rules.diff(rules).added;
+        let is_single =
+            |it: &&Selector| !matches!(it, Selector::Network(it) if it.prefix_len() < 32);
+        if let Some(entry) = entry {
+            let literals = iter_selectors(rules.as_slice()).filter(is_single);
+            let literals = literals.chain(iter_selectors(&added));
+            self.check_literal_owners(literals, entry, &snapshot).map_err(refuse)?;
         }
+        let next_node_id = self.common.members.get_next_id();
         let request = PolicyRequest {
-            policy: Some(policy),
-            retags,
             if_match: Some(self.get_saved_policy().0),
             restored_id: Some(id),
-            ..PolicyRequest::default()
+            next_node_id: Some(next_node_id).filter(|_| !self.common.version.precedes_version_5()),
+            ..request
         };
         Ok((request, warnings))
+    }
+
+    /// Refuses a prepared rollback that gives a rule to a node which joined after its plan.
+    pub(super) fn check_nodes_joined_since_plan(
+        &self,
+        request: &PolicyRequest,
+    ) -> Result<(), Refusal> {
+        match (request.next_node_id, &request.edit) {
+            (Some(next_node_id), Some(edit))
+                if next_node_id < self.common.members.get_next_id() =>
+            {
+                self.check_later_nodes(iter_selectors(&edit.rules.added), next_node_id)
+                    .map_err(|cause| Refusal::conflict(format!("cannot roll back: {cause}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_reversible(&self, entry: VersionEntry<'_>, text: &str) -> Result<(), String> {
@@ -170,87 +170,50 @@ impl Mesh {
         }
     }
 
-    /// Finds a name, address or part of the range in `rules` that selects a node which it did not
+    /// Fails if a name, address or part of the range in `literals` selects a node which it did not
     /// select while the version of `entry` was in force.
-    fn find_new_match(
+    fn check_literal_owners<'a>(
         &self,
-        rules: &[Rule],
-        entry: Option<VersionEntry<'_>>,
+        mut literals: impl Iterator<Item = &'a Selector> + Clone,
+        VersionEntry { position, version, .. }: VersionEntry<'_>,
         snapshot: &PolicySnapshot<'_>,
-    ) -> Option<(Selector, &Node)> {
-        let VersionEntry { position, version, .. } = entry?;
+    ) -> Result<(), String> {
         // While a version is in force, only an operator can give a node a literal that it names.
         let successor = self.policies.iter_started_from(position + 1).find(|it| it.edits_text());
-        let next_node_id = successor.unwrap_or(version).next_node_id.max(version.next_node_id);
-        let is_new = |node: &Node| self.policies.get_origin(node.id()) >= next_node_id;
-        let range = self.get_range()?;
-        let networks = list_networks(rules).into_iter().filter(|it| !it.contains(&range));
-        let networks = NetworkSet::from_iter(networks);
-        let by_address = self.iter_nodes().filter(|node| is_new(node)).find_map(|node| {
-            let address = node.record.addresses.target();
-            networks.find_network(address)?;
-            let literal = list_networks(rules).into_iter().rfind(|it| it.contains(&address))?;
-            Some((Selector::Network(literal), node))
-        });
-        by_address.or_else(|| {
-            iter_selectors(rules).find_map(|literal| {
-                let Selector::Node(name) = literal else { return None };
-                let node = self.find_node(name).ok()?;
-                let is_renamed = !literal.matches(snapshot.get_subject(node));
-                (is_renamed || is_new(node)).then(|| (literal.clone(), node))
-            })
+        if let Some(successor) = successor {
+            let next_node_id = successor.next_node_id.max(version.next_node_id);
+            self.check_later_nodes(literals.clone(), next_node_id)?;
+        }
+        literals.try_for_each(|literal| match literal {
+            Selector::Node(name)
+                if let Ok(node) = self.find_node(name)
+                    && !literal.matches(snapshot.get_subject(node)) =>
+            {
+                Err(describe_new_owner(literal, node))
+            }
+            _ => Ok(()),
         })
     }
 
-    /// Refuses `rules` if they undo a renumber's rewrite of a literal, as a file from before that
-    /// renumber does. The literal would no longer select the nodes that it was written for.
-    pub fn check_rewritten_literals(&self, rules: &RuleSet) -> Result<(), Refusal> {
-        let versions = self.policies.iter_versions().map(|entry| entry.version);
-        let plans = versions.filter_map(|version| Some((version.id, version.plan.as_deref()?)));
-        let plans = Vec::from_iter(plans.take(MAX_FOLLOWED_PLAN_COUNT));
-        if plans.is_empty() {
-            return Ok(());
-        }
-        let delta = self.get_saved_policy().1.rules.diff(rules);
-        let [added, removed] = [&delta.added, &delta.removed].map(|rules| list_networks(rules));
-        let kept = list_networks(rules.as_slice());
-        // Where nodes have swapped addresses, both literals stay, and only the rules differ.
-        let is_undone = |old: Ipv4Net, new: Ipv4Net| {
-            let rewrite = |selector: &Selector| match *selector == Selector::Network(old) {
-                true => Selector::Network(new),
-                false => selector.clone(),
-            };
-            let was_rewritten = |rule: &Rule| {
-                let [source, destination] = [&rule.source, &rule.destination].map(rewrite);
-                delta.removed.binary_search(&Rule { source, destination, ..*rule }).is_ok()
-            };
-            removed.contains(&new)
-                && (!kept.contains(&new) || delta.added.iter().any(was_rewritten))
-        };
-        for literal in added.into_iter().take_while(|_| !removed.is_empty()) {
-            // The file can be from before any of the renumbers.
-            let mut successors = BTreeSet::from([literal]);
-            for (id, plan) in plans.iter().rev() {
-                let translated = successors.iter().filter_map(|&it| plan.translate(it).ok());
-                for successor in Vec::from_iter(translated) {
-                    if successors.insert(successor) && is_undone(literal, successor) {
-                        return Err(self.describe_rewritten_literal(literal, successor, *id));
-                    }
-                }
+    /// Fails if one of `literals` selects a node from `next_node_id` on, other than a replacement.
+    fn check_later_nodes<'a>(
+        &self,
+        literals: impl Iterator<Item = &'a Selector>,
+        next_node_id: NodeId,
+    ) -> Result<(), String> {
+        let literals = HashSet::from_iter(literals.filter(|literal| match literal {
+            Selector::Network(network) => self.get_range().is_some_and(|it| !network.contains(&it)),
+            literal => matches!(literal, Selector::Node(_)),
+        }));
+        let prefix_lengths = literals.iter().fold(0, |bits, it| bits | it.prefix_length_bit());
+        let is_later = |node: &&Node| self.policies.get_origin(node.id()) >= next_node_id;
+        for node in self.iter_nodes().filter(is_later) {
+            let selectors = node.record.as_subject().list_selectors(prefix_lengths);
+            if let Some(literal) = selectors.iter().rfind(|it| literals.contains(it)) {
+                return Err(describe_new_owner(literal, node));
             }
         }
         Ok(())
-    }
-
-    fn describe_rewritten_literal(&self, old: Ipv4Net, new: Ipv4Net, id: ChangeId) -> Refusal {
-        let nodes = self.iter_nodes().filter(|it| old.contains(&it.record.addresses.target()));
-        let names = Some(format_examples(nodes.map(Node::name), ", ")).filter(|it| !it.is_empty());
-        let [old, new] = [old, new].map(Selector::Network);
-        Refusal::conflict(format!(
-            "change {id} rewrote {old} to {new}, and this policy has {old} again, which now selects {}",
-            names.as_deref().unwrap_or("no node")
-        ))
-        .with_help("take the addresses from `ceview policy get`, or give --force to keep these")
     }
 
     fn build_policy_snapshot(&self, position: u64, text: Option<TextId>) -> PolicySnapshot<'_> {
@@ -282,11 +245,10 @@ fn follow_renumbers(snapshot: &PolicySnapshot<'_>) -> Result<Policy, PolicyError
     policy.rewrite_networks(translate)?.map_or(Ok(policy), |text| Policy::parse_saved(&text))
 }
 
-fn iter_selectors(rules: &[Rule]) -> impl Iterator<Item = &Selector> {
-    rules.iter().flat_map(|rule| [&rule.source, &rule.destination])
+fn describe_new_owner(literal: &Selector, node: &Node) -> String {
+    format!("{literal} did not select the node that is now {}", node.name())
 }
 
-fn list_networks(rules: &[Rule]) -> BTreeSet<Ipv4Net> {
-    let to_network = |it: &Selector| if let Selector::Network(it) = it { Some(*it) } else { None };
-    iter_selectors(rules).filter_map(to_network).collect()
+fn iter_selectors(rules: &[Rule]) -> impl Iterator<Item = &Selector> + Clone {
+    rules.iter().flat_map(|rule| [&rule.source, &rule.destination])
 }

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{Rule, RuleDelta, RuleSet, Subject};
+use ceview_model::{Identity, NodeId, Rule, RuleDelta, RuleSet, Selector, Subject};
 use ceview_policy::{Policy, PolicyErrors, TextPatch};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::rule_change::list_holders;
 use crate::{
@@ -42,6 +42,11 @@ impl Mesh {
                 .and_then(|renumber| renumber.get_unretired_plan().map(AddressPlan::reverse)),
             _ => None,
         };
+        if matches!(request.action, Action::RenameNode { .. })
+            && !self.common.version.precedes_version_5()
+        {
+            request.policy_basis = Some(self.get_policy_basis());
+        }
         request.translation = plan.map(|plan| self.prepare_translation(&plan)).transpose()?;
         Ok(request)
     }
@@ -69,7 +74,11 @@ impl Mesh {
         let rules = policy.as_ref().map_or(saved, |policy| &policy.rules);
         let delta = policy.as_ref().map(|_| saved.diff(rules)).unwrap_or_default();
         self.check_fleet_cost(request, saved, rules, &delta)?;
-        self.check_pending_rules(&delta)?;
+        let retags = self.resolve_retags(&request.retags)?;
+        let gained = self.list_new_selectors(&mut self.list_future_identities(&[])?, &retags);
+        let is_gained = |rule: &&Rule| list_holders(rule).any(|it| gained.contains(it));
+        let gained_count = rules.as_slice().iter().filter(is_gained).count();
+        self.check_pending_rules(delta.added.len().max(gained_count))?;
         request.edit = policy.map(|policy| PolicyEdit {
             text: TextPatch::compute(self.policies.texts().newest(), &policy.text),
             rules: Arc::new(delta),
@@ -118,14 +127,44 @@ impl Mesh {
         ))
     }
 
+    /// Lists the selectors that come to match a node by `retags`, and adds those to `identities`.
+    fn list_new_selectors(
+        &self,
+        identities: &mut BTreeMap<NodeId, Arc<Identity>>,
+        retags: &[(NodeId, Arc<Identity>)],
+    ) -> HashSet<Selector> {
+        let mut selectors = HashSet::default();
+        for (node_id, identity) in retags {
+            let subject = self.common.members[*node_id].to_subject(identities);
+            let previous = subject.list_selectors(0);
+            let current = Subject { identity, ..subject }.list_selectors(0);
+            selectors.extend(current.into_iter().filter(|it| !previous.contains(it)));
+            identities.insert(*node_id, identity.clone());
+        }
+        selectors
+    }
+
+    /// Estimates how many rules the queued retags will give their nodes.
+    fn count_rules_of_queued_retags(&self) -> usize {
+        let (mut identities, mut retag_counts) = (BTreeMap::new(), HashMap::default());
+        for queued in self.policies.queue() {
+            for selector in self.list_new_selectors(&mut identities, &queued.retags) {
+                *retag_counts.entry(selector).or_insert(0) += 1;
+            }
+        }
+        let holders = self.policies.iter_saved_rules().flat_map(list_holders);
+        holders.filter_map(|holder| retag_counts.get(holder)).sum()
+    }
+
     /// Removals always pass: they are bounded by the additions before them.
-    fn check_pending_rules(&self, delta: &RuleDelta) -> Result<(), Refusal> {
-        if delta.added.len() <= SMALL_CHANGE_RULE_COUNT {
+    fn check_pending_rules(&self, added_count: usize) -> Result<(), Refusal> {
+        if added_count <= SMALL_CHANGE_RULE_COUNT {
             return Ok(());
         }
         let undelivered = self.common.generations.list_rule_edits();
         let deltas = self.policies.iter_queued_deltas().chain(undelivered);
-        let rule_count: usize = deltas.map(|it| it.added.len() + it.removed.len()).sum();
+        let rule_count = deltas.map(|it| it.added.len() + it.removed.len()).sum::<usize>()
+            + self.count_rules_of_queued_retags();
         if rule_count <= MAX_PENDING_RULE_COUNT {
             return Ok(());
         }

@@ -17,6 +17,10 @@ impl Mesh {
         new_name: &SmolStr,
         origin: &Request,
     ) -> Result<ChangeId, Refusal> {
+        if origin.policy_basis.is_some_and(|basis| basis.revision != self.policies.revision()) {
+            let message = "the policy changed while the rename was checked";
+            return Err(Refusal::conflict(message).with_help("submit it again"));
+        }
         let node = self.find_node(name)?;
         let (node_id, name) = (node.id(), node.name().clone());
         let identity = normalize_identity(&Identity {

@@ -24,6 +24,7 @@ impl Mesh {
     ) -> Result<ChangeId, Refusal> {
         self.check_if_match(request.if_match)?;
         self.check_address_version(request)?;
+        self.check_nodes_joined_since_plan(request)?;
         if self.policies.queue().len() >= MAX_QUEUE_LENGTH && !request.is_overlapping {
             let message = format!("{MAX_QUEUE_LENGTH} rule changes are already queued");
             return Err(
@@ -199,7 +200,7 @@ impl Mesh {
         now >= due_at
             && members.are_replicas_reporting(now)
             && (self.common.version.precedes_version_5()
-                || members.find_oldest_report().is_none_or(|it| it >= due_at))
+                || members.find_oldest_report().is_none_or(|it| it >= due_at && it > started_at))
     }
 
     fn start_rule_change(&mut self, observer: &mut dyn Observer) {

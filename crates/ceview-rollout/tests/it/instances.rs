@@ -350,7 +350,8 @@ fn no_restore_reuses_the_id_of_a_lost_change() {
         let id = fleet.apply_grants(&[]);
         assert!(id > lost_id, "id={id} lost_id={lost_id}");
         fleet.mesh.check_if_match(Some(lost_id)).unwrap_err();
-        assert_eq!(fleet.mesh.list_unseen_versions("other", lost_id, &[]).len(), 1);
+        let unseen = fleet.mesh.find_unseen_changes("other", Some(lost_id), &[]).unwrap();
+        assert_eq!(unseen.descriptions.len(), 1);
         lost_id = id;
     }
 }

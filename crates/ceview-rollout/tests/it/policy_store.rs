@@ -239,6 +239,20 @@ fn rollback_is_refused_if_a_literal_has_a_new_owner() {
 }
 
 #[test]
+fn rollback_is_refused_if_a_name_has_a_new_owner_although_its_rule_is_in_force() {
+    let mut fleet = Fleet::new(&["admin-1", "db-1"]);
+    let grant = ("admin-1", "db-1", "tcp:1");
+    let first = fleet.apply_grants(&[grant]);
+    fleet.apply_grants(&[]);
+    fleet.submit(Action::Remove("admin-1".into()));
+    fleet.enroll("admin-1").unwrap();
+    let second = fleet.apply_grants(&[grant, ("admin-1", "db-1", "tcp:2")]);
+    let refusal = roll_back(&mut fleet, first).unwrap_err();
+    assert!(refusal.message.contains("did not select the node that is now admin-1"), "{refusal}");
+    roll_back(&mut fleet, second).unwrap();
+}
+
+#[test]
 fn earlier_version_keeps_its_addresses_when_its_cidr_cannot_follow() {
     let mut fleet = Fleet::new(&["admin-1", "db-1"]);
     let first = fleet.apply_grants(&[("10.10.0.0/24", "db-1", "tcp:1")]);
@@ -304,7 +318,7 @@ fn policy_that_undoes_the_rewrite_of_a_literal_is_refused() {
     }
     let check = |grants: &[_]| {
         let policy = fleet.mesh.compile_policy(&render_policy(grants), &[]).unwrap();
-        fleet.mesh.check_rewritten_literals(&policy.rules)
+        fleet.mesh.check_rewritten_literals(&policy)
     };
     let refusal = check(&grants).unwrap_err();
     assert!(
@@ -315,4 +329,52 @@ fn policy_that_undoes_the_rewrite_of_a_literal_is_refused() {
     check(&[swapped[0], swapped[1], ("10.10.0.1", "db-1", "tcp:3")]).unwrap();
     check(&[("10.10.0.2", "db-1", "tcp:4"), swapped[1]]).unwrap();
     check(&[("10.10.0.2", "db-1", "tcp:4"), ("10.10.0.1", "db-1", "tcp:5")]).unwrap();
+}
+
+#[test]
+fn tested_policy_conflicts_with_a_concurrent_retag_or_rename_in_either_order() {
+    let text = r#"{"tests": [{"src": "scanner-1", "deny": ["tag:server:22"]}]}"#;
+    let rename = Action::RenameNode { name: "scanner-1".into(), new_name: "dock-1".into() };
+    for other in [make_retag_action("scanner-1", &["admin"]), rename] {
+        for first_index in [0, 1] {
+            let mut fleet = Fleet::new_site();
+            let policy = Action::ApplyPolicy(fleet.mesh.plan_policy(text, Vec::new()).unwrap().0);
+            let requests =
+                [(1, policy), (2, other.clone())].map(|(key, it)| prepare_action(&fleet, key, it));
+            fleet.propose(requests[first_index].clone()).unwrap();
+            let result = fleet.propose(requests[1 - first_index].clone());
+            assert_eq!(result.map_err(|it| it.kind), Err(RefusalKind::Conflict), "{other:?}");
+        }
+    }
+}
+
+#[test]
+fn rollback_is_refused_if_a_literal_gets_a_new_owner_after_the_plan() {
+    for (address, is_accepted) in [("10.10.0.9", false), ("10.10.0.8", true)] {
+        let mut fleet = Fleet::new(&["db-1"]);
+        let first = fleet.apply_grants(&[("10.10.0.9", "db-1", "tcp:1")]);
+        fleet.apply_grants(&[]);
+        let rollback = Action::ApplyPolicy(fleet.mesh.plan_rollback(first).unwrap().0);
+        let request = prepare_action(&fleet, 1, rollback);
+        let (identity, address) = (make_retag("guest-1", &["guest"]), address.parse().ok());
+        fleet.operate(Action::ImportInventory(vec![Reservation { identity, address }])).unwrap();
+        assert_eq!(fleet.propose(request).is_ok(), is_accepted, "address={address:?}");
+    }
+}
+
+#[test]
+fn started_and_queued_retags_count_toward_the_limit_on_pending_rules() {
+    let users = Vec::from_iter((0..1000).map(|index| format!("user{index}@x"))).join("\", \"");
+    let services = Vec::from_iter((1..=240).map(|it| format!("tcp:{}", 2 * it))).join("\", \"");
+    for is_overlapping in [true, false] {
+        let mut fleet = build_blocked_site();
+        fleet.edit_settings(|settings| settings.is_overlapping = is_overlapping);
+        fleet.apply_grants(&[(&users, "tag:hub", &services)]);
+        let refusal = (0..20).find_map(|_| {
+            let addition = fleet.operate(make_retag_action("scanner-1", &["hub"]));
+            fleet.submit(make_retag_action("scanner-1", &["scanner"]));
+            addition.err()
+        });
+        assert!(refusal.unwrap().message.contains("over the limit of 4000000"));
+    }
 }

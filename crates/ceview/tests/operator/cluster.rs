@@ -195,6 +195,10 @@ impl Cluster {
         });
     }
 
+    pub fn signal_agent(&self, name: &str, signal: Signal) {
+        send_signal(self.agents.borrow()[name].get_pid(), signal);
+    }
+
     pub fn signal_controller(&self, index: usize, signal: Signal) {
         send_signal(self.controllers.get_controller_pid(index), signal);
     }

@@ -133,3 +133,72 @@ fn unchanged_file_does_not_give_a_moved_address_its_old_rule() {
     let output = cluster.run("policy apply policy.hujson --force");
     assert_contains(&output.stderr, &["which now selects guest", "saved"]);
 }
+
+#[test]
+fn unchanged_file_does_not_undo_the_rewrite_of_an_ipset_entry() {
+    let cluster = Cluster::start_with_inventory();
+    cluster.succeed("settings set drain=0s");
+    for (entries, old_host, address) in [
+        (["add 10.10.1.0/24", "remove 10.10.1.5"], 5, "10.10.1.77"),
+        (["add 10.10.1.76", "add 10.10.1.77"], 77, "10.10.1.99"),
+    ] {
+        let grant = json!({"src": ["ipset:floor"], "dst": ["scanner"], "ip": ["tcp:1"]});
+        let policy = json!({"ipsets": {"ipset:floor": entries}, "grants": [grant]});
+        cluster.write_file("policy.hujson", policy.to_string());
+        cluster.succeed("policy apply policy.hujson");
+        cluster.succeed(&format!("renumber --node server={address} --wait complete"));
+        let row = format!("guest-{old_host},10.10.1.{old_host},");
+        cluster.write_file("nodes.csv", format!("name,address,tags\n{row}\n"));
+        cluster.succeed("inventory import nodes.csv");
+        cluster.refuse("policy apply policy.hujson", 1, &format!("to {address}/32"));
+    }
+}
+
+#[test]
+fn apply_does_not_bring_back_a_rule_that_another_operator_aborted() {
+    let cluster = Cluster::start_with_nodes();
+    let other = add_operator(&cluster, "ada");
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    let queue_policy = |options: &str| {
+        let options = format!("--no-overlap --wait saved {options}");
+        cluster.apply_grants(&[("*", "*", "*")], &options)["id"].take()
+    };
+    let line = "policy apply policy.hujson --wait saved";
+    // The operator has the text from its own apply without and with an earlier read, or from a read.
+    for author in ["", "", &other] {
+        cluster.succeed(&format!("policy get {other}"));
+        let id = queue_policy(author);
+        if !author.is_empty() {
+            cluster.succeed("policy get");
+        }
+        cluster.succeed(&format!("change abort {id} {other}"));
+        cluster.refuse(line, 1, &format!("change {id} aborted by ada"));
+        cluster.succeed("policy get");
+    }
+    for _ in 0..2 {
+        cluster.succeed(&format!("change abort {}", queue_policy("")));
+    }
+}
+
+#[test]
+fn apply_is_refused_if_the_history_has_forgotten_what_followed_the_last_read() {
+    let cluster = Cluster::start(1);
+    let other = add_operator(&cluster, "ada");
+    // Each retag of this inventory fills over half of the history.
+    let write_inventory = |round: u32| {
+        let tags = Vec::from_iter((round..round + 64).map(|it| format!("t{it}"))).join(" ");
+        let rows = String::from_iter((0..6000).map(|index| format!("node-{index},{tags}\n")));
+        cluster.write_file("nodes.csv", format!("name,tags\n{rows}"));
+    };
+    write_inventory(0);
+    cluster.succeed("inventory import nodes.csv");
+    for round in 1..=2 {
+        write_inventory(round);
+        cluster.apply_grants(&[("tag:a", "tag:b", "*")], &format!("{other} --inventory nodes.csv"));
+    }
+    cluster.write_file("policy.hujson", "{}");
+    cluster.refuse("policy apply policy.hujson", 1, "no longer has");
+    cluster.succeed("policy get");
+    cluster.succeed("policy apply policy.hujson");
+}

@@ -1,3 +1,4 @@
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::{
@@ -223,20 +224,86 @@ fn check_and_completions_need_no_cluster() {
 }
 
 #[test]
-fn waiting_for_enforced_warns_if_the_change_completed_past_a_silent_node() {
+fn a_queued_change_names_the_pairs_that_hold_it_and_the_commands_that_release_it() {
     let cluster = Cluster::start_with_nodes();
-    // A change that only adds ports is then overdue at once, unless the controller has stalled.
+    ["scanner", "server"].iter().for_each(|name| cluster.kill_agent(name));
+    cluster.apply_grants(&[], "");
+    let release = "policy rollback 4 --if-match 4 --overlap";
+    for (line, expected_status, expected) in [
+        ("policy apply policy.hujson --wait saved", 0, "ceview change abort 3"),
+        ("node tag scanner spare --wait-timeout 2500ms", 3, release),
+    ] {
+        let output = cluster.run(line);
+        assert_eq!(output.status, expected_status, "{output:?}");
+        assert_contains(
+            &output.stderr,
+            &["queued behind change 2", "tcp:443", "ceview node confirm-down s", expected],
+        );
+    }
+    assert_eq!(cluster.get_json(release)["state"], "enforced");
+    assert_eq!(cluster.get_json("node show scanner")["tags"], json!(["tag:spare"]));
+}
+
+#[test]
+fn waiting_for_enforced_outlasts_a_silent_live_node_and_names_it() {
+    let cluster = Cluster::start_with_nodes();
+    // A change that only adds a port is then complete at once.
     cluster.succeed("settings set step_timeout=0s");
-    let mut last_port = 443;
-    wait_until("a change completes without having been enforced", || {
-        last_port += 1;
-        let services: Vec<_> = (443..=last_port).map(|port| format!("tcp:{port}")).collect();
-        let grants = Vec::from_iter(services.iter().map(|it| ("tag:scanner", "tag:server", &**it)));
-        cluster.write_file("policy.hujson", render_policy(&grants));
-        let output = cluster.run("policy apply policy.hujson --wait enforced --json");
-        let change: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
-        let has_warning = output.stderr.contains("a live node did not acknowledge it");
-        assert_eq!((output.status, has_warning), (0, change["enforced_unix_ms"].is_null()));
-        has_warning
+    cluster.signal_agent("server", Signal::STOP);
+    let grants = ["tcp:443", "tcp:80"].map(|it| ("tag:scanner", "tag:server", it));
+    cluster.write_file("policy.hujson", render_policy(&grants));
+    // The second change affects no node.
+    for _ in 0..2 {
+        let output = cluster.run("policy apply policy.hujson --wait enforced");
+        assert_eq!(output.status, 0, "{output:?}");
+        assert_eq!(cluster.get_json("node show server")["state"], "offline");
+        assert_contains(&output.stderr, &["1 offline node: server"]);
+    }
+}
+
+#[test]
+fn tests_guard_retags_and_renames_although_the_policy_already_has_an_error() {
+    let cluster = Cluster::start_with_inventory();
+    let import_node = |row: &str| {
+        cluster.write_file("nodes.csv", format!("name,tags\n{row}\n"));
+        cluster.succeed("inventory import nodes.csv");
+    };
+    import_node("printer,printer\nlaptop,guest");
+    let policy = json!({
+        "grants": [{"src": ["tag:admin"], "dst": ["tag:server", "printer"], "ip": ["tcp:22"]}],
+        "tests": [
+            {"src": "tag:scanner", "deny": ["server:22"]},
+            {"src": "tag:admin", "accept": ["printer:22"]},
+        ],
     });
+    cluster.write_file("policy.hujson", policy.to_string());
+    cluster.succeed("policy apply policy.hujson");
+    cluster.succeed("node remove printer");
+    cluster.refuse("node tag scanner --add admin", 1, "tests would fail");
+    cluster.refuse("node rename server database", 1, "the policy would fail");
+    cluster.succeed("node tag laptop admin");
+
+    import_node("intruder,scanner admin");
+    cluster.refuse("node tag scanner --add admin", 1, "node scanner");
+    cluster.succeed("node tag scanner --add spare");
+    cluster.succeed("node tag intruder scanner");
+}
+
+#[test]
+fn deny_test_of_an_unused_tag_fails_against_a_rule_for_the_whole_range() {
+    let cluster = Cluster::start(1);
+    cluster.succeed("settings set drain=0s");
+    cluster.succeed("renumber 100.64.0.0/24 --wait complete");
+    let policy = json!({
+        "grants": [{"src": ["100.64.0.0/24"], "dst": ["tag:server"], "ip": ["tcp:22"]}],
+        "tests": [{"src": "tag:contractor", "deny": ["tag:server:22"]}],
+    });
+    cluster.write_file("policy.hujson", policy.to_string());
+    cluster.refuse("policy apply policy.hujson", 1, "expected deny from tag:contractor");
+}
+
+#[test]
+fn tag_filter_ignores_letter_case_as_a_policy_does() {
+    let cluster = Cluster::start_with_inventory();
+    assert_eq!(cluster.get_json("node list --tag Server")[0]["name"], "server");
 }

@@ -1,0 +1,105 @@
+//! Recognizes a policy file from before a renumber by its address literals (R10).
+
+use std::collections::BTreeSet;
+
+use ceview_model::{ChangeId, Rule, RuleSet, Selector};
+use ceview_policy::{LiteralUse, list_literal_uses};
+use ipnet::Ipv4Net;
+
+use super::iter_selectors;
+use crate::{AddressPlan, CompiledPolicy, Mesh, Node, Refusal, format_examples};
+
+/// A new policy is compared with this many of the newest renumbers that rewrote a literal.
+const MAX_FOLLOWED_PLAN_COUNT: usize = 64;
+
+/// Renumbers, newest first.
+type Plans<'a> = [(ChangeId, &'a AddressPlan)];
+
+/// A network, its translation, and the renumber that led to that.
+type Rewrite = (Ipv4Net, Ipv4Net, ChangeId);
+
+impl Mesh {
+    /// Refuses `policy` if it undoes a renumber's rewrite of a literal, as a file from before that
+    /// renumber does. The literal would no longer select the nodes that it was written for.
+    pub fn check_rewritten_literals(&self, policy: &CompiledPolicy) -> Result<(), Refusal> {
+        let versions = self.policies.iter_versions().map(|entry| entry.version);
+        let plans = versions.filter_map(|version| Some((version.id, version.plan.as_deref()?)));
+        let plans = Vec::from_iter(plans.take(MAX_FOLLOWED_PLAN_COUNT));
+        if plans.is_empty() || !ceview_policy::may_have_literals(&policy.text) {
+            return Ok(());
+        }
+        let saved = self.get_saved_policy().1;
+        let rewrite = find_undone_in_rules(&plans, &saved.rules, &policy.rules)
+            .or_else(|| find_undone_in_text(&plans, &saved.text, &policy.text));
+        rewrite.map_or(Ok(()), |(old, new, id)| Err(self.describe_rewritten_literal(old, new, id)))
+    }
+
+    fn describe_rewritten_literal(&self, old: Ipv4Net, new: Ipv4Net, id: ChangeId) -> Refusal {
+        let nodes = self.iter_nodes().filter(|it| old.contains(&it.record.addresses.target()));
+        let names = Some(format_examples(nodes.map(Node::name), ", ")).filter(|it| !it.is_empty());
+        let [old, new] = [old, new].map(Selector::Network);
+        Refusal::conflict(format!(
+            "change {id} rewrote {old} to {new}, and this policy has {old} again, which now selects {}",
+            names.as_deref().unwrap_or("no node")
+        ))
+        .with_help("take the addresses from `ceview policy get`, or give --force to keep these")
+    }
+}
+
+fn find_undone_in_rules(plans: &Plans<'_>, saved: &RuleSet, rules: &RuleSet) -> Option<Rewrite> {
+    let delta = saved.diff(rules);
+    let [added, removed] = [&delta.added, &delta.removed].map(|rules| list_networks(rules));
+    let kept = list_networks(rules.as_slice());
+    // Where nodes have swapped addresses, both literals stay, and only the rules differ.
+    let is_undone = |old: Ipv4Net, new: Ipv4Net| {
+        let rewrite = |selector: &Selector| match *selector == Selector::Network(old) {
+            true => Selector::Network(new),
+            false => selector.clone(),
+        };
+        let was_rewritten = |rule: &Rule| {
+            let [source, destination] = [&rule.source, &rule.destination].map(rewrite);
+            delta.removed.binary_search(&Rule { source, destination, ..*rule }).is_ok()
+        };
+        removed.contains(&new) && (!kept.contains(&new) || delta.added.iter().any(was_rewritten))
+    };
+    let mut literals = added.into_iter().take_while(|_| !removed.is_empty());
+    literals.find_map(|old| find_translation(plans, &[old], |new| is_undone(old, new[0])))
+}
+
+/// Covers ranges and `ipsets`, whose literals are not those of their rules.
+fn find_undone_in_text(plans: &Plans<'_>, saved: &str, text: &str) -> Option<Rewrite> {
+    let [saved, literals] = [saved, text].map(list_literal_uses);
+    literals.difference(&saved).find_map(|old| {
+        find_translation(plans, &old.networks, |networks| {
+            let new = LiteralUse { networks: networks.to_vec(), ..old.clone() };
+            saved.contains(&new) && !literals.contains(&new)
+        })
+    })
+}
+
+/// Finds a translation of `literal` that `is_match` accepts. A file can be from before any of `plans`.
+fn find_translation(
+    plans: &Plans<'_>,
+    literal: &[Ipv4Net],
+    is_match: impl Fn(&[Ipv4Net]) -> bool,
+) -> Option<Rewrite> {
+    let mut successors = BTreeSet::from([literal.to_vec()]);
+    for (id, plan) in plans.iter().rev() {
+        let translated = successors.iter().filter_map(|networks| {
+            let networks = networks.iter().map(|&network| plan.translate(network).ok());
+            Some(Ipv4Net::aggregate(&networks.collect::<Option<_>>()?))
+        });
+        for successor in Vec::from_iter(translated) {
+            if !successors.contains(&successor) && is_match(&successor) {
+                return Some((literal[0], successor[0], *id));
+            }
+            successors.insert(successor);
+        }
+    }
+    None
+}
+
+fn list_networks(rules: &[Rule]) -> BTreeSet<Ipv4Net> {
+    let to_network = |it: &Selector| if let Selector::Network(it) = it { Some(*it) } else { None };
+    iter_selectors(rules).filter_map(to_network).collect()
+}

@@ -1,0 +1,109 @@
+//! Finds what other operators have done to the policy since one last read or applied it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ceview_model::{ChangeId, Identity};
+
+use crate::{ChangeKind, EventKind, Mesh, PolicyVersion, VersionEntry, VersionState};
+
+pub struct UnseenChanges {
+    /// One line for each, newest first. Never empty.
+    pub descriptions: Vec<String>,
+    /// The text that they changed, if the history has it.
+    pub previous_text: Option<Arc<str>>,
+}
+
+impl Mesh {
+    /// Finds the changes and aborts by other operators that a policy and `retags` from `actor` would
+    /// overwrite unseen. `actor` has seen the result of change `last_read_id`, and its own texts.
+    pub fn find_unseen_changes(
+        &self,
+        actor: &str,
+        last_read_id: Option<ChangeId>,
+        retags: &[Identity],
+    ) -> Option<UnseenChanges> {
+        let nodes = retags.iter().filter_map(|identity| self.find_node(&identity.name).ok());
+        let origins: BTreeSet<_> = nodes.map(|node| self.policies.get_origin(node.id())).collect();
+        let is_overwritten = |version: &PolicyVersion| {
+            version.edits_text()
+                || self.policies.iter_retagged(version).any(|origin| origins.contains(&origin))
+        };
+        let seen_id = self.find_last_seen_change(actor, last_read_id);
+        let (mut descriptions, mut previous_text) = (Vec::new(), None);
+        for VersionEntry { version, .. } in self.iter_rule_changes_after(seen_id) {
+            if version.actor != actor && is_overwritten(version) {
+                descriptions.push(describe_version(version, "by", &version.actor));
+                previous_text = Some(version.previous_text);
+            }
+        }
+        // A version that `actor` has seen was queued then, and so were those that it built on.
+        let is_aborted = |entry: &VersionEntry<'_>| entry.state == VersionState::Aborted;
+        if let Some(seen) = self.find_policy_version(seen_id).ok().filter(is_aborted) {
+            let later = self.policies.iter_versions().take_while(|it| it.position >= seen.position);
+            for VersionEntry { version, .. } in later.filter(is_aborted) {
+                if version.id <= seen_id
+                    && is_overwritten(version)
+                    && let aborter = self.find_last_actor(version.id)
+                    && aborter != Some(actor)
+                {
+                    let aborter = aborter.unwrap_or("an operator");
+                    descriptions.push(describe_version(version, "aborted by", aborter));
+                    previous_text = Some(seen.version.text);
+                }
+            }
+        }
+        if !self.has_every_version_after(seen_id) {
+            descriptions.push("possibly changes that the history no longer has".into());
+        }
+        (!descriptions.is_empty()).then(|| UnseenChanges {
+            descriptions,
+            previous_text: previous_text.map(|id| self.policies.texts().build_text(id)),
+        })
+    }
+
+    fn find_last_seen_change(&self, actor: &str, last_read_id: Option<ChangeId>) -> ChangeId {
+        // An unknown ID after the newest was read before a restore.
+        let last_read_id = last_read_id
+            .filter(|&id| id <= self.get_saved_policy().0 || self.find_policy_version(id).is_ok());
+        // A caller that tracks its reads names its own change until it has read the policy again.
+        let own =
+            self.policies.iter_versions().filter(|VersionEntry { state, version, .. }| {
+                version.actor == actor
+                    && version.is_text_from_actor
+                    && (*state != VersionState::Aborted
+                        || last_read_id.is_none()
+                            && self.find_last_actor(version.id) != Some(actor))
+            });
+        let mut last_id = last_read_id.unwrap_or_default();
+        for VersionEntry { state, version, .. } in own {
+            last_id = last_id.max(version.id);
+            if state == VersionState::Superseded {
+                break;
+            }
+        }
+        last_id
+    }
+
+    fn find_last_actor(&self, id: ChangeId) -> Option<&str> {
+        match &self.iter_audit().rfind(|event| event.change == Some(id))?.kind {
+            EventKind::Audit { actor } => Some(actor),
+            _ => None,
+        }
+    }
+
+    fn has_every_version_after(&self, id: ChangeId) -> bool {
+        self.policies.has_whole_history()
+            || id >= self.get_saved_policy().0
+            || self.policies.iter_versions().any(|VersionEntry { state, version, .. }| {
+                version.kind == ChangeKind::Policy
+                    && state != VersionState::Aborted
+                    && version.id <= id
+            })
+    }
+}
+
+fn describe_version(version: &PolicyVersion, relation: &str, actor: &str) -> String {
+    let reason = version.message.as_ref().map(|it| format!(" ({it:?})")).unwrap_or_default();
+    format!("change {} {relation} {actor}: {}{reason}", version.id, version.description)
+}
