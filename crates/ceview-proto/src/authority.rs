@@ -85,9 +85,11 @@ impl CertificateAuthority {
     /// [`Self::retire_previous_roots`].
     pub fn rotate(&self, now: SystemTime, lifetime: Duration) -> Result<Self, AuthorityError> {
         let mut successor = Self::generate(now, lifetime)?;
-        let cross_certificate = successor
-            .build_root_params()
-            .signed_by(&successor.load_key_pair()?, &self.build_issuer()?)?;
+        // It stays in the chain after the successor has itself been replaced, and has expired.
+        let mut params = successor.build_root_params();
+        params.not_after = rcgen::date_time_ymd(9999, 12, 31);
+        let cross_certificate =
+            params.signed_by(&successor.load_key_pair()?, &self.build_issuer()?)?;
         successor.cross_certificates = std::iter::once(cross_certificate.der().to_vec())
             .chain(self.cross_certificates.iter().cloned())
             .take(MAX_CROSS_CERTIFICATE_COUNT)
@@ -191,13 +193,33 @@ mod tests {
 
     use super::*;
 
+    fn build_verifier(authority: &CertificateAuthority) -> std::sync::Arc<WebPkiServerVerifier> {
+        let roots = tls::build_root_store(&authority.get_trust_anchors()).unwrap();
+        let provider = tls::get_crypto_provider();
+        WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build().unwrap()
+    }
+
+    #[test]
+    fn first_root_verifies_the_sixth_successor_until_that_one_expires() {
+        let lifetime = Duration::from_secs(1000);
+        let mut authority = CertificateAuthority::generate(UNIX_EPOCH, lifetime).unwrap();
+        let verifier = build_verifier(&authority);
+        for _ in 0..MAX_CROSS_CERTIFICATE_COUNT {
+            authority = authority.rotate(authority.get_expiry(), lifetime).unwrap();
+        }
+        let chain = authority.issue_certificate(LeafKeyAlgorithm::Ed25519).unwrap().cert;
+        for (seconds, is_valid) in [(6500, true), (7500, false)] {
+            let (name, now) = (tls::get_controller_name(), Duration::from_secs(seconds));
+            let now = UnixTime::since_unix_epoch(now);
+            let result = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now);
+            assert_eq!(result.is_ok(), is_valid, "seconds={seconds} result={result:?}");
+        }
+    }
+
     #[test]
     fn key_of_the_root_certifies_no_unrelated_host() {
         let authority = CertificateAuthority::generate(SystemTime::now(), MAX_LIFETIME).unwrap();
-        let roots = tls::build_root_store(&authority.get_trust_anchors()).unwrap();
-        let verifier =
-            WebPkiServerVerifier::builder_with_provider(roots.into(), tls::get_crypto_provider());
-        let verifier = verifier.build().unwrap();
+        let verifier = build_verifier(&authority);
         let (key_pair, issuer) =
             (authority.load_key_pair().unwrap(), authority.build_issuer().unwrap());
         for host in ["one.ceview.internal", "example.com", "192.0.2.1", "2001:db8::1"] {
