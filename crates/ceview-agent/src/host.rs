@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use ceview_model::MembershipStamp;
 use ceview_model::control::ClusterInfo;
 use ceview_node::{
     ClientConfig, ControlClient, HeartbeatSettings, LinkConfig, Node, StopReason, StoredNode, Write,
@@ -33,7 +34,7 @@ const COMMAND_QUEUE_LENGTH: usize = 256;
 
 /// Everything that one node has on disk. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct DiskImage(StoredNode);
+pub struct DiskImage(pub(crate) StoredNode);
 
 /// A locked data directory and the nodes that run from it. The lock lasts until every clone is
 /// dropped and every node has stopped.
@@ -67,7 +68,7 @@ impl Host {
         let to_storage_error = |cause: String| AgentError::Storage { path: path.clone(), cause };
         let is_locked = |error: &_| matches!(error, TryLockError::WouldBlock);
         let lock = ceview_proto::retry_while_locked(|| lock_directory(data_directory), is_locked);
-        let lock_file = lock.map_err(|error| match error {
+        let locked_files = lock.map_err(|error| match error {
             TryLockError::WouldBlock => AgentError::DataDirectoryLocked { path: path.clone() },
             TryLockError::Error(error) => to_storage_error(error.to_string()),
         })?;
@@ -90,7 +91,7 @@ impl Host {
             stored_names: Mutex::new(names.into_iter().collect()),
             running_names: Mutex::default(),
             warnings: Mutex::new((Instant::now(), 0)),
-            _lock_file: lock_file,
+            _locked_files: locked_files,
         })))
     }
 
@@ -211,7 +212,9 @@ impl Host {
                     "it names no controller or no trust anchor".into(),
                 ));
             }
-            client.set_cluster(Arc::new(ClusterInfo { version: 0, controllers, trust_anchors }));
+            let membership = Some(MembershipStamp::from_controller_count(controllers.len()));
+            let cluster = ClusterInfo { version: 0, controllers, trust_anchors, membership };
+            client.set_cluster(Arc::new(cluster));
         }
         Ok(client)
     }
@@ -228,12 +231,18 @@ impl Host {
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<File, TryLockError> {
+/// Locks the directory itself, since its lock file can be deleted, and also that file, which earlier
+/// releases and file systems without directory locks need.
+fn lock_directory(directory: &Path) -> Result<[File; 2], TryLockError> {
     create_private_directory(directory).map_err(TryLockError::Error)?;
     let path = directory.join(LOCK_FILE_NAME);
     let file = File::options().append(true).create(true).mode(0o600).open(&path);
     // A lock needs no write access, so a node also starts on a read-only file system.
     let file = file.or_else(|error| File::open(&path).map_err(|_| TryLockError::Error(error)))?;
     file.try_lock()?;
-    Ok(file)
+    let directory = File::open(directory).map_err(TryLockError::Error)?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(TryLockError::WouldBlock),
+        _ => Ok([file, directory]),
+    }
 }

@@ -33,7 +33,7 @@ pub(crate) struct HostState {
     pub running_names: Mutex<HashSet<SmolStr>>,
     /// The start of the current interval, and the warnings in it.
     pub warnings: Mutex<(Instant, usize)>,
-    pub _lock_file: File,
+    pub _locked_files: [File; 2],
 }
 
 impl HostState {

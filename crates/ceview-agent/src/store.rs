@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use ceview_node::StoredNode;
+use ceview_node::{KeyPair, StoredNode};
 use smol_str::{SmolStr, format_smolstr};
 use tokio::sync::oneshot;
 
@@ -27,6 +27,8 @@ const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 /// whole MiB, so a host of a few nodes does it before the ack, and a large one does it rarely.
 const ERASURE_DELAY_PER_MIB: Duration = Duration::from_secs(1);
 const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// [`Database::repeat_commit`] waits for a pause of this length, so that it delays no burst of writes.
+const REPEAT_COMMIT_DELAY: Duration = Duration::from_millis(100);
 
 pub type WriteResult = Result<(), SmolStr>;
 
@@ -54,6 +56,9 @@ impl Store {
             batch: Vec::new(),
             batch_names: HashSet::new(),
             erasure_at: None,
+            dropped_keys: Vec::new(),
+            erasure_error: None,
+            needs_repeated_commit: false,
         };
         let names = writer.read_database(Database::list_names).map_err(anyhow::Error::msg)?;
         // The previous run may have ended between dropping a key and erasing it.
@@ -109,6 +114,11 @@ struct Writer {
     batch_names: HashSet<SmolStr>,
     /// Set while free pages of the file may hold a dropped private key.
     erasure_at: Option<Instant>,
+    /// The keys that this process has dropped and not yet erased.
+    dropped_keys: Vec<KeyPair>,
+    /// Why `dropped_keys` could not even be overwritten. Writes report it, so that nodes do.
+    erasure_error: Option<SmolStr>,
+    needs_repeated_commit: bool,
 }
 
 impl Writer {
@@ -137,6 +147,14 @@ impl Writer {
 
     /// Erases keys when that is due. Returns `None` once the store is dropped.
     fn wait_for_request(&mut self, requests: &mpsc::Receiver<Request>) -> Option<Request> {
+        if self.needs_repeated_commit && self.erasure_at.is_none_or(|time| time > Instant::now()) {
+            if let Ok(request) = requests.recv_timeout(REPEAT_COMMIT_DELAY) {
+                return Some(request);
+            }
+            self.needs_repeated_commit = false;
+            // The next write reports a disk that fails.
+            let _ = self.use_database(|database| database.repeat_commit());
+        }
         while let Some(erasure_at) = self.erasure_at {
             match erasure_at
                 .checked_duration_since(Instant::now())
@@ -179,19 +197,27 @@ impl Writer {
             return;
         }
         let mutations = batch.iter().map(|(mutation, _)| mutation);
-        let result = self.use_database(|database| database.commit_mutations(mutations));
+        let mut dropped_keys = Vec::new();
+        let result =
+            self.use_database(|database| database.commit_mutations(mutations, &mut dropped_keys));
+        self.needs_repeated_commit = result.is_ok();
         match result {
             // This also ends the wait after a failed erasure, because the disk takes writes again.
-            Ok(true) => self.schedule_erasure(),
+            Ok(()) if !dropped_keys.is_empty() || self.erasure_error.is_some() => {
+                self.schedule_erasure()
+            }
             // A commit that reports an error may still have taken effect.
             Err(_) if self.erasure_at.is_none() => self.schedule_erasure(),
-            Ok(false) | Err(_) => {}
+            Ok(()) | Err(_) => {}
         }
+        // A node repeats a failed write.
+        dropped_keys.retain(|pair| result.is_ok() || !self.dropped_keys.contains(pair));
+        self.dropped_keys.append(&mut dropped_keys);
         if result.is_ok() && self.erasure_at.is_some_and(|time| time <= Instant::now()) {
             self.erase_dropped_keys();
         }
-        let result =
-            result.map(drop).map_err(|cause| format_smolstr!("cannot write to disk: {cause}"));
+        let result = result.map_err(|cause| format_smolstr!("cannot write to disk: {cause}"));
+        let result = result.and(self.erasure_error.clone().map_or(Ok(()), Err));
         for (_, reply) in batch {
             let _ = reply.send(result.clone());
         }
@@ -203,20 +229,21 @@ impl Writer {
         self.erasure_at = Some(self.erasure_at.map_or(time, |scheduled| scheduled.min(time)));
     }
 
-    /// Replaces the file with a copy of its rows (R12). After a crash, either file is complete.
+    /// Replaces the file with a copy. Without space for one, it overwrites the keys that it knows, and
+    /// tries the copy again later for those of an earlier process.
     fn erase_dropped_keys(&mut self) {
-        let (path, copy_path) = (self.path.clone(), self.path.with_extension("redb.new"));
-        let _ = std::fs::remove_file(&copy_path);
-        let result = self.use_database(|database| {
-            database.write_copy(&copy_path)?;
-            std::fs::rename(&copy_path, &path)?;
-            *database = Database::open(&path)?;
-            Ok(())
-        });
+        let (path, dropped_keys) = (self.path.clone(), std::mem::take(&mut self.dropped_keys));
+        let result = self.use_database(|database| database.replace_with_copy(&path));
         self.erasure_at = result.is_err().then(|| Instant::now() + ERASURE_RETRY_INTERVAL);
-        if let Err(cause) = result {
-            let _ = std::fs::remove_file(&copy_path);
-            tracing::warn!(path = %path.display(), %cause, "cannot erase retired keys from the file yet");
+        self.erasure_error = None;
+        let Err(cause) = result else { return };
+        tracing::warn!(path = %path.display(), %cause, "cannot copy the file to erase retired keys");
+        if !dropped_keys.is_empty()
+            && let Err(cause) =
+                self.use_database(|it| it.overwrite_dropped_keys(&path, &dropped_keys))
+        {
+            self.erasure_error = Some(format_smolstr!("cannot erase a retired key: {cause}"));
+            self.dropped_keys = dropped_keys;
         }
     }
 

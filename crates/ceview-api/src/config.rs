@@ -22,6 +22,9 @@ pub struct Config {
     version: u32,
     /// The `host:port` of each controller's API.
     pub controllers: Vec<String>,
+    /// The [`crate::controllers::ClusterStatus::membership`] of when the file was last refreshed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub membership: Option<String>,
     /// An operator token.
     pub token: String,
     /// PEM certificates, any of which may sign a controller's certificate.
@@ -70,7 +73,7 @@ impl Config {
     /// `trust_anchors` are DER certificates.
     pub fn new(controllers: Vec<String>, trust_anchors: &[Vec<u8>], token: String) -> Self {
         let trust_anchors = encode_pem(trust_anchors);
-        Self { version: FORMAT_VERSION, controllers, token, trust_anchors }
+        Self { version: FORMAT_VERSION, controllers, membership: None, token, trust_anchors }
     }
 
     /// Returns the trust anchors as DER certificates.

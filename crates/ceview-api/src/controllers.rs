@@ -86,6 +86,9 @@ pub struct ClusterStatus {
     /// Every controller is reachable, recovered, caught up, promoted and known to the nodes.
     pub is_healthy: bool,
     pub controllers: Vec<Controller>,
+    /// Identifies the committed membership, for the `Ceview-Membership` header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub membership: Option<String>,
     pub authority: AuthorityStatus,
     /// DER certificates in base64, the current authority's first.
     pub trust_anchors: Vec<String>,

@@ -40,6 +40,9 @@ pub const FINAL_ATTEMPT_HEADER: &str = "ceview-final-attempt";
 /// is not committed, so an earlier attempt can still take effect.
 pub const ATTEMPT_REFUSAL_HEADER: &str = "ceview-attempt-refusal";
 
+/// Has [`Config::membership`]. A controller whose disk predates that membership answers with 503.
+pub const MEMBERSHIP_HEADER: &str = "ceview-membership";
+
 /// The size limit of a request body that carries a policy or a list of nodes.
 pub const MAX_BULK_BODY_BYTES: usize = 64 << 20;
 

@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 
 use crate::{
     ATTEMPT_REFUSAL_HEADER, Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER,
-    Problem, ProblemCode,
+    MEMBERSHIP_HEADER, Problem, ProblemCode,
 };
 
 /// Shorter than the controller's own, so that the client closes an idle connection first.
@@ -51,6 +51,7 @@ pub(crate) enum Failure {
 pub(crate) struct Transport {
     pub addresses: Vec<Authority>,
     authorization: HeaderValue,
+    membership: Option<HeaderValue>,
     pool: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
@@ -66,6 +67,10 @@ impl Transport {
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", config.token.trim()))
             .map_err(|_| ConfigError::Invalid("`token` contains a control character".into()))?;
         authorization.set_sensitive(true);
+        let membership = config.membership.as_deref().map(HeaderValue::try_from).transpose();
+        let membership = membership.map_err(|_| {
+            ConfigError::Invalid("`membership` contains a control character".into())
+        })?;
 
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
@@ -85,7 +90,12 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
-        Ok(Self { addresses: addresses.collect::<Result<_, _>>()?, authorization, pool })
+        Ok(Self {
+            addresses: addresses.collect::<Result<_, _>>()?,
+            authorization,
+            membership,
+            pool,
+        })
     }
 
     /// Returns the body of a successful response from controller `index`.
@@ -97,6 +107,9 @@ impl Transport {
             .header(CONTENT_TYPE, "application/json");
         if let Some(key) = call.idempotency_key {
             builder = builder.header(IDEMPOTENCY_KEY_HEADER, format!("{key:032x}"));
+        }
+        if let Some(membership) = &self.membership {
+            builder = builder.header(MEMBERSHIP_HEADER, membership);
         }
         if is_final {
             builder = builder.header(FINAL_ATTEMPT_HEADER, "true");

@@ -7,6 +7,7 @@ mod api_certificate;
 pub mod config;
 mod credentials;
 mod fan_out;
+mod handshake_limit;
 mod heap;
 mod live_count;
 mod nodes;

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use crate::credentials::Credentials;
 use crate::raft::migration::migrate_directory;
 use crate::raft::snapshot_migration::needs_migration;
 use crate::raft::storage::{Storage, remove_temporary_files};
-use crate::raft::{Replica, ReplicaOptions};
+use crate::raft::{Replica, ReplicaOptions, RestartRequired};
 use crate::relay::RelayListener;
 
 const RAFT_THREAD_COUNT: usize = 3;
@@ -59,7 +60,8 @@ impl Drop for BackgroundRuntime {
     }
 }
 
-/// Runs the controller in `data_directory` until SIGTERM, SIGINT or a fatal error.
+/// Runs the controller in `data_directory` until SIGTERM, SIGINT or a fatal error. After it has
+/// replaced the state of an old disk, it executes the program again.
 ///
 /// `node_thread_count` defaults to the number of cores, up to 8.
 pub fn run_controller(
@@ -136,17 +138,26 @@ pub fn run_controller(
     ));
     let api_task =
         api_runtime.spawn(crate::api::serve(api_listener, api_tls, state, replica.clone()));
-    raft_runtime.block_on(async {
+    let restart = raft_runtime.block_on(async {
         let result = tokio::select! {
-            () = termination => Ok(()),
-            result = raft_task => result?,
-            result = node_task => result.context("the node server failed"),
-            result = api_task => result.context("the API server failed"),
+            () = termination => Ok(None),
+            result = raft_task => result?.map(Some),
+            result = node_task => result.map(|()| None).context("the node server failed"),
+            result = api_task => result.map(|()| None).context("the API server failed"),
         };
         replica.shut_down().await;
         tracing::info!(%id, "controller stopped");
         result
-    })
+    })?;
+    restart.map_or(Ok(()), |RestartRequired| restart_process())
+}
+
+/// Executes this program again, with the same process ID and arguments.
+fn restart_process() -> Result<()> {
+    let mut arguments = std::env::args_os();
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    Err(error).context("cannot restart the controller with its new state; start it again")
 }
 
 /// Returns a future that completes on SIGTERM or SIGINT.

@@ -1,7 +1,7 @@
 //! Creates data directories: for a new cluster, for a joining controller, and from a backup (R21).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +14,7 @@ use ipnet::Ipv4Net;
 use openraft::impls::leader_id_adv::LeaderId;
 
 use crate::config::{CONFIG_FILE_NAME, ControllerConfig};
+use crate::raft::data_file::inherit_directory_owner;
 use crate::raft::snapshot::{ClusterState, decode_snapshot, encode_snapshot};
 use crate::raft::snapshot_migration::{migrate_snapshot, needs_migration};
 use crate::raft::storage::{LOG_FILE_NAME, SNAPSHOT_FILE_NAME, Storage};
@@ -61,7 +62,8 @@ impl SavedState {
         Ok(Self { cluster, mesh })
     }
 
-    /// Returns the term and index of the last entry. Of two states, the one with the higher pair is newer.
+    /// Returns the term and index of the last entry. Of two states of one recovery epoch, the one
+    /// with the higher pair is newer. A restore starts both again.
     pub fn get_log_position(&self) -> (u64, u64) {
         self.cluster.last_applied.map_or((0, 0), |log_id| (log_id.leader_id.term, log_id.index))
     }
@@ -192,18 +194,9 @@ pub fn create_data_directory(
     prepare_data_directory(data_directory)?;
     Storage::create(data_directory, id, backup)?;
     config.save(data_directory)?;
-    inherit_directory_owner(data_directory)
-}
-
-/// Lets a service read the files that root created in its directory. systemd changes their owner
-/// only if the directory's own is wrong.
-fn inherit_directory_owner(data_directory: &Path) -> Result<()> {
-    let directory = data_directory.metadata()?;
     for path in FILE_NAMES.map(|name| data_directory.join(name)) {
-        if path.metadata()?.uid() == 0 && directory.uid() != 0 {
-            lchown(&path, Some(directory.uid()), Some(directory.gid()))
-                .with_context(|| format!("cannot give {path:?} to uid={}", directory.uid()))?;
-        }
+        inherit_directory_owner(&File::open(&path)?, &path)
+            .with_context(|| format!("cannot give {path:?} to the owner of its directory"))?;
     }
     Ok(())
 }

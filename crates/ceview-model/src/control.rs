@@ -21,8 +21,9 @@ use smol_str::SmolStr;
 
 use crate::encoding::Encoding;
 use crate::{
-    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, NodeId,
-    NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery, UsageReport, WireguardKey,
+    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, MembershipStamp,
+    NodeId, NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery, UsageReport,
+    WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -223,6 +224,9 @@ pub struct Hello {
     /// The addresses of the node's interfaces, by which it is offered proxies.
     #[serde(with = "crate::encoding::added")]
     pub lan_addresses: Vec<IpAddr>,
+    /// The node's [`ClusterInfo::membership`].
+    #[serde(with = "crate::encoding::added")]
+    pub membership: Option<MembershipStamp>,
 }
 
 impl Hello {
@@ -355,4 +359,7 @@ pub struct ClusterInfo {
     pub controllers: Vec<String>,
     /// DER certificates, any of which may sign a controller's certificate.
     pub trust_anchors: Vec<Vec<u8>>,
+    /// `None` before mesh state version 5, and for the first membership of a cluster.
+    #[serde(with = "crate::encoding::added")]
+    pub membership: Option<MembershipStamp>,
 }

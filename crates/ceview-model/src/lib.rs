@@ -7,6 +7,7 @@ mod address_report;
 pub mod control;
 pub mod encoding;
 mod ids;
+mod membership_stamp;
 mod prompt;
 mod proxy;
 mod record;
@@ -22,6 +23,7 @@ pub use address_report::{
 pub use ids::{
     ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, NodeId, WireguardKey,
 };
+pub use membership_stamp::MembershipStamp;
 pub use prompt::{Prompt, PromptCause};
 pub use proxy::{ControlPath, ProxyCandidate, ProxyListener, ProxyOffer, is_public_address};
 pub use record::{Addresses, Endpoints, Identity, KeyStep, Keys, NodeRecord};

@@ -5,18 +5,19 @@
 //! write. A chunk is deleted once each node in it has a newer checkpoint.
 //!
 //! redb never overwrites a row: its bytes stay in a free page until that page is reused. A private
-//! key therefore leaves the file only through [`Database::write_copy`].
+//! key therefore leaves the file only through [`Database::replace_with_copy`] or
+//! [`Database::overwrite_dropped_keys`].
 
 mod previous_release;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, bail};
 use ceview_model::encoding::Encoding;
-use ceview_node::{Checkpoint, Header, LogRecord, StoredNode, Write};
+use ceview_node::{Checkpoint, Header, KeyPair, LogRecord, StoredNode, Write};
 use redb::backends::InMemoryBackend;
 use redb::{ReadableDatabase, ReadableTable, StorageBackend, Table, TableDefinition};
 use smol_str::SmolStr;
@@ -27,6 +28,7 @@ const VERSION_KEY: &str = "format_version";
 /// Leaves room for redb's own fields in a 4 KiB page.
 const CHUNK_CAPACITY: usize = 4000;
 const CACHE_BYTES: usize = 16 << 20;
+const SECRET_BYTES: usize = 32;
 
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 const HEADERS: TableDefinition<&str, &[u8]> = TableDefinition::new("headers");
@@ -90,6 +92,10 @@ impl LogIndex {
 
 impl Database {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
+        // redb refuses a file whose creation was interrupted, like a damaged one.
+        if !path.try_exists()? || path.metadata()?.len() == 0 {
+            replace_file(path, "redb.empty", |new_path| Ok(open_file(new_path)?.close()?))?;
+        }
         let file = open_file(path)?;
         if file.begin_read()?.list_tables()?.next().is_none() {
             create_tables(&file)?;
@@ -146,14 +152,14 @@ impl Database {
         Ok(stored)
     }
 
-    /// Durably performs all of `mutations` or none. They must have distinct names. Returns whether
-    /// they dropped a private key.
+    /// Durably performs all of `mutations` or none. They must have distinct names. Adds the keys that
+    /// they drop to `dropped_keys`, also if it fails.
     pub fn commit_mutations<'a>(
         &mut self,
         mutations: impl Iterator<Item = &'a Mutation>,
-    ) -> anyhow::Result<bool> {
-        let transaction = self.file.begin_write()?;
-        let mut has_dropped_key = false;
+        dropped_keys: &mut Vec<KeyPair>,
+    ) -> anyhow::Result<()> {
+        let transaction = begin_write(&self.file)?;
         {
             let mut headers = transaction.open_table(HEADERS)?;
             let mut checkpoints = transaction.open_table(CHECKPOINTS)?;
@@ -164,7 +170,9 @@ impl Database {
                     let bytes = zeroize::Zeroizing::new(ENCODING.encode(header));
                     if let Some(row) = headers.insert(name.as_str(), bytes.as_slice())? {
                         let previous: Header = ENCODING.decode(row.value())?;
-                        has_dropped_key |= previous.keys.iter().any(|it| !header.keys.contains(it));
+                        dropped_keys.extend(
+                            previous.keys.into_iter().filter(|it| !header.keys.contains(it)),
+                        );
                     }
                 }
                 if write.checkpoint.is_some() || *is_reset {
@@ -185,14 +193,53 @@ impl Database {
             }
             self.index.append_chunk(&mut chunk, &mut log)?;
         }
-        transaction.commit()?;
-        Ok(has_dropped_key)
+        Ok(transaction.commit()?)
+    }
+
+    /// Replaces the file, which is at `path`, with a copy of its rows (R12).
+    pub fn replace_with_copy(&mut self, path: &Path) -> anyhow::Result<()> {
+        replace_file(path, "redb.new", |copy_path| self.write_copy(copy_path))?;
+        *self = Self::open(path)?;
+        Ok(())
+    }
+
+    /// Zeroes the secrets of `dropped_keys` in the file at `path`, which needs no free space. A secret
+    /// that a header still has stays, so only unused bytes change.
+    pub fn overwrite_dropped_keys(
+        &self,
+        path: &Path,
+        dropped_keys: &[KeyPair],
+    ) -> anyhow::Result<()> {
+        fn list_secrets(pair: &KeyPair) -> [&[u8]; 2] {
+            [&pair.secrets.wireguard, &pair.secrets.identity]
+        }
+        let mut secrets: HashSet<_> = dropped_keys.iter().flat_map(list_secrets).collect();
+        for row in self.file.begin_read()?.open_table(HEADERS)?.iter()? {
+            let header: Header = ENCODING.decode(row?.1.value())?;
+            for secret in header.keys.iter().flat_map(list_secrets) {
+                secrets.remove(secret);
+            }
+        }
+        let bytes = zeroize::Zeroizing::new(std::fs::read(path)?);
+        let file = File::options().write(true).open(path)?;
+        for (offset, window) in (0..).zip(bytes.windows(SECRET_BYTES)) {
+            if secrets.contains(window) {
+                file.write_all_at(&[0; SECRET_BYTES], offset)?;
+            }
+        }
+        Ok(file.sync_data()?)
+    }
+
+    /// Commits nothing. One bit without a checksum selects between redb's last two commits, which then
+    /// have the same rows.
+    pub fn repeat_commit(&self) -> anyhow::Result<()> {
+        Ok(begin_write(&self.file)?.commit()?)
     }
 
     /// Durably writes the current rows, and nothing else, to a new file at `path`.
-    pub fn write_copy(&self, path: &Path) -> anyhow::Result<()> {
+    fn write_copy(&self, path: &Path) -> anyhow::Result<()> {
         let copy = open_file(path)?;
-        let (source, target) = (self.file.begin_read()?, copy.begin_write()?);
+        let (source, target) = (self.file.begin_read()?, begin_write(&copy)?);
         copy_table(&source, &target, METADATA)?;
         copy_table(&source, &target, HEADERS)?;
         copy_table(&source, &target, CHECKPOINTS)?;
@@ -200,6 +247,27 @@ impl Database {
         target.commit()?;
         Ok(copy.close()?)
     }
+}
+
+/// With a one-phase commit, checksums decide whether it happened. Corruption would then roll it back,
+/// and reopening after a failed fsync would adopt pages that are only in the page cache.
+fn begin_write(file: &redb::Database) -> anyhow::Result<redb::WriteTransaction> {
+    let mut transaction = file.begin_write()?;
+    transaction.set_two_phase_commit(true);
+    Ok(transaction)
+}
+
+/// Replaces `path` with the file that `create` writes under `extension`. After a crash, either file
+/// is complete.
+fn replace_file(
+    path: &Path,
+    extension: &str,
+    create: impl FnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let new_path = path.with_extension(extension);
+    let _ = std::fs::remove_file(&new_path);
+    let result = create(&new_path).and_then(|()| Ok(std::fs::rename(&new_path, path)?));
+    result.inspect_err(|_| drop(std::fs::remove_file(&new_path)))
 }
 
 fn open_file(path: &Path) -> anyhow::Result<redb::Database> {
@@ -227,7 +295,7 @@ fn copy_table<K: redb::Key, V: redb::Value>(
 }
 
 fn create_tables(file: &redb::Database) -> anyhow::Result<()> {
-    let transaction = file.begin_write()?;
+    let transaction = begin_write(file)?;
     transaction.open_table(METADATA)?.insert(VERSION_KEY, FORMAT_VERSION)?;
     transaction.open_table(HEADERS)?;
     transaction.open_table(CHECKPOINTS)?;

@@ -17,6 +17,7 @@ mod final_attempts;
 mod health;
 mod impact;
 mod listener;
+mod membership;
 mod metrics;
 mod nodes;
 mod old_addresses;
@@ -86,6 +87,7 @@ fn build_router(api: Api) -> Router {
         .method_not_allowed_fallback(refuse_unknown_route)
         .layer(middleware::from_fn(final_attempts::withhold_uncommitted_refusal))
         .layer(middleware::from_fn(bodies::reserve_response_memory))
+        .layer(middleware::from_fn_with_state(api.replica.clone(), membership::check_membership))
         .layer(middleware::from_fn_with_state(
             api.metrics.clone(),
             request_metrics::observe_request,

@@ -13,6 +13,7 @@ const RESERVED_FILE_COUNT: usize = 256 + crate::api::MAX_CONNECTION_COUNT;
 const UPLINK_HEADROOM_DIVISOR: usize = 32;
 /// Below the reserve that relay connections give up for control connections.
 const MAX_UPLINK_HEADROOM: usize = 512;
+const MAX_SILENT_COUNT: usize = 8192;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub struct ConnectionLimit {
@@ -27,6 +28,11 @@ impl ConnectionLimit {
             file_limit.saturating_sub(RESERVED_FILE_COUNT).max(file_limit / 2);
         let permits = Arc::new(Semaphore::new(max_connection_count));
         Self { permits, max_connection_count, warns_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Returns how many of the connections may be waiting for their ClientHello.
+    pub fn get_max_silent_count(&self) -> usize {
+        (self.max_connection_count / 2).min(MAX_SILENT_COUNT)
     }
 
     pub fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {

@@ -70,8 +70,17 @@ async fn run_negotiation<S: SessionSocket>(
 ) -> anyhow::Result<ConnectionTask<S>> {
     let mut permit = Some(permit);
     let mut step = NegotiationStep::Admit;
+    let missing = negotiation.request().get_membership();
+    let missing = missing.filter(|stamp| server.replica.lacks_membership(stamp));
     loop {
         step = match step {
+            NegotiationStep::Admit if missing.is_some_and(|stamp| stamp.cluster_id.is_some()) => {
+                NegotiationStep::Reject(Rejection::Unavailable)
+            }
+            // A token names no cluster. One that this replica knows is no newer than its log.
+            NegotiationStep::Reject(Rejection::Enrollment(_)) if missing.is_some() => {
+                NegotiationStep::Reject(Rejection::Unavailable)
+            }
             NegotiationStep::Admit => {
                 let admission = server.admitter.admit(negotiation.request(), &mailbox).await?;
                 let step = negotiation.handle_admission(admission, Instant::now());

@@ -24,6 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use crate::handshake_limit::HandshakeLimit;
 use crate::raft::Replica;
 use crate::relay::RelayListener;
 use crate::state::SharedState;
@@ -31,11 +32,10 @@ use admitter::Admitter;
 use committer::Committer;
 use connection_limit::ConnectionLimit;
 
-/// Admission control (R13): further clients wait in the kernel's accept queue.
+/// Admission control (R13): further clients wait in the order of their ClientHellos.
 const MAX_HANDSHAKE_COUNT: usize = 512;
 /// These cost fewer packets, and wait longer for each other's round trips.
 const MAX_PROXIED_HANDSHAKE_COUNT: usize = 2048;
-const CLIENT_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node gives a handshake 2 s. One that has waited half of that is closed without the computation.
 const MAX_CLIENT_HELLO_AGE: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -52,6 +52,7 @@ struct Server {
     committer: Committer,
     admitter: Admitter,
     connections: ConnectionLimit,
+    handshakes: HandshakeLimit,
     redirects: Mutex<Redirects>,
     chunks: ChunkStore,
     proxies: RwLock<ProxyDirectory>,
@@ -79,6 +80,7 @@ pub(crate) async fn serve(
     let replica_id = ReplicaId::new(&advertised_address, rand::random());
     let (committer, commit_loop) = Committer::new(replica.clone(), state.clone(), replica_id);
     let (admitter, admit_loop) = Admitter::new(state.clone(), replica_id);
+    let connections = ConnectionLimit::new(ceview_proto::get_open_file_limit());
     let server = Arc::new(Server {
         acceptor,
         relay,
@@ -87,7 +89,8 @@ pub(crate) async fn serve(
         replica_id,
         committer,
         admitter,
-        connections: ConnectionLimit::new(ceview_proto::get_open_file_limit()),
+        handshakes: HandshakeLimit::new(MAX_HANDSHAKE_COUNT, connections.get_max_silent_count()),
+        connections,
         redirects: Mutex::default(),
         chunks: ChunkStore::default(),
         proxies: RwLock::default(),
@@ -146,9 +149,7 @@ async fn send_prompts(server: Arc<Server>, relay: mpsc::Sender<AddressedPrompt>)
 }
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
     loop {
-        let handshake_permit = handshakes.clone().acquire_owned().await.expect("never closed");
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -159,13 +160,7 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
         };
         // Closing at once sends the node to another controller.
         let Some(connection_permit) = server.connections.acquire_permit() else { continue };
-        tokio::spawn(serve_client(
-            server.clone(),
-            socket,
-            address,
-            handshake_permit,
-            connection_permit,
-        ));
+        tokio::spawn(serve_client(server.clone(), socket, address, connection_permit));
     }
 }
 
@@ -173,18 +168,21 @@ async fn serve_client(
     server: Arc<Server>,
     socket: TcpStream,
     address: SocketAddr,
-    handshake_permit: OwnedSemaphorePermit,
     connection_permit: OwnedSemaphorePermit,
 ) {
-    let kind = Box::pin(tokio::time::timeout(CLIENT_HELLO_TIMEOUT, ClientKind::peek(&socket)));
-    let (Ok(Ok(kind)), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
+    let kind = Box::pin(server.handshakes.wait_for_client_hello(&socket));
+    let (Some(kind), Ok(())) = (kind.await, socket.set_nodelay(true)) else { return };
+    let mut handshake_permit = None;
+    if kind != ClientKind::Relay {
+        handshake_permit = Box::pin(server.handshakes.acquire_permit(address.ip())).await;
+    }
     let is_stale = || {
         StreamStatistics::read(&socket).is_ok_and(|it| it.receive_idle_time > MAX_CLIENT_HELLO_AGE)
     };
     match kind {
         // The relay needs no majority.
         ClientKind::Relay => server.relay.adopt_connection(socket, address, connection_permit),
-        _ if server.committer.get_health() == Health::Stalled => {}
+        _ if handshake_permit.is_none() || server.committer.get_health() == Health::Stalled => {}
         ClientKind::Node if is_stale() => {}
         ClientKind::Node if !server.connections.admit_direct_session() => {}
         ClientKind::Node => {

@@ -30,7 +30,7 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub async fn serve_proxy(
     server: &Arc<Server>,
     socket: std::net::TcpStream,
-    handshake_permit: OwnedSemaphorePermit,
+    handshake_permit: impl Send,
 ) -> anyhow::Result<Infallible> {
     SockRef::from(&socket).set_tcp_notsent_lowat(ceview_proto::MAX_UNSENT_BYTES)?;
     let remote_address = socket.peer_addr()?.ip().to_canonical();

@@ -27,6 +27,8 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 /// ...and its log is at most this many entries behind.
 pub const MAX_CURRENT_LAG: u64 = 200;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(3);
+const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -136,12 +138,22 @@ impl Replica {
         convert_write_result(result.map_err(RaftError::APIError))
     }
 
-    /// Returns the current controllers that answer now and can vote. The replication progress alone
-    /// still lists one that died a moment ago, and a membership that needs it would never commit.
+    /// Returns the current controllers that answer now, can vote, and store the entries so far. The
+    /// replication progress alone still lists one that died a moment ago, or whose disk has begun to
+    /// hang, and a membership that needs it would never commit.
     pub(super) async fn find_available_controllers(&self, raft: &Raft) -> BTreeSet<ControllerId> {
+        let (last_log, deadline) = (self.log.get_last_log_id(), Instant::now() + STORAGE_TIMEOUT);
         let mut statuses = self.collect_statuses().await;
         statuses.retain(|_, status| status.blocked_reason.is_none());
-        find_current_controllers(raft).into_keys().filter(|id| statuses.contains_key(id)).collect()
+        loop {
+            let mut current = find_current_controllers(raft);
+            current.retain(|id, _| statuses.contains_key(id));
+            if current.values().all(|&stored| stored >= last_log) || Instant::now() >= deadline {
+                current.retain(|_, stored| *stored >= last_log);
+                return current.into_keys().collect();
+            }
+            sleep(STORAGE_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the statuses once each controller that answers uses the current authority, or after

@@ -13,6 +13,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
+use super::disk_health::HANG_TIMEOUT;
 use super::leader::find_current_controllers;
 use super::replica::{Raft, Replica, get_leader_silence};
 
@@ -51,6 +52,7 @@ impl Replica {
 
     async fn track_lag(&self, raft: &Raft) -> Result<()> {
         let (mut commit_times, start) = (CommitTimes::default(), Instant::now());
+        let (mut vote, mut voted_at) = (self.log.get_vote(), start);
         loop {
             let committed = raft.metrics().borrow_watched().cluster_committed;
             let due_index =
@@ -58,17 +60,35 @@ impl Replica {
             self.due_index.store(due_index, Ordering::Relaxed);
             let is_last_resort = get_leader_silence(raft).min(start.elapsed())
                 > self.options.election_timeout * LAGGING_TIMEOUT_COUNT;
-            raft.runtime_config()
-                .elect(self.may_campaign() && (!self.is_lagging() || is_last_resort));
+            let current_vote = self.log.get_vote();
+            if std::mem::replace(&mut vote, current_vote) != current_vote {
+                voted_at = Instant::now();
+            }
+            let is_election_over = voted_at.elapsed() >= self.estimate_election_time();
+            raft.runtime_config().elect(
+                self.may_campaign() && is_election_over && (!self.is_lagging() || is_last_resort),
+            );
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns for how long after a vote a slow disk can keep that election going. Another campaign
+    /// in that time would end it, and so would the next.
+    fn estimate_election_time(&self) -> Duration {
+        let (latency, timeout) = (self.log.get_write_latency(), self.options.election_timeout);
+        if latency < timeout / 3 {
+            return Duration::ZERO;
+        }
+        // Each end stores the vote twice. The leader's lease has then expired, so it sends nothing
+        // for `quorum_loss_probe_interval`.
+        4 * latency.min(HANG_TIMEOUT) + 3 * timeout
     }
 
     async fn hand_over_while_unfit(&self, raft: &Raft) -> Result<()> {
         let mut fit_at = Instant::now();
         loop {
             sleep(POLL_INTERVAL).await;
-            let has_disk_error = self.log.get_disk_error().is_some();
+            let has_disk_error = self.describe_disk_problem().is_some();
             if !has_disk_error && !self.is_lagging() {
                 fit_at = Instant::now();
             } else if fit_at.elapsed() >= HANDOVER_DELAY && raft.is_leader() {

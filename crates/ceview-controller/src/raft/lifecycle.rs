@@ -11,12 +11,24 @@ use super::server;
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The data directory holds a new state, which only a new process can load.
+pub(crate) struct RestartRequired;
+
 impl Replica {
-    /// Recovers, and then takes part in the cluster. Returns only on a fatal error.
-    pub(crate) async fn run(self, peer_listener: TcpListener) -> Result<()> {
+    /// Recovers, and then takes part in the cluster.
+    pub(crate) async fn run(self, peer_listener: TcpListener) -> Result<RestartRequired> {
+        let start_log = self.log.get_last_log_id();
         tokio::spawn(server::serve(peer_listener, self.clone()));
-        let raft = self.start_raft().await?;
-        tokio::try_join!(self.end_constraints(), self.run_maintenance(raft)).map(drop)
+        let participate = async {
+            let raft = self.start_raft().await?;
+            tokio::try_join!(self.end_constraints(), self.run_maintenance(raft))
+        };
+        let proof = tokio::select! {
+            biased;
+            proof = self.rollback_proof.wait() => proof,
+            Err(error) = participate => return Err(error),
+        };
+        self.discard_state(proof, start_log).await.map(|()| RestartRequired)
     }
 
     /// Hands over the leadership, stops Raft and closes the log.

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::encoding::Encoding;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::backends::InMemoryBackend;
+use redb::{
+    Database, DatabaseError, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +39,12 @@ pub struct LogContents {
     pub committed: Option<LogId>,
     pub last_purged: Option<LogId>,
     pub entries: std::collections::VecDeque<LogEntry>,
+}
+
+impl LogContents {
+    pub fn has_entry(&self, log_id: LogId) -> bool {
+        self.last_purged == Some(log_id) || self.entries.iter().any(|entry| entry.log_id == log_id)
+    }
 }
 
 /// Writing a sequence of these twice has the same result as writing it once.
@@ -68,17 +77,38 @@ impl LogFile {
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
         let transaction = database.begin_write()?;
         write_header(&transaction, identity)?;
-        commit_writes(transaction, writes, None)
+        commit_writes(&database, transaction, writes, None)
     }
 
     /// Locks and reads the file at `path`.
     pub fn open(path: &Path) -> Result<(Self, Identity, LogContents)> {
-        let database = open_database(path)?;
+        Self::from_database(open_database(path)?, path)
+    }
+
+    /// Reads a copy of the file at `path`, so that neither a repair nor the tail changes the file.
+    pub fn open_in_memory(path: &Path) -> Result<(Self, Identity, LogContents)> {
+        // redb's read-only mode tests the lock, but refuses a file that was not closed cleanly.
+        let _reader = wait_for_lock(|| create_builder().open_read_only(path))?;
+        let (bytes, backend) = (std::fs::read(path)?, InMemoryBackend::new());
+        backend.set_len(bytes.len() as u64)?;
+        backend.write(0, &bytes)?;
+        Self::from_database(create_builder().create_with_backend(backend)?, path)
+    }
+
+    pub(super) fn from_database(
+        database: Database,
+        path: &Path,
+    ) -> Result<(Self, Identity, LogContents)> {
         merge_tail(&database, &get_tail_path(path))?;
         let (identity, contents) = read_contents(&database)?;
         let (path, database) = (path.into(), Some(database));
         let file = Self { path, database, uses_tail: false, tail: None, tail_writes: Vec::new() };
         Ok((file, identity, contents))
+    }
+
+    /// Reads the file again. The tail must not be in use.
+    pub fn read_contents(&self) -> Result<LogContents> {
+        Ok(read_contents(self.database.as_ref().context("the last write failed")?)?.1)
     }
 
     /// Makes `writes` durable, all or none. After an error, repeat the same `writes`.
@@ -99,7 +129,12 @@ impl LogFile {
             convert_to_current_format(&database)?;
         }
         let writes = self.tail_writes.iter().chain(writes);
-        commit_writes(database.begin_write()?, writes, tail.as_ref().map(|tail| tail.key))?;
+        commit_writes(
+            &database,
+            database.begin_write()?,
+            writes,
+            tail.as_ref().map(|tail| tail.key),
+        )?;
         (self.database, self.tail, self.tail_writes) = (Some(database), tail, Vec::new());
         Ok(())
     }
@@ -129,18 +164,28 @@ fn merge_tail(database: &Database, path: &Path) -> Result<()> {
             .collect()
     };
     let records = read_records().with_context(|| format!("cannot read {path:?}"))?;
-    commit_writes(database.begin_write()?, records.iter().flatten(), None)
+    commit_writes(database, database.begin_write()?, records.iter().flatten(), None)
 }
 
-fn open_database(path: &Path) -> Result<Database> {
+fn create_builder() -> redb::Builder {
     // The check verifies every page's checksum, which redb otherwise does only after a crash.
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    builder
+}
+
+fn open_database(path: &Path) -> Result<Database> {
+    Ok(wait_for_lock(|| create_builder().open(path))??)
+}
+
+/// Returns the result of `open`, or fails if another process keeps the file locked.
+fn wait_for_lock<T>(
+    open: impl Fn() -> Result<T, DatabaseError>,
+) -> Result<Result<T, DatabaseError>> {
     let is_locked = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
-    match ceview_proto::retry_while_locked(|| builder.open(path), is_locked) {
-        Err(DatabaseError::DatabaseAlreadyOpen) => bail!("another process is using it"),
-        result => Ok(result?),
-    }
+    let result = ceview_proto::retry_while_locked(open, is_locked);
+    ensure!(!result.as_ref().is_err_and(is_locked), "another process is using it");
+    Ok(result)
 }
 
 fn read_encoding(metadata: &impl ReadableTable<&'static str, &'static [u8]>) -> Result<Encoding> {
@@ -194,7 +239,7 @@ fn convert_to_current_format(database: &Database) -> Result<()> {
     writes.extend(last_purged.map(LogWrite::Purge));
     let transaction = database.begin_write()?;
     write_header(&transaction, identity)?;
-    commit_writes(transaction, &writes, None)
+    commit_writes(database, transaction, &writes, None)
 }
 
 fn read_metadata<T: DeserializeOwned>(
@@ -206,6 +251,7 @@ fn read_metadata<T: DeserializeOwned>(
 }
 
 fn commit_writes<'a>(
+    database: &Database,
     transaction: redb::WriteTransaction,
     writes: impl IntoIterator<Item = &'a LogWrite>,
     tail_key: Option<TailKey>,
@@ -234,5 +280,14 @@ fn commit_writes<'a>(
         None => drop(metadata.remove(TAIL_KEY)?),
     }
     drop((entries, metadata));
+    commit_in_two_phases(transaction)?;
+    // One bit without a checksum selects between the last two commits, so both get the writes.
+    commit_in_two_phases(database.begin_write()?)
+}
+
+/// With one phase, checksums decide whether `transaction` committed. Corruption would then roll it
+/// back, and reopening after a failed fsync would adopt pages that are only in the page cache.
+fn commit_in_two_phases(mut transaction: redb::WriteTransaction) -> Result<()> {
+    transaction.set_two_phase_commit(true);
     Ok(transaction.commit()?)
 }

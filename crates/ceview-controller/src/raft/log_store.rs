@@ -6,13 +6,14 @@
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, oneshot};
 
+use super::disk_health::DiskHealth;
 use super::log_file::{LogContents, LogFile, LogWrite};
 use super::types::{LogEntry, LogId, StoredMembership, TypeConfig, Vote, get_entry_bytes};
 
@@ -32,24 +33,44 @@ enum Job {
 #[derive(Clone)]
 pub struct LogStore {
     contents: Arc<RwLock<LogContents>>,
-    disk_error: Arc<RwLock<Option<String>>>,
+    disk: Arc<RwLock<DiskHealth>>,
     jobs: mpsc::Sender<Job>,
 }
 
 impl LogStore {
     pub fn start(file: LogFile, contents: LogContents) -> io::Result<Self> {
         let (jobs, receiver) = mpsc::channel(QUEUE_LENGTH);
-        let store = Self { contents: Arc::new(contents.into()), disk_error: Arc::default(), jobs };
-        let disk_error = store.disk_error.clone();
+        let store = Self { contents: Arc::new(contents.into()), disk: Arc::default(), jobs };
+        let disk = store.disk.clone();
         std::thread::Builder::new()
             .name("raft-log".into())
-            .spawn(move || run_writer(file, receiver, &disk_error))?;
+            .spawn(move || run_writer(file, receiver, &disk))?;
         Ok(store)
     }
 
     /// Returns why the log cannot be written at present.
     pub fn get_disk_error(&self) -> Option<String> {
-        self.disk_error.read().clone()
+        self.disk.read().error.clone()
+    }
+
+    /// Like [`Self::get_disk_error`], but also reports a write that hangs.
+    pub fn describe_disk_problem(&self) -> Option<String> {
+        self.disk.read().describe_problem(Instant::now())
+    }
+
+    pub fn get_write_latency(&self) -> Duration {
+        self.disk.read().get_latency(Instant::now())
+    }
+
+    /// Returns once a restart would apply every entry that is now known to be committed.
+    pub async fn sync_committed(&self) -> io::Result<()> {
+        self.write_durably(LogWrite::Append(Vec::new())).await
+    }
+
+    async fn write_durably(&self, write: LogWrite) -> io::Result<()> {
+        let (sender, receiver) = <TypeConfig as openraft::type_config::TypeConfigExt>::oneshot();
+        self.queue_write(write, Some(IOFlushed::signal(sender))).await?;
+        receiver.await.map_err(|_| build_closed_error())?
     }
 
     pub fn get_vote(&self) -> Option<Vote> {
@@ -62,14 +83,14 @@ impl LogStore {
         contents.entries.back().map(|entry| entry.log_id).or(contents.last_purged)
     }
 
-    /// Returns the last membership after `applied`, committed or not.
-    pub fn find_membership_after(&self, applied: Option<LogId>) -> Option<StoredMembership> {
-        let contents = self.contents.read();
-        let entries = contents.entries.iter().rev();
-        entries.take_while(|entry| Some(entry.log_id) > applied).find_map(|entry| {
+    /// Lists the memberships after `applied` in order, committed or not.
+    pub fn list_memberships_after(&self, applied: Option<LogId>) -> Vec<StoredMembership> {
+        let entries = &self.contents.read().entries;
+        let start = entries.partition_point(|entry| Some(entry.log_id) <= applied);
+        Vec::from_iter(entries.range(start..).filter_map(|entry| {
             let EntryPayload::Membership(membership) = &entry.payload else { return None };
             Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
-        })
+        }))
     }
 
     /// Returns the last index to purge so that, of the entries up to `snapshot_index`, at most
@@ -108,6 +129,9 @@ impl LogStore {
         write: LogWrite,
         callback: Option<IOFlushed<TypeConfig>>,
     ) -> io::Result<()> {
+        if callback.is_some() {
+            self.disk.write().record_pending_write(Instant::now());
+        }
         self.jobs.send(Job::Write(write, callback)).await.map_err(|_| build_closed_error())
     }
 
@@ -130,11 +154,7 @@ fn build_closed_error() -> io::Error {
 }
 
 /// Commits everything that is queued in one transaction, and repeats.
-fn run_writer(
-    mut file: LogFile,
-    mut receiver: mpsc::Receiver<Job>,
-    disk_error: &RwLock<Option<String>>,
-) {
+fn run_writer(mut file: LogFile, mut receiver: mpsc::Receiver<Job>, disk: &RwLock<DiskHealth>) {
     let (mut jobs, mut writes, mut callbacks) = (Vec::new(), Vec::new(), Vec::new());
     let mut closed = None;
     while closed.is_none() && receiver.blocking_recv_many(&mut jobs, QUEUE_LENGTH) > 0 {
@@ -152,14 +172,15 @@ fn run_writer(
         {
             continue;
         }
+        disk.write().record_pending_write(Instant::now());
         while let Err(error) = file.write(&writes) {
             let message = format!("cannot write the log: {error:#}");
-            if disk_error.write().replace(message.clone()).is_none() {
+            if disk.write().error.replace(message.clone()).is_none() {
                 tracing::error!("{message}; retrying until the disk accepts it");
             }
             std::thread::sleep(RETRY_INTERVAL);
         }
-        if disk_error.write().take().is_some() {
+        if disk.write().record_success(Instant::now()) {
             tracing::info!("the log is writable again");
         }
         writes.clear();
@@ -210,9 +231,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.contents.write().vote = Some(*vote);
-        let (sender, receiver) = <TypeConfig as openraft::type_config::TypeConfigExt>::oneshot();
-        self.queue_write(LogWrite::SetVote(*vote), Some(IOFlushed::signal(sender))).await?;
-        receiver.await.map_err(|_| build_closed_error())?
+        self.write_durably(LogWrite::SetVote(*vote)).await
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

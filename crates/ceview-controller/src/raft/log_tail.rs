@@ -26,7 +26,7 @@ impl LogTail {
     pub fn open(path: &Path) -> io::Result<Self> {
         if !path.try_exists()? {
             // Overwriting allocated blocks needs no update of the file system's metadata.
-            ceview_proto::write_secret_file(path, &vec![0; CAPACITY_BYTES])?;
+            super::data_file::write_data_file(path, &vec![0; CAPACITY_BYTES])?;
         }
         let file = File::options().write(true).open(path)?;
         // Writing or reading the whole file caches it in large folios, which one append would dirty.

@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::leader::{MAX_CURRENT_LAG, find_current_controllers};
 use super::messages::LeaderRequest;
-use super::planning::{describe_cluster, is_in_last_fraction, plan_promotion};
+use super::origin_file::OriginFile;
+use super::planning::{describe_cluster_at, is_in_last_fraction, plan_promotion};
 use super::replica::{Raft, Replica, get_leader_silence};
 use super::snapshot::ClusterState;
 use super::types::{encode_command, is_joint};
@@ -27,6 +28,8 @@ const IDLE_CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 /// The leader rotates the authority in the last tenth of its lifetime.
 const ROTATION_DIVISOR: u32 = 10;
+/// An earlier root works for six rotations, which a short lifetime would otherwise use up unattended.
+const MIN_RENEWED_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 
 impl Replica {
     /// Returns only on a fatal error.
@@ -35,10 +38,12 @@ impl Replica {
             self.track_leader(raft),
             self.maintain_leadership(raft),
             self.track_cluster_state(raft),
+            self.track_authority(),
             self.propose_ticks(raft),
             self.compact_log(raft),
             self.reconcile_cluster_state(raft),
             self.detect_removal(),
+            self.renew_origin_file(),
             self.maintain_idle_connections(raft),
             self.upgrade_mesh(raft),
         )
@@ -90,14 +95,25 @@ impl Replica {
         }
     }
 
-    /// Keeps the peers' addresses and this controller's certificates in step with the log.
+    /// Keeps the peers' addresses in step with the log.
     async fn track_cluster_state(&self, raft: &Raft) -> Result<()> {
         let mut metrics = raft.server_metrics();
-        let mut next_warning = Instant::now();
         loop {
             let membership = metrics.borrow_watched().membership_config.clone();
             self.connections.record_membership(&membership);
+            metrics.changed().await?;
+        }
+    }
+
+    /// Keeps this controller's certificates in step with the log.
+    async fn track_authority(&self) -> Result<()> {
+        let mut next_warning = Instant::now();
+        loop {
             let authority = self.machine.read_cluster().authority.clone();
+            // Using a new authority permits the retirement of the old one, so a restart must use it too.
+            if authority.get_name() != self.credentials.get_authority().get_name() {
+                self.log.sync_committed().await?;
+            }
             if self.credentials.set_authority(&authority)? {
                 tracing::info!(authority = authority.get_name(), "replaced the certificates");
             }
@@ -107,7 +123,7 @@ impl Replica {
                 tracing::warn!("{warning}");
                 next_warning = Instant::now() + EXPIRY_WARNING_INTERVAL;
             }
-            timeout(POLL_INTERVAL, metrics.changed()).await.ok().transpose()?;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -152,6 +168,22 @@ impl Replica {
             let voters = Vec::from_iter(raft.voter_ids().filter(|&id| id != self.id));
             join_all(voters.into_iter().map(|id| self.connections.replenish_idle_connections(id)))
                 .await;
+        }
+    }
+
+    /// Replaces the origin file at the start and with each membership, so that an earlier one is
+    /// also detected if it is copied over the current one.
+    async fn renew_origin_file(&self) -> Result<()> {
+        let mut renewed_for = None;
+        loop {
+            let log_id = Some(*self.machine.read_cluster().membership.log_id());
+            if std::mem::replace(&mut renewed_for, log_id) != log_id {
+                let origin = OriginFile::new(&self.directory);
+                if let Err(error) = self.machine.run_blocking(move |_| origin.renew()).await {
+                    tracing::warn!(%error, "cannot replace the origin file");
+                }
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -219,8 +251,9 @@ impl Replica {
     async fn renew_authority(&self, cluster: &ClusterState) -> Result<()> {
         if is_in_last_fraction(&cluster.authority, ROTATION_DIVISOR, SystemTime::now()) {
             let replaces = cluster.authority.get_name().into();
-            self.rotate_authority(RotateAuthorityRequest { replaces, lifetime_seconds: None })
-                .await?;
+            let lifetime = cluster.authority.get_lifetime().max(MIN_RENEWED_LIFETIME);
+            let lifetime_seconds = Some(lifetime.as_secs());
+            self.rotate_authority(RotateAuthorityRequest { replaces, lifetime_seconds }).await?;
         }
         Ok(())
     }
@@ -233,9 +266,10 @@ impl Replica {
         announced: &mut Option<(u64, FormatVersion, ClusterInfo)>,
     ) -> Result<()> {
         let term = self.log.get_vote().map_or(0, |vote| vote.leader_id.term);
-        let expected = Some((term, self.get_format_version(), describe_cluster(cluster)));
+        let version = self.get_format_version();
+        let expected = Some((term, version, describe_cluster_at(cluster, version)));
         if *announced != expected && !self.is_cluster_announced().await {
-            self.propose_action(Action::SetCluster(describe_cluster(cluster))).await?;
+            self.propose_action(Action::SetCluster(describe_cluster_at(cluster, version))).await?;
         }
         *announced = expected;
         Ok(())

@@ -15,6 +15,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use super::recovery::Probe;
+use super::rollback::MembershipReport;
 use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 use crate::usage_queries::{UsageRequest, UsageResponse};
 
@@ -32,6 +33,8 @@ pub struct Greeting {
     pub sender_address: String,
     pub target: ControllerId,
     pub purpose: Purpose,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub report: MembershipReport,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,6 +93,10 @@ pub enum Request {
     ReadSnapshot {
         offset: u64,
     },
+    /// Like `ReadSnapshot`, for the state that was applied when this connection asked for offset 0.
+    ReadState {
+        offset: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +127,11 @@ pub struct ProbeResponse {
     pub is_leader: bool,
     /// The sender of the probe was a member, and a committed entry removed it.
     pub is_sender_removed: bool,
+    #[serde(with = "ceview_model::encoding::added")]
+    pub report: MembershipReport,
+    /// Its data directory is a copy, on which Raft has not run.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub is_copy: bool,
 }
 
 /// Work that only the leader can do. Repeating a request is harmless, except for an enrollment.

@@ -6,8 +6,6 @@
 //! every committed one, and starts a recovery epoch. The others fetch its snapshot. They also accept
 //! one that release 0.2.0 wrote, and then keep the entries that follow it.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -19,7 +17,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::log_file::{LogContents, LogFile, LogWrite};
+use super::data_file::write_data_file;
+use super::log_file::{LogFile, LogWrite};
 use super::messages::{MAX_SNAPSHOT_BYTES, Request, Response, SNAPSHOT_CHUNK_BYTES};
 use super::peer_connections::PeerConnections;
 use super::replica::ReplicaOptions;
@@ -52,6 +51,7 @@ pub async fn migrate_directory(
         options.peer_source_ip,
         options.peer_addresses.clone(),
         Arc::new(Credentials::new(&cluster.authority)?),
+        Default::default,
     ));
     connections.record_membership(&cluster.membership);
     let fetched = tokio::select! {
@@ -66,20 +66,16 @@ pub async fn migrate_directory(
     check_snapshot(&cluster, identity, &log)?;
     let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
     // The snapshot is committed, so entries that it is not a prefix of never will be.
-    let is_overtaken = !has_entry(&log, last_applied);
+    let is_overtaken = !log.has_entry(last_applied);
     if is_overtaken {
         log_file.write(&[LogWrite::Truncate(last_applied.index)])?;
     }
-    ceview_proto::replace_secret_file(&path, |file: &mut File| file.write_all(&snapshot))?;
+    write_data_file(&path, &snapshot)?;
     if is_overtaken {
         log_file.write(&[LogWrite::Purge(last_applied)])?;
     }
     tracing::warn!(index = last_applied.index, "replaced the snapshot of release 0.1.0");
     Ok(())
-}
-
-fn has_entry(log: &LogContents, log_id: LogId) -> bool {
-    log.last_purged == Some(log_id) || log.entries.iter().any(|entry| entry.log_id == log_id)
 }
 
 /// Returns the snapshot of a migrated `mesh` in a new recovery epoch, in which every node resyncs.

@@ -5,12 +5,17 @@
 //! - storage: `log_store` keeps the log in memory and `log_file` makes it durable, with `log_tail`;
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
-//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `migration` comes
-//!   first for a directory of release 0.1.0;
+//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback` and
+//!   `origin_file` cover a disk with one or two voters; `migration` comes first for
+//!   a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
 
+pub(crate) mod data_file;
+#[cfg(test)]
+mod disk_fault_tests;
+mod disk_health;
 mod leader;
 mod leadership;
 mod lifecycle;
@@ -21,11 +26,13 @@ mod maintenance;
 mod messages;
 pub(crate) mod migration;
 mod network;
+mod origin_file;
 mod peer_connections;
 mod planning;
 pub mod recovery;
 mod replica;
 mod requests;
+mod rollback;
 #[cfg(test)]
 mod sample_tests;
 mod server;
@@ -37,9 +44,11 @@ mod status;
 pub(crate) mod storage;
 #[cfg(test)]
 mod storage_tests;
+mod transfer;
 pub(crate) mod types;
 mod upgrade;
 
+pub(crate) use lifecycle::RestartRequired;
 pub use messages::AdminError;
 pub(crate) use messages::MAX_COMMAND_BYTES;
 pub(crate) use planning::describe_cluster;

@@ -17,18 +17,19 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tokio::io::AsyncReadExt;
-use tokio::time::{Instant, timeout};
 
+use super::disk_health::HANG_TIMEOUT;
 use super::messages::{AppendResponse, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
-use super::peer_connections::{Connection, PeerConnections, exchange};
+use super::peer_connections::{Connection, PeerConnections};
 use super::snapshot::SnapshotData;
 use super::state_machine::Snapshot;
+use super::transfer::{StallTimer, exchange_until_stalled};
 use super::types::{ControllerId, Member, TypeConfig, Vote, get_entry_bytes};
 
 /// How long a follower may take to answer. openraft suggests the heartbeat interval, which a large
 /// entry or a slow disk exceeds on every attempt.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The slowest link and disk that replication tolerates.
+/// The slowest disk that replication tolerates. A link only has to make progress.
 const MIN_BYTES_PER_SECOND: f64 = 250_000.0;
 const MAX_IN_FLIGHT_REQUESTS: usize = 32;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
@@ -64,10 +65,11 @@ pub struct Client {
 }
 
 impl Client {
+    /// A voter answers once the vote is on its disk, and a late answer is still valid.
     async fn call(&self, request: Request) -> RpcResult<Response> {
         Ok(self
             .connections
-            .call(self.target, &request, RESPONSE_TIMEOUT)
+            .call(self.target, &request, RESPONSE_TIMEOUT + HANG_TIMEOUT)
             .await
             .map_err(to_unreachable)?)
     }
@@ -92,7 +94,7 @@ impl Client {
                 0 => (Request::InstallSnapshot(vote), get_transfer_timeout(sent_bytes)),
                 _ => (Request::SnapshotChunk(chunk.into()), get_transfer_timeout(length)),
             };
-            match timeout(limit, exchange(&mut connection, &request)).await?? {
+            match exchange_until_stalled(&mut connection, &request, limit).await? {
                 Response::ChunkReceived => {}
                 Response::SnapshotInstalled(vote) => return Ok(vote),
                 Response::Refused(reason) => bail!(reason),
@@ -111,16 +113,15 @@ struct AppendPipeline<'a, S> {
     requests: Option<S>,
     /// The size of each unanswered request.
     in_flight: VecDeque<usize>,
-    /// When the oldest unanswered request became the oldest.
-    waiting_since: Instant,
+    /// Started when the oldest unanswered request became the oldest.
+    timer: StallTimer,
 }
 
 impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
     /// Returns `None` once every request is answered and no more will come.
     async fn receive_response(&mut self) -> Result<Option<AppendResult<TypeConfig>>> {
         while self.requests.is_some() || !self.in_flight.is_empty() {
-            let in_flight_bytes = self.in_flight.iter().sum();
-            let deadline = self.waiting_since + get_transfer_timeout(in_flight_bytes);
+            let in_flight_bytes: usize = self.in_flight.iter().sum();
             let has_capacity = self.in_flight.len() < MAX_IN_FLIGHT_REQUESTS
                 && in_flight_bytes < MAX_IN_FLIGHT_BYTES;
             let can_send = has_capacity && self.requests.is_some();
@@ -133,14 +134,14 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
                 event = self.connection.next_event() => match event? {
                     StreamEvent::Message(response) => {
                         self.in_flight.pop_front().context("unsolicited response")?;
-                        self.waiting_since = Instant::now();
+                        self.timer = StallTimer::start();
                         return Ok(Some(response.into()));
                     }
                     StreamEvent::Flushed => {}
                     StreamEvent::Closed => bail!("the follower closed the connection"),
                 },
-                () = tokio::time::sleep_until(deadline), if !self.in_flight.is_empty() => {
-                    bail!("the follower did not answer within {:?}", self.waiting_since.elapsed())
+                () = tokio::time::sleep_until(self.timer.next_check_at), if !self.in_flight.is_empty() => {
+                    self.timer.check_progress(&self.connection, get_transfer_timeout(in_flight_bytes))?
                 }
             }
         }
@@ -149,7 +150,7 @@ impl<S: Stream<Item = AppendRequest> + Unpin> AppendPipeline<'_, S> {
 
     fn queue_request(&mut self, request: &AppendRequest) {
         if self.in_flight.is_empty() {
-            self.waiting_since = Instant::now();
+            self.timer = StallTimer::start();
         }
         self.in_flight.push_back(request.entries.iter().map(get_entry_bytes).sum());
         self.connection.queue(request);
@@ -208,7 +209,7 @@ impl RaftNetworkV2<TypeConfig> for Client {
                 idle_connection: &mut self.idle_connection,
                 requests: Some(requests),
                 in_flight: VecDeque::new(),
-                waiting_since: Instant::now(),
+                timer: StallTimer::start(),
             };
             Ok(futures::stream::unfold(Some(pipeline), AppendPipeline::advance).boxed())
         }

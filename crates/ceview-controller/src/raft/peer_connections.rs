@@ -19,6 +19,7 @@ use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
 use super::messages::{Greeting, MAX_FRAME_BYTES, Purpose, Request, Response};
+use super::rollback::MembershipReport;
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
@@ -75,6 +76,7 @@ pub struct PeerConnections {
     /// From the operator, for when every controller has moved.
     configured_addresses: BTreeMap<ControllerId, String>,
     credentials: Arc<Credentials>,
+    report_membership: Box<dyn Fn() -> MembershipReport + Send + Sync>,
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
 }
 
@@ -85,6 +87,7 @@ impl PeerConnections {
         source_ip: IpAddr,
         configured_addresses: BTreeMap<ControllerId, String>,
         credentials: Arc<Credentials>,
+        report_membership: impl Fn() -> MembershipReport + Send + Sync + 'static,
     ) -> Self {
         Self {
             identity,
@@ -92,6 +95,7 @@ impl PeerConnections {
             source_ip,
             configured_addresses,
             credentials,
+            report_membership: Box::new(report_membership),
             peers: Mutex::default(),
         }
     }
@@ -236,6 +240,7 @@ impl PeerConnections {
             sender_address: self.own_address.clone(),
             target,
             purpose,
+            report: (self.report_membership)(),
         };
         let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
         stream.send(&greeting).await?;

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use ceview_api::controllers::{ControllerAddresses, ReplicaStatus, RotateAuthorityRequest};
+use ceview_model::MembershipStamp;
 use ceview_model::control::ClusterInfo;
 use ceview_proto::CertificateAuthority;
-use ceview_rollout::Refusal;
+use ceview_rollout::{FormatVersion, Refusal};
 use openraft::ChangeMembers;
 
 use super::snapshot::ClusterState;
@@ -156,5 +157,21 @@ pub fn describe_cluster(cluster: &ClusterState) -> ClusterInfo {
             .map(|(_, member)| member.addresses.node_address.clone())
             .collect(),
         trust_anchors: cluster.authority.get_trust_anchors(),
+        membership: get_published_stamp(cluster, FormatVersion::LATEST),
     }
+}
+
+/// Like [`describe_cluster`], for a mesh state of `version`.
+pub fn describe_cluster_at(cluster: &ClusterState, version: FormatVersion) -> ClusterInfo {
+    ClusterInfo { membership: get_published_stamp(cluster, version), ..describe_cluster(cluster) }
+}
+
+/// Returns the stamp for nodes and operators. No disk predates the first membership, and earlier
+/// releases read no stamp.
+pub fn get_published_stamp(
+    cluster: &ClusterState,
+    version: FormatVersion,
+) -> Option<MembershipStamp> {
+    Some(cluster.get_membership_stamp())
+        .filter(|it| it.log_index > 0 && version >= FormatVersion::V5)
 }

@@ -83,10 +83,11 @@ impl<V: PartialOrd + Copy, L: Ord + Copy> Recovery<V, L> {
         let first = Answers { after_first: ProbeTicket(self.answers.len() + 1), latest: ticket };
         let answers = self.answers.entry(from).or_insert(first);
         answers.latest = answers.latest.max(ticket);
-        self.bounds = merge(
-            self.bounds,
-            Constraints { vote: probe.vote, min_log: probe.last_log, holder: from },
-        );
+        // Every commit is on a voter. Any other controller cannot campaign, so no candidate might
+        // ever reach the end of its log.
+        let min_log =
+            if probe.voters.contains(&from) { probe.last_log } else { self.bounds.min_log };
+        self.bounds = merge(self.bounds, Constraints { vote: probe.vote, min_log, holder: from });
         if probe.membership_log > self.membership.0 {
             self.membership = (probe.membership_log, probe.voters);
         }
@@ -159,6 +160,15 @@ mod tests {
         answer_now(&mut recovery, 2, build_probe(2, 9, 8, &[1, 2, 4, 5]));
         answer_now(&mut recovery, 4, build_probe(7, 6, 2, &[1, 2, 3]));
         assert_eq!(recovery.find_awaited_voters(), [ControllerId(5)].into());
+    }
+
+    #[test]
+    fn the_log_of_a_learner_or_of_a_removed_leader_is_no_bound() {
+        let mut recovery = Recovery::new(ControllerId(1), build_probe(1, 5, 2, &[1, 2]));
+        answer_now(&mut recovery, 3, build_probe(4, 9, 2, &[1, 2]));
+        (0..2).for_each(|_| answer_now(&mut recovery, 2, build_probe(1, 6, 2, &[1, 2])));
+        let expected = Constraints { vote: 4, min_log: 6, holder: ControllerId(2) };
+        assert_eq!(recovery.decide(), Some(expected));
     }
 
     #[test]

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::ops::Deref;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use ceview_api::controllers::ControllerAddresses;
+use ceview_model::MembershipStamp;
 use ceview_rollout::FormatVersion;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -19,8 +21,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::log_store::LogStore;
 use super::messages::AdminError;
+use super::origin_file::OriginFile;
 use super::peer_connections::PeerConnections;
 use super::recovery;
+use super::rollback::MembershipReport;
 use super::state_machine::{CompactionLimits, StateMachine};
 use super::storage::Storage;
 use super::types::{ControllerId, LogId, StoredMembership, TypeConfig, Vote};
@@ -37,6 +41,8 @@ pub type Constraints = recovery::Constraints<Option<Vote>, Option<LogId>>;
 pub enum RecoveryPhase {
     /// Raft is not running. The values say why each awaited voter has not answered.
     Probing(BTreeMap<ControllerId, String>),
+    /// Raft is not running, for this reason.
+    Blocked(String),
     /// Raft is running, and the log has not reached `min_log`.
     Constrained(Constraints),
     Recovered,
@@ -78,12 +84,17 @@ pub struct Replica(Arc<ReplicaState>);
 
 pub struct ReplicaState {
     pub(super) id: ControllerId,
+    pub(super) directory: PathBuf,
+    /// The files of `directory` were copies when this process started.
+    pub(super) is_copy: bool,
     pub(super) options: ReplicaOptions,
     pub(super) log: LogStore,
     pub(super) machine: StateMachine,
     pub(super) connections: Arc<PeerConnections>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) recovery: Mutex<RecoveryPhase>,
+    /// A committed membership that proves that the disk is old.
+    pub(super) rollback_proof: SetOnce<MembershipStamp>,
     /// Set when the recovery allows it.
     pub(super) raft: SetOnce<Raft>,
     pub(super) leader: LeaderState,
@@ -116,21 +127,28 @@ impl Replica {
         options: ReplicaOptions,
         runtime: Handle,
     ) -> Result<Self> {
+        let id = storage.identity.controller_id;
+        let log = LogStore::start(storage.log_file, storage.log)?;
+        let stores = (storage.machine.clone(), log.clone());
         let connections = PeerConnections::new(
             storage.identity,
             options.addresses.peer_address.clone(),
             options.peer_source_ip,
             options.peer_addresses.clone(),
             credentials.clone(),
+            move || MembershipReport::new(id, &stores.0.read_cluster(), &stores.1),
         );
         let replica = Self(Arc::new(ReplicaState {
-            id: storage.identity.controller_id,
+            id,
+            is_copy: OriginFile::new(&storage.directory).is_copy(),
+            directory: storage.directory,
             options,
-            log: LogStore::start(storage.log_file, storage.log)?,
+            log,
             machine: storage.machine,
             connections: Arc::new(connections),
             credentials,
             recovery: RecoveryPhase::Probing(BTreeMap::new()).into(),
+            rollback_proof: SetOnce::new(),
             raft: SetOnce::new(),
             leader: LeaderState::new(),
             working_leader: watch::Sender::new(None),
@@ -148,6 +166,12 @@ impl Replica {
     /// Returns whether this replica has lost its leader or its majority, or cannot write its log.
     pub fn is_detached(&self) -> bool {
         self.is_detached.load(Ordering::Relaxed)
+    }
+
+    /// Call once the tasks that track the leader have ended.
+    pub(super) fn detach_from_leader(&self) {
+        self.working_leader.send_replace(None);
+        self.is_detached.store(true, Ordering::Relaxed);
     }
 
     /// Returns the node address of the last leader, if this replica no longer hears it.
@@ -171,7 +195,8 @@ impl Replica {
     pub(super) fn get_membership(&self) -> StoredMembership {
         let cluster = self.machine.read_cluster();
         self.log
-            .find_membership_after(cluster.last_applied)
+            .list_memberships_after(cluster.last_applied)
+            .pop()
             .unwrap_or_else(|| cluster.membership.clone())
     }
 

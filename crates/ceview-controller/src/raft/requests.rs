@@ -15,8 +15,6 @@ use super::messages::{
 };
 use super::peer_connections::CallError;
 use super::replica::{REQUEST_TIMEOUT, Raft, Replica, get_leader_silence, wait_for_other_leader};
-use super::snapshot::encode_snapshot;
-use super::state_machine::StateMachine;
 use super::types::{ControllerId, Member, encode_command};
 
 /// How long a request is repeated while there is no working leader.
@@ -92,11 +90,7 @@ impl Replica {
     /// certificate authority's private key.
     pub async fn create_backup(&self) -> Result<Vec<u8>, Unavailable> {
         self.ensure_linearizable().await?;
-        let encode = |machine: StateMachine| {
-            let (cluster, mesh) = machine.clone_state();
-            Ok(encode_snapshot(&cluster, &mesh))
-        };
-        self.machine.run_blocking(encode).await.map_err(|error| Unavailable(error.to_string()))
+        self.machine.encode_state().await.map_err(|error| Unavailable(error.to_string()))
     }
 
     /// Returns the name of the newest authority that this replica has applied.

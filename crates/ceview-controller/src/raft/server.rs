@@ -9,17 +9,18 @@ use ceview_rollout::FormatVersion;
 use futures::StreamExt;
 use openraft::raft::VoteRequest;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::messages::{
     AppendResponse, MAX_FRAME_BYTES, MAX_SNAPSHOT_BYTES, Purpose, Request, Response,
+    SNAPSHOT_CHUNK_BYTES,
 };
 use super::peer_connections::PeerIo;
 use super::replica::{Raft, Replica};
 use super::snapshot::{SnapshotData, split_snapshot};
 use super::state_machine::build_raft_snapshot;
 use super::types::{ControllerId, TypeConfig, Vote};
+use crate::handshake_limit::HandshakeLimit;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the memory and descriptors that unauthenticated clients occupy.
@@ -27,15 +28,16 @@ const MAX_HANDSHAKE_COUNT: usize = 256;
 pub(super) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// When a whole cluster restarts, a vote request can arrive just before this recovery ends.
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
+const OLD_DISK_MESSAGE: &str = "the caller's disk is from before the cluster grew";
 
 pub async fn serve(listener: TcpListener, replica: Replica) {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
-    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+    let limit = Arc::new(HandshakeLimit::new(MAX_HANDSHAKE_COUNT, MAX_HANDSHAKE_COUNT));
+    loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                let replica = replica.clone();
+                let (replica, limit) = (replica.clone(), limit.clone());
                 tokio::spawn(async move {
-                    if let Err(error) = serve_connection(socket, permit, &replica).await {
+                    if let Err(error) = serve_connection(socket, &limit, &replica).await {
                         tracing::debug!(%address, "closed a peer connection: {error:#}");
                     }
                 });
@@ -50,17 +52,22 @@ pub async fn serve(listener: TcpListener, replica: Replica) {
 
 async fn serve_connection(
     socket: TcpStream,
-    permit: OwnedSemaphorePermit,
+    limit: &HandshakeLimit,
     replica: &Replica,
 ) -> Result<()> {
+    limit.wait_for_client_hello(&socket).await.context("no ClientHello")?;
+    let permit =
+        limit.try_acquire_permit(socket.peer_addr()?.ip()).context("too many handshakes")?;
     let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
     drop(permit);
+    let has_old_disk = replica.compare_memberships(greeting.sender, &greeting.report)?;
     let mut cluster = replica.machine.watch_cluster();
     let anchors = cluster.borrow().authority.get_trust_anchors();
     let serve = async {
         match greeting.purpose {
+            Purpose::Append if has_old_disk => bail!(OLD_DISK_MESSAGE),
             Purpose::Append => serve_appends(io, replica).await,
-            Purpose::Call => serve_calls(io, greeting.sender, replica).await,
+            Purpose::Call => serve_calls(io, greeting.sender, has_old_disk, replica).await,
         }
     };
     // The peer's certificate may come from an authority that has just been retired.
@@ -102,10 +109,19 @@ async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
     Ok(())
 }
 
-async fn serve_calls(io: PeerIo, sender: ControllerId, replica: &Replica) -> Result<()> {
+/// A sender that `has_old_disk` may have a forked log, and takes no part in Raft.
+async fn serve_calls(
+    io: PeerIo,
+    sender: ControllerId,
+    has_old_disk: bool,
+    replica: &Replica,
+) -> Result<()> {
     let mut connection = io.into_connection();
     let mut snapshot_bytes = Vec::new();
     while let Some(request) = connection.receive().await? {
+        if has_old_disk && !matches!(request, Request::Probe | Request::ReadState { .. }) {
+            return Ok(connection.send(&Response::Refused(OLD_DISK_MESSAGE.into())).await?);
+        }
         // A caller that gives up closes the connection, which cancels its request here.
         let result = tokio::select! {
             result = handle_request(request, sender, &mut snapshot_bytes, replica) => result,
@@ -156,6 +172,13 @@ async fn handle_request(
         ),
         Request::ReadSnapshot { offset } => {
             Response::SnapshotChunk(replica.machine.read_snapshot_chunk(offset).await?.into())
+        }
+        Request::ReadState { offset } => {
+            if offset == 0 {
+                *snapshot_bytes = replica.machine.encode_state().await?;
+            }
+            let rest = snapshot_bytes.get(offset as usize..).unwrap_or_default();
+            Response::SnapshotChunk(rest[..rest.len().min(SNAPSHOT_CHUNK_BYTES)].to_vec().into())
         }
         Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
     })

@@ -8,12 +8,14 @@ use std::io::{self, Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use ceview_model::MembershipStamp;
 use ceview_model::encoding::Encoding;
 use ceview_proto::CertificateAuthority;
 use ceview_rollout::Mesh;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::data_file::replace_data_file;
 use super::types::{ControllerId, LogId, StoredMembership};
 
 const MAGIC: &[u8] = b"ceview snapshot 2\n";
@@ -28,6 +30,16 @@ pub struct ClusterState {
     /// The highest ID that was ever a member.
     pub max_controller_id: ControllerId,
     pub authority: CertificateAuthority,
+}
+
+impl ClusterState {
+    pub fn get_membership_stamp(&self) -> MembershipStamp {
+        MembershipStamp {
+            cluster_id: Some(self.cluster_id),
+            log_index: self.membership.log_id().map_or(0, |log_id| log_id.index),
+            max_controller_id: self.max_controller_id.0,
+        }
+    }
 }
 
 fn get_magic(encoding: Encoding) -> &'static [u8] {
@@ -155,7 +167,7 @@ impl SnapshotFile {
     ) -> io::Result<u64> {
         let mut current = self.current.lock();
         if current.as_ref().is_none_or(|current| current.last_applied < cluster.last_applied) {
-            ceview_proto::replace_secret_file(&self.path, write)?;
+            replace_data_file(&self.path, write)?;
             *current = Some(cluster.clone());
         }
         Ok(self.path.metadata()?.len())

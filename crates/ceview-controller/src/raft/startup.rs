@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use ceview_proto::FrameError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::SnapshotPolicy;
@@ -13,16 +14,17 @@ use tokio::time::{Instant, sleep};
 
 use super::messages::{LeaderRequest, LeaderResponse, ProbeResponse, Request, Response};
 use super::network::Network;
+use super::origin_file::OriginFile;
+use super::peer_connections::CallError;
 use super::recovery::{self, Probe, ProbeTicket};
 use super::replica::{Constraints, Raft, RecoveryPhase, Replica};
 use super::types::{ControllerId, LogId, Vote, get_proposer_vote};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// An old disk from when this controller was the only voter names nobody to probe. It listens for
-/// this many election timeouts, which outlast any stall that a since grown cluster tolerates in its
-/// leader.
-const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
+/// An old disk from when the cluster had one or two voters may name nobody with a current one. Its
+/// controller listens for this many election timeouts, so that a grown cluster can reach it first.
+const LISTENING_TIMEOUT_COUNT: u32 = 2;
 /// How long a recovery is blocked before it logs that, and between repetitions.
 const REPORT_DELAY: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
@@ -109,8 +111,10 @@ impl Replica {
     /// Contacts every peer until the recovery rule decides. A fence is valid only `before_raft`.
     async fn find_constraints(&self, before_raft: bool) -> Result<Constraints> {
         let mut recovery = Recovery::new(self.id, self.answer_probe(self.id).probe);
-        let is_sole_voter = recovery.decide().is_some();
-        let sole_voter_wait = self.options.election_timeout * SOLE_VOTER_TIMEOUT_COUNT;
+        let must_listen = before_raft && self.report_membership().upper_bound.is_some();
+        let listening_time = self.options.election_timeout * LISTENING_TIMEOUT_COUNT;
+        let origin = OriginFile::new(&self.directory);
+        let mut is_unconfirmed_copy = must_listen && self.is_copy;
         let start = Instant::now();
         let mut next_report = start + REPORT_DELAY;
         let (mut contacts, mut contacted) = (FuturesUnordered::new(), BTreeSet::new());
@@ -121,13 +125,18 @@ impl Replica {
             let peers = self.connections.list_peers();
             // Even a sole voter hears from each known peer, or fails to, before it decides.
             let has_tried_all = peers.iter().all(|id| failures.contains_key(id));
-            let may_decide =
-                !is_sole_voter || (has_tried_all && start.elapsed() >= sole_voter_wait);
+            is_unconfirmed_copy = is_unconfirmed_copy && origin.is_copy();
+            let may_decide = !must_listen
+                || (has_tried_all && !is_unconfirmed_copy && start.elapsed() >= listening_time);
             if let Some(constraints) = recovery.decide().filter(|_| may_decide) {
                 return Ok(constraints);
             }
             if before_raft {
-                self.publish_awaited_voters(&recovery, &failures, &mut next_report);
+                let phase = match recovery.decide() {
+                    Some(_) if is_unconfirmed_copy => describe_unconfirmed_copy(&origin),
+                    _ => describe_awaited_voters(&recovery, &failures),
+                };
+                self.publish_phase(phase, &mut next_report);
             }
             for id in peers.into_iter().filter(|&id| contacted.insert(id)) {
                 contacts.push(self.contact_peer(id, Duration::ZERO, Some(recovery.get_ticket())));
@@ -145,7 +154,9 @@ impl Replica {
                     ));
                 }
                 Contact::Probed(id, ticket, response) => {
-                    self.check_still_member(&response)?;
+                    self.check_still_member(response.is_sender_removed)?;
+                    // The other of two voters holds every commit, unless its disk is old as well.
+                    is_unconfirmed_copy &= response.is_copy || !response.probe.voters.contains(&id);
                     self.connections.record_membership(&response.membership);
                     recovery.record_probe(id, ticket, response.probe);
                     failures.insert(id, None);
@@ -173,18 +184,8 @@ impl Replica {
         }
     }
 
-    fn publish_awaited_voters(
-        &self,
-        recovery: &Recovery,
-        failures: &BTreeMap<ControllerId, Option<String>>,
-        next_report: &mut Instant,
-    ) {
-        let describe = |id| {
-            let failure = failures.get(&id).cloned().flatten();
-            (id, failure.unwrap_or_else(|| format!("controller {id} has not answered yet")))
-        };
-        let awaited = recovery.find_awaited_voters().into_iter().map(describe).collect();
-        *self.recovery.lock() = RecoveryPhase::Probing(awaited);
+    fn publish_phase(&self, phase: RecoveryPhase, next_report: &mut Instant) {
+        *self.recovery.lock() = phase;
         if Instant::now() >= *next_report {
             *next_report = Instant::now() + REPORT_INTERVAL;
             tracing::warn!("{}", self.get_status().blocked_reason.unwrap_or_default());
@@ -219,20 +220,28 @@ impl Replica {
 
     async fn send_probe(&self, id: ControllerId) -> Result<Box<ProbeResponse>> {
         match self.connections.call(id, &Request::Probe, PROBE_TIMEOUT).await? {
-            Response::Probe(response) => Ok(response),
+            Response::Probe(response) => {
+                self.compare_memberships(id, &response.report).map(|_| response)
+            }
             _ => bail!("controller {id} sent an unexpected response"),
         }
     }
 
     /// Fails if any peer that answers a probe knows that this controller was removed.
+    ///
+    /// Peers that have retired its authority cannot answer. A retirement waits for every member, so
+    /// it also shows that a controller which has been running is no longer one.
     pub(super) async fn check_for_removal(&self) -> Result<()> {
         let probes = self.connections.list_peers().into_iter().map(|id| self.send_probe(id));
         let responses = futures::future::join_all(probes).await;
-        responses.iter().flatten().try_for_each(|response| self.check_still_member(response))
+        let mut errors = responses.iter().filter_map(|response| response.as_ref().err());
+        let is_distrusted = errors.any(is_unknown_authority_alert);
+        self.check_still_member(is_distrusted && responses.iter().all(Result::is_err))?;
+        responses.iter().flatten().try_for_each(|it| self.check_still_member(it.is_sender_removed))
     }
 
-    fn check_still_member(&self, response: &ProbeResponse) -> Result<()> {
-        if response.is_sender_removed {
+    pub(super) fn check_still_member(&self, is_removed: bool) -> Result<()> {
+        if is_removed {
             bail!(
                 "controller {} was removed from the cluster; to use this machine again, run \
                  `ceview controller join` with an empty data directory",
@@ -243,7 +252,7 @@ impl Replica {
     }
 
     pub(super) fn answer_probe(&self, sender: ControllerId) -> ProbeResponse {
-        let membership = self.get_membership();
+        let (membership, report) = (self.get_membership(), self.report_membership());
         let cluster = self.machine.read_cluster();
         let probe = Probe {
             vote: self.log.get_vote(),
@@ -254,12 +263,13 @@ impl Replica {
         let is_sender_removed =
             sender <= cluster.max_controller_id && cluster.membership.get_node(&sender).is_none();
         let is_leader = self.raft.get().is_some_and(Raft::is_leader);
-        ProbeResponse { probe, membership, is_leader, is_sender_removed }
+        let is_copy = self.is_copy && !self.raft.initialized();
+        ProbeResponse { probe, membership, is_leader, is_sender_removed, report, is_copy }
     }
 
     pub(super) fn supports_candidate(&self, candidate_log: Option<LogId>) -> bool {
         match &*self.recovery.lock() {
-            RecoveryPhase::Probing(_) => false,
+            RecoveryPhase::Probing(_) | RecoveryPhase::Blocked(_) => false,
             RecoveryPhase::Constrained(constraints) => {
                 recovery::supports_candidate(&constraints.min_log, &candidate_log)
             }
@@ -272,4 +282,32 @@ impl Replica {
         self.log.get_disk_error().is_none()
             && self.supports_candidate(self.log.get_last_log_id().max(last_applied))
     }
+}
+
+fn describe_awaited_voters(
+    recovery: &Recovery,
+    failures: &BTreeMap<ControllerId, Option<String>>,
+) -> RecoveryPhase {
+    let describe = |id| {
+        let failure = failures.get(&id).cloned().flatten();
+        (id, failure.unwrap_or_else(|| format!("controller {id} has not answered yet")))
+    };
+    RecoveryPhase::Probing(recovery.find_awaited_voters().into_iter().map(describe).collect())
+}
+
+fn describe_unconfirmed_copy(origin: &OriginFile) -> RecoveryPhase {
+    RecoveryPhase::Blocked(format!(
+        "its data directory is a copy, and the cluster may have grown since it was made; it waits \
+         for a later controller. If none has ever joined and this is the newest copy, delete {:?}",
+        origin.path
+    ))
+}
+
+/// Returns whether an authenticated peer has refused the issuer of this controller's certificate.
+/// In TLS 1.3 that alert follows the client's handshake.
+fn is_unknown_authority_alert(error: &anyhow::Error) -> bool {
+    let Some(CallError::NotSent(error)) = error.downcast_ref() else { return false };
+    let Some(FrameError::Io(error)) = error.downcast_ref() else { return false };
+    let alert = rustls::Error::AlertReceived(rustls::AlertDescription::UnknownCA);
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&alert)
 }

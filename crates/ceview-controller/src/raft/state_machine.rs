@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
 use super::messages::SNAPSHOT_CHUNK_BYTES;
-use super::snapshot::{ClusterState, SnapshotData, SnapshotFile, decode_snapshot, write_snapshot};
+use super::snapshot::{
+    ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot, write_snapshot,
+};
 use super::types::{
     LogData, LogEntry, LogId, StoredMembership, TypeConfig, decode_command, get_entry_bytes,
     to_unix_ms,
@@ -101,6 +103,8 @@ struct Inner {
     /// Locked while `state` and `cluster` change.
     backlog: Mutex<Backlog>,
     snapshot_file: SnapshotFile,
+    /// Why the last attempt to write a snapshot failed.
+    disk_error: Mutex<Option<String>>,
     /// When the last snapshot started, and its cost. `None` while one is being written.
     last_snapshot: Mutex<Option<(Instant, SnapshotCost)>>,
     /// The queue of the one thread that applies entries. Threads of a pool would each keep a part
@@ -129,6 +133,7 @@ impl StateMachine {
             cluster,
             backlog: Mutex::default(),
             snapshot_file,
+            disk_error: Mutex::default(),
             last_snapshot: Mutex::new(Some((Instant::now(), SnapshotCost::default()))),
             apply_jobs,
         }))
@@ -147,6 +152,10 @@ impl StateMachine {
         self.0.cluster.subscribe()
     }
 
+    pub fn get_disk_error(&self) -> Option<String> {
+        self.0.disk_error.lock().clone()
+    }
+
     pub fn is_applying(&self) -> bool {
         self.0.backlog.is_locked()
     }
@@ -163,6 +172,15 @@ impl StateMachine {
     pub fn clone_state(&self) -> (ClusterState, Mesh) {
         let _backlog = self.0.backlog.lock();
         (self.read_cluster().clone(), self.0.state.clone_mesh())
+    }
+
+    /// Returns a snapshot of the applied state.
+    pub async fn encode_state(&self) -> io::Result<Vec<u8>> {
+        self.run_blocking(|machine| {
+            let (cluster, mesh) = machine.clone_state();
+            Ok(encode_snapshot(&cluster, &mesh))
+        })
+        .await
     }
 
     /// Blocks for as long as the mesh needs, which can be hundreds of milliseconds.
@@ -202,7 +220,10 @@ impl StateMachine {
             let (snapshot, start) = (snapshot.clone(), Instant::now());
             let store =
                 move |machine: Self| machine.0.snapshot_file.store(&snapshot.0, &snapshot.1);
-            match self.run_blocking(store).await {
+            let result = self.run_blocking(store).await;
+            *self.0.disk_error.lock() =
+                result.as_ref().err().map(|error| format!("cannot write the snapshot: {error}"));
+            match result {
                 Ok(bytes) => return Ok(SnapshotCost { bytes, duration: start.elapsed() }),
                 Err(error) => tracing::error!(%error, "cannot write the snapshot; retrying"),
             }

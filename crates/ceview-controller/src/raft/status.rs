@@ -10,11 +10,11 @@ use ceview_api::controllers::{
     AuthorityStatus, ClusterStatus, Controller, ControllerRole, ReplicaStatus,
 };
 use ceview_model::control::ClusterInfo;
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, ServerState};
 
 use super::messages::{Request, Response, STATUS_TIMEOUT};
-use super::planning::{describe_cluster, is_in_last_fraction};
+use super::planning::{describe_cluster_at, get_published_stamp, is_in_last_fraction};
 use super::replica::{RecoveryPhase, Replica, get_leader_silence};
 use super::state_machine::StateMachine;
 use super::types::{ControllerId, LogId, StoredMembership, is_joint, to_unix_ms};
@@ -22,6 +22,7 @@ use crate::usage_queries::{REPORT_TIMEOUT, UsageRequest, UsageResponse};
 
 /// Warnings start in the last fifth of the authority's lifetime.
 const WARNING_DIVISOR: u32 = 5;
+const APPLY_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Replica {
     /// Describes this replica, without waiting for anything.
@@ -48,7 +49,12 @@ impl Replica {
                 Some(ServerState::Learner) => ControllerRole::NonVoting,
             };
         let (awaited, recovery_reason) = recovery.unzip();
-        let applied_index = get_index(self.machine.read_cluster().last_applied);
+        let cluster = self.machine.read_cluster();
+        let applied_index = get_index(cluster.last_applied);
+        let move_reason = (cluster.membership.get_node(&self.id))
+            .filter(|member| member.addresses != self.options.addresses)
+            .map(|_| "has moved, and its new addresses are not saved yet".to_owned());
+        drop(cluster);
         ReplicaStatus {
             id: self.id.0,
             role,
@@ -58,9 +64,13 @@ impl Replica {
             applied_index,
             snapshot_index: get_index(metrics.and_then(|metrics| metrics.snapshot)),
             awaited_controllers: awaited.into_iter().flatten().map(|id| id.0).collect(),
-            blocked_reason: self.log.get_disk_error().or(recovery_reason),
+            blocked_reason: self.describe_disk_problem().or(recovery_reason).or(move_reason),
             authority: self.get_authority_status(),
         }
+    }
+
+    pub(super) fn describe_disk_problem(&self) -> Option<String> {
+        self.log.describe_disk_problem().or_else(|| self.machine.get_disk_error())
     }
 
     /// Describes every controller. Works without a majority.
@@ -75,6 +85,7 @@ impl Replica {
             .filter(is_leading)
             .max_by_key(|status| status.term)
             .map(|status| status.id);
+        let max_applied_index = statuses.values().map(|status| status.applied_index).max();
         let controllers = list_controllers(&membership, statuses);
         let mut warnings: Vec<_> = leader
             .is_none()
@@ -84,11 +95,10 @@ impl Replica {
         warnings.extend(
             controllers.iter().filter_map(|controller| describe_problem(controller, leader)),
         );
-        // A controller that has just joined first replays the memberships from before its own.
-        let is_settled = membership.membership().get_node(&self.id).is_some()
-            && !is_joint(membership.membership())
-            && self.machine.read_cluster().membership == membership;
-        let is_announced = warnings.is_empty() && is_settled && self.is_cluster_announced().await;
+        let is_announced = warnings.is_empty()
+            && self.wait_for_index(max_applied_index).await
+            && self.is_settled(&membership)
+            && self.is_cluster_announced().await;
         // Each controller installs new certificates shortly after it has applied them.
         let anchors = self.machine.read_cluster().authority.get_trust_anchors();
         let is_installed = self.credentials.get_authority().get_trust_anchors() == anchors;
@@ -107,20 +117,43 @@ impl Replica {
             leader,
             is_healthy,
             controllers,
+            membership: get_published_stamp(
+                &self.machine.read_cluster(),
+                self.get_format_version(),
+            )
+            .map(|stamp| stamp.to_string()),
             authority: installed,
             trust_anchors: anchors.iter().map(|anchor| STANDARD.encode(anchor)).collect(),
             warnings,
         }
     }
 
+    /// Returns whether this replica applies `index` soon. Another controller's status can reflect a
+    /// move or a promotion that this one has not applied yet.
+    async fn wait_for_index(&self, index: Option<u64>) -> bool {
+        let mut cluster = self.machine.watch_cluster();
+        let applied = cluster.wait_for(|cluster| cluster.last_applied.index() >= index);
+        tokio::time::timeout(APPLY_TIMEOUT, applied).await.is_ok()
+    }
+
+    /// Returns whether `membership` is the applied one, and no further step follows from it.
+    fn is_settled(&self, membership: &StoredMembership) -> bool {
+        let voting_count = membership.nodes().filter(|(_, member)| member.is_voting).count();
+        // A controller that has just joined first replays the memberships from before its own.
+        membership.get_node(&self.id).is_some()
+            && !is_joint(membership.membership())
+            && membership.voter_ids().count() == voting_count
+            && self.machine.read_cluster().membership == *membership
+    }
+
     /// Returns whether the mesh describes the current controllers and trust anchors to its nodes.
     pub(super) async fn is_cluster_announced(&self) -> bool {
         let compare = |machine: StateMachine| {
-            let announced = ClusterInfo {
-                version: 0,
-                ..ClusterInfo::clone(machine.get_shared_state().read().cluster())
-            };
-            Ok(announced == describe_cluster(&machine.read_cluster()))
+            let state = machine.get_shared_state();
+            let announced =
+                ClusterInfo { version: 0, ..ClusterInfo::clone(state.read().cluster()) };
+            Ok(announced
+                == describe_cluster_at(&machine.read_cluster(), state.get_format_version()))
         };
         self.machine.run_blocking(compare).await.unwrap_or(false)
     }
@@ -170,6 +203,7 @@ impl Replica {
     fn describe_recovery(&self) -> Option<(Vec<ControllerId>, String)> {
         match self.recovery.lock().clone() {
             RecoveryPhase::Recovered => None,
+            RecoveryPhase::Blocked(reason) => Some((Vec::new(), reason)),
             RecoveryPhase::Probing(awaited) => {
                 let mut reason =
                     "restarted, and cannot rule out that its disk is old until every other voter \

@@ -1,23 +1,32 @@
 //! The Raft files of a data directory: `log.redb` and `snapshot`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use openraft::LogIdOptionExt;
 
+use super::data_file::write_data_file;
 use super::log_file::{Identity, LogContents, LogFile, LogWrite};
+use super::origin_file::OriginFile;
 use super::snapshot::{ClusterState, SnapshotFile, decode_snapshot, split_snapshot};
 use super::snapshot_migration::{migrate_snapshot, needs_migration};
 use super::state_machine::StateMachine;
-use super::types::{ControllerId, LogId, get_proposer_vote};
+use super::types::{ControllerId, LogId, Vote, get_proposer_vote};
 use crate::state::SharedState;
 
 pub const LOG_FILE_NAME: &str = "log.redb";
 pub const SNAPSHOT_FILE_NAME: &str = "snapshot";
+/// Another controller's state, which replaces the log and the snapshot at the next start.
+pub const REPLACEMENT_FILE_NAME: &str = "snapshot.replacement";
+/// A backup of the state that was last replaced.
+pub const DISCARDED_FILE_NAME: &str = "discarded.backup";
+/// Holds the reason why this directory must not run again.
+pub const FORK_FILE_NAME: &str = "forked";
 
 /// A locked data directory, with every entry applied that is known to be committed.
 pub struct Storage {
+    pub directory: PathBuf,
     pub identity: Identity,
     pub log_file: LogFile,
     pub log: LogContents,
@@ -34,36 +43,56 @@ impl Storage {
         );
         let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
         let identity = Identity { cluster_id: cluster.cluster_id, controller_id };
-        let writes =
-            [LogWrite::SetVote(get_proposer_vote(&last_applied)), LogWrite::Purge(last_applied)];
         // The log comes first, because creating it fails if another process has done so.
         let path = directory.join(LOG_FILE_NAME);
-        LogFile::create(&path, identity, &writes)
+        LogFile::create(&path, identity, &list_reset_writes(last_applied, None))
             .with_context(|| format!("cannot create {path:?}"))?;
         let path = directory.join(SNAPSHOT_FILE_NAME);
-        ceview_proto::write_secret_file(&path, snapshot)
-            .with_context(|| format!("cannot write {path:?}"))
+        write_data_file(&path, snapshot).with_context(|| format!("cannot write {path:?}"))?;
+        let origin = OriginFile::new(directory);
+        origin.renew().with_context(|| format!("cannot write {:?}", origin.path))
     }
 
     /// A directory of release 0.1.0 gives an error for which [`needs_migration`] holds.
     pub fn open(directory: &Path) -> Result<Self> {
-        Self::open_with(directory, false)
+        if let Ok(reason) = std::fs::read_to_string(directory.join(FORK_FILE_NAME)) {
+            bail!(reason);
+        }
+        let path = directory.join(REPLACEMENT_FILE_NAME);
+        if path.try_exists()? {
+            install_replacement(&path).with_context(|| format!("cannot install {path:?}"))?;
+        }
+        let mut storage = Self::open_with(directory, false)?;
+        storage.discard_overtaken_log().context("cannot write the log")?;
+        Ok(storage)
     }
 
-    /// Leaves a directory of release 0.1.0 unchanged. Its state is then only fit for a restore.
+    /// A snapshot can reach the disk before the truncation or the entries that precede it. It is
+    /// committed, so entries that it is not a prefix of never will be.
+    fn discard_overtaken_log(&mut self) -> Result<()> {
+        let last_applied = self.machine.read_cluster().last_applied;
+        if let Some(log_id) = last_applied.filter(|&log_id| !self.log.has_entry(log_id)) {
+            self.log_file.write(&list_reset_writes(log_id, self.log.vote))?;
+            self.log = self.log_file.read_contents()?;
+        }
+        Ok(())
+    }
+
+    /// Writes nothing. The result is only fit for a restore.
     pub fn open_for_restore(directory: &Path) -> Result<Self> {
         Self::open_with(directory, true)
     }
 
-    fn open_with(directory: &Path, may_migrate: bool) -> Result<Self> {
+    fn open_with(directory: &Path, is_restore: bool) -> Result<Self> {
         let path = directory.join(LOG_FILE_NAME);
+        let open = if is_restore { LogFile::open_in_memory } else { LogFile::open };
         let (log_file, identity, log) =
-            LogFile::open(&path).with_context(|| format!("cannot open {path:?}"))?;
+            open(&path).with_context(|| format!("cannot open {path:?}"))?;
         let path = directory.join(SNAPSHOT_FILE_NAME);
         let describe_error = || format!("cannot read {path:?}");
         let bytes = std::fs::read(&path).with_context(describe_error)?;
         let decoded = decode_snapshot(&bytes);
-        let is_migrated = may_migrate && decoded.as_ref().is_err_and(needs_migration);
+        let is_migrated = is_restore && decoded.as_ref().is_err_and(needs_migration);
         let decoded = if is_migrated { migrate_snapshot(&bytes, &log.entries) } else { decoded };
         let (cluster, mesh) = decoded.with_context(describe_error)?;
         drop(bytes);
@@ -73,7 +102,7 @@ impl Storage {
         state.replace(mesh);
         let snapshot_file = SnapshotFile::new(path, Some(cluster.clone()));
         let machine = StateMachine::new(state, cluster, snapshot_file);
-        let storage = Self { identity, log_file, log, machine };
+        let storage = Self { directory: directory.into(), identity, log_file, log, machine };
         storage.apply_through(storage.log.committed)?;
         Ok(storage)
     }
@@ -89,6 +118,28 @@ impl Storage {
         }
         Ok(())
     }
+}
+
+/// Lists the writes that leave an empty log after `last_applied`, with at least `min_vote`.
+fn list_reset_writes(last_applied: LogId, min_vote: Option<Vote>) -> [LogWrite; 4] {
+    let vote = get_proposer_vote(&last_applied);
+    [
+        LogWrite::Truncate(0),
+        LogWrite::SetVote(min_vote.filter(|&min_vote| min_vote > vote).unwrap_or(vote)),
+        LogWrite::SetCommitted(None),
+        LogWrite::Purge(last_applied),
+    ]
+}
+
+/// Makes the snapshot at `path` the whole state of its directory. A crash leaves it to be repeated.
+fn install_replacement(path: &Path) -> Result<()> {
+    let (mut log_file, identity, _) = LogFile::open(&path.with_file_name(LOG_FILE_NAME))?;
+    let (cluster, _) = split_snapshot(&std::fs::read(path)?)?;
+    check_snapshot(&cluster, identity, &LogContents::default())?;
+    let last_applied = cluster.last_applied.context("the snapshot holds no entry")?;
+    log_file.write(&list_reset_writes(last_applied, None))?;
+    std::fs::rename(path, path.with_file_name(SNAPSHOT_FILE_NAME))?;
+    Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
 }
 
 /// Fails unless `log`, which belongs to `identity`, continues the snapshot of `cluster`.

@@ -19,9 +19,9 @@ use super::state_machine::StateMachine;
 use super::types::*;
 use crate::config::{ControllerConfig, Listener};
 
-const IDENTITY: Identity = Identity { cluster_id: 7, controller_id: ControllerId(1) };
+pub(super) const IDENTITY: Identity = Identity { cluster_id: 7, controller_id: ControllerId(1) };
 
-fn build_empty_cluster() -> ClusterState {
+pub(super) fn build_empty_cluster() -> ClusterState {
     ClusterState {
         cluster_id: IDENTITY.cluster_id,
         last_applied: None,
@@ -57,7 +57,7 @@ async fn the_stores_pass_the_conformance_suite_of_openraft() {
     Suite::test_all(EmptyStores).await.unwrap();
 }
 
-fn build_log_id(term: u64, index: u64) -> LogId {
+pub(super) fn build_log_id(term: u64, index: u64) -> LogId {
     LogId::new(LeaderId { term, node_id: IDENTITY.controller_id }, index)
 }
 
@@ -69,13 +69,13 @@ fn build_config() -> ControllerConfig {
     ControllerConfig::new(build_listener(7100), build_listener(7101), build_listener(7102)).unwrap()
 }
 
-fn build_membership() -> Membership {
+pub(super) fn build_membership() -> Membership {
     let member = Member { addresses: build_config().get_addresses(), is_voting: true, join_key: 9 };
     let id = IDENTITY.controller_id;
     Membership::new(vec![BTreeSet::from([id])], BTreeMap::from([(id, member)])).unwrap()
 }
 
-fn build_command_entry(log_id: LogId, command: impl Into<bytes::Bytes>) -> LogEntry {
+pub(super) fn build_command_entry(log_id: LogId, command: impl Into<bytes::Bytes>) -> LogEntry {
     let stamp = Stamp { clock_id: 1, monotonic_ms: 2, unix_ms: 3 };
     LogEntry {
         log_id,

@@ -50,6 +50,7 @@ impl ControlClient {
             }),
             held_chunks: Vec::new(),
             lan_addresses: Vec::new(),
+            membership: self.cluster.membership,
         }))
     }
 

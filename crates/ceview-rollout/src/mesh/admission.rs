@@ -1,7 +1,7 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Capability, Head, IdentityKey, NodeId, Release};
+use ceview_model::{Capability, Head, IdentityKey, MembershipStamp, NodeId, Release};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
@@ -34,6 +34,11 @@ impl AdmissionRequest {
     pub fn new(hello: Hello, tls_key: IdentityKey) -> Self {
         let proofs = hello.proofs.iter().take(Hello::MAX_PROOF_COUNT).map(|proof| proof.key);
         Self { proven_keys: std::iter::once(tls_key).chain(proofs).collect(), hello }
+    }
+
+    /// Returns the newest membership of the controllers that the node knows.
+    pub fn get_membership(&self) -> Option<MembershipStamp> {
+        self.hello.membership
     }
 
     pub fn admit(&self, mesh: &Mesh, replica: ReplicaId) -> Admission {
@@ -179,7 +184,9 @@ impl AdmissionRequest {
             output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         }
         output.messages.push(ControllerMessage::Endpoints { version, peers });
-        if self.hello.cluster_version < mesh.cluster.version {
+        // An agent of release 0.3.0 has stored the description without its membership.
+        let known = (self.hello.cluster_version, self.hello.membership.is_some());
+        if known < (mesh.cluster.version, mesh.cluster.membership.is_some()) {
             output.messages.push(ControllerMessage::Cluster(mesh.cluster.clone()));
         }
         let session = Session::new(

@@ -1,4 +1,4 @@
-//! The API certificate that an operator supplies.
+//! The API certificate that an operator supplies, and the limits of rotating the authority.
 
 use std::net::TcpStream;
 
@@ -46,4 +46,32 @@ fn supplied_certificate_is_served_and_renewed_beside_the_issued_one() {
     let second = write_certificate(&cluster);
     wait_until("the renewed certificate is served", || is_served(&cluster, &second).then_some(()));
     assert!(!is_served(&cluster, &first));
+}
+
+#[test]
+fn an_authority_with_a_short_lifetime_is_renewed_for_a_month() {
+    let cluster = Cluster::start(1);
+    cluster.run("controller rotate-ca --lifetime 1s");
+    let authority = wait_until("the leader renews the authority", || {
+        Some(cluster.wait_until_healthy().authority).filter(|it| it.previous_count >= 2)
+    });
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(authority.expires_unix_ms > now_ms + 29 * 86_400_000, "{authority:?}");
+}
+
+#[test]
+fn a_removed_controller_exits_although_its_authority_is_retired() {
+    let mut cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 1");
+    cluster.send_signal(2, rustix::process::Signal::STOP);
+    for command in ["remove 3", "rotate-ca", "status --wait", "retire-ca", "status --wait"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    // The restart closes the connections that controller 3 had opened with its old certificate.
+    cluster.kill(&[0, 1]);
+    (0..2).for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.send_signal(2, rustix::process::Signal::CONT);
+    assert_eq!(cluster.wait_for_exit(2), Some(1));
+    assert!(cluster.read_log(2).contains("controller 3 was removed"));
 }

@@ -27,11 +27,12 @@ fn start_from_old_disk(cluster: &mut Cluster, machine: usize) {
     cluster.spawn(machine);
 }
 
-/// Stops the thread of `machine` that applies entries, until the calling thread ends.
-fn stop_apply_thread(cluster: &Cluster, machine: usize) {
+/// Stops the thread `name` of `machine`, until the calling thread ends.
+pub fn stop_thread(cluster: &Cluster, machine: usize, name: &str) {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_pid(machine).as_raw_pid()));
     let mut paths = tasks.unwrap().map(|task| task.unwrap().path());
-    let path = paths.find(|it| std::fs::read(it.join("comm")).is_ok_and(|name| name == b"apply\n"));
+    let path =
+        paths.find(|it| std::fs::read_to_string(it.join("comm")).is_ok_and(|it| it.trim() == name));
     let thread_id: i32 = path.unwrap().file_name().unwrap().to_str().unwrap().parse().unwrap();
     for request in [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT] {
         // SAFETY: these requests ignore the address, and take no pointer as their data.
@@ -53,7 +54,7 @@ fn a_controller_whose_state_lags_neither_keeps_nor_gets_the_leadership() {
         status.leader.unwrap() as usize - 1
     };
     let check_leaders = || {
-        stop_apply_thread(&cluster, lagging);
+        stop_thread(&cluster, lagging, "apply");
         let leader = wait_for_leader_among(&cluster, &others);
         cluster.save_policy(&others, 1);
         let last = 3 - lagging - leader;

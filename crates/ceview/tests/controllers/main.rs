@@ -5,8 +5,11 @@ mod bad_input;
 mod certificates;
 mod cluster;
 mod contention;
+mod disks;
 mod faults;
+mod links;
 mod nodes;
+mod old_disks;
 mod relay;
 mod releases;
 #[path = "../support/mod.rs"]

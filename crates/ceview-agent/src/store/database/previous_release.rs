@@ -13,7 +13,7 @@ pub const FORMAT_VERSION: u64 = 1;
 
 /// Encodes every row again, in one transaction.
 pub fn upgrade_file(file: &redb::Database) -> anyhow::Result<()> {
-    let (source, target) = (file.begin_read()?, file.begin_write()?);
+    let (source, target) = (file.begin_read()?, super::begin_write(file)?);
     let mut headers = target.open_table(HEADERS)?;
     for row in source.open_table(HEADERS)?.iter()? {
         let (name, header) = row?;

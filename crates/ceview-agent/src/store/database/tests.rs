@@ -53,6 +53,7 @@ fn build_sample() -> Write {
         version: 1,
         controllers: vec!["127.0.0.1:7100".into()],
         trust_anchors: vec![vec![6]],
+        membership: None,
     };
     let header = Header {
         keys: vec![keys],
@@ -79,7 +80,10 @@ fn build_sample() -> Write {
 
 fn commit_write(database: &mut Database, name: &str, write: Write) {
     database
-        .commit_mutations([Mutation { name: name.into(), write, is_reset: false }].iter())
+        .commit_mutations(
+            [Mutation { name: name.into(), write, is_reset: false }].iter(),
+            &mut Vec::new(),
+        )
         .unwrap();
 }
 
@@ -110,7 +114,7 @@ fn random_commits_and_reopens_match_an_in_memory_disk() {
             expected.apply_write(write.clone());
             mutations.push(Mutation { name: index.to_string().into(), write, is_reset: false });
         }
-        database.commit_mutations(mutations.iter()).unwrap();
+        database.commit_mutations(mutations.iter(), &mut Vec::new()).unwrap();
         if random.random_bool(0.1) {
             if random.random_bool(0.5) {
                 database.write_copy(&path.with_extension("copy")).unwrap();
@@ -276,4 +280,41 @@ async fn failed_erasure_does_not_delay_that_of_a_later_key() {
     std::fs::remove_dir(&copy_path).unwrap();
     store_write(&store, "gateway", build_rotated_sample(102)).await;
     assert!(!has_secret(directory.path(), 100) && !has_secret(directory.path(), 101));
+}
+
+#[tokio::test]
+async fn dropped_key_is_overwritten_if_the_file_cannot_be_copied() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, _) = Store::open(directory.path()).unwrap();
+    std::fs::create_dir(directory.path().join("nodes.redb.new")).unwrap();
+    store_write(&store, "clone", build_rotated_sample(100)).await;
+    for byte in 100..104 {
+        store_write(&store, "gateway", build_rotated_sample(byte)).await;
+    }
+    let remaining = [100, 101, 102, 103].map(|byte| has_secret(directory.path(), byte));
+    assert_eq!(remaining, [true, false, false, true]);
+    drop(store);
+    assert_eq!(Store::open(directory.path()).unwrap().1, ["clone", "gateway"]);
+}
+
+#[test]
+fn damage_after_a_crash_rolls_back_no_commit() {
+    /// The byte of redb's header whose lowest bit selects the current commit.
+    const SELECTOR_OFFSET: usize = 9;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nodes.redb");
+    let mut database = Database::open(&path).unwrap();
+    commit_write(&mut database, "gateway", build_rotated_sample(100));
+    commit_write(&mut database, "gateway", build_rotated_sample(101));
+    let load_damaged_key = |offset: usize| {
+        let (mut bytes, copy) = (std::fs::read(&path).unwrap(), path.with_extension("copy"));
+        bytes[offset] ^= 1;
+        std::fs::write(&copy, bytes).unwrap();
+        let stored = Database::open(&copy).ok()?.load_node("gateway").unwrap();
+        Some(stored.header.keys[0].secrets.wireguard)
+    };
+    let key_offset = std::fs::read(&path).unwrap().windows(32).position(|it| it == [101; 32]);
+    assert_eq!(load_damaged_key(key_offset.unwrap()), None);
+    database.repeat_commit().unwrap();
+    assert_eq!(load_damaged_key(SELECTOR_OFFSET), Some([101; 32]));
 }

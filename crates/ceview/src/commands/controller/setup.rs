@@ -186,12 +186,13 @@ fn describe_loss(saved: &SavedState) -> String {
     let mesh = &saved.mesh;
     let time = format_timestamp(mesh.to_unix_ms(mesh.now()));
     let (term, index) = saved.get_log_position();
+    let epoch = mesh.head().epoch;
     let last_change =
         mesh.iter_changes().next_back().map_or("none".into(), |change| change.id.to_string());
     let controllers: Vec<_> =
         saved.list_controllers().iter().map(|(id, address)| format!("{id} ({address})")).collect();
     format!(
-        "The source holds the mesh as of {time}: log term {term}, index {index}; generation {}; {} nodes; last change: {last_change}.\n\
+        "The source holds the mesh as of {time}: epoch {epoch}, log term {term}, index {index}; generation {}; {} nodes; last change: {last_change}.\n\
          Whatever was saved after that is lost:\n\
          - later rule changes are undone, so flows that they closed open again;\n\
          - nodes and tokens that were revoked later are valid again;\n\
@@ -199,7 +200,7 @@ fn describe_loss(saved: &SavedState) -> String {
          - addresses from a later renumber revert.\n\
          The other nodes resync by themselves, also if they have rotated their keys since.\n\
          These controllers are removed: {}.\n\
-         If the disk of another one survives, run this command on it too, and prefer the higher term, then index.",
+         If the disk of another one survives, run this command on it too. Prefer the higher epoch, which each restore raises; within one epoch, prefer the higher term, then index.",
         mesh.head().generation,
         mesh.iter_nodes().count(),
         controllers.join(", ")

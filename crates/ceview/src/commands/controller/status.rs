@@ -84,7 +84,8 @@ pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<
     let addresses =
         status.controllers.into_iter().map(|controller| controller.addresses.api_address);
     let old_config = Config::load(&path)?;
-    let config = Config::new(addresses.collect(), &anchors, old_config.token.clone());
+    let mut config = Config::new(addresses.collect(), &anchors, old_config.token.clone());
+    config.membership = status.membership;
     if config != old_config {
         config.save(&path).with_context(|| format!("cannot write {path:?}"))?;
     }

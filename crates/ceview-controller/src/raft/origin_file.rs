@@ -1,0 +1,41 @@
+//! Detects that the files of a data directory are copies (R20).
+//!
+//! The file holds its own creation time, which no copy preserves. Unlike an inode number, that time
+//! is either stable or absent on every file system. An image of the whole disk is not detected.
+
+use std::fs::Metadata;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use super::data_file::replace_data_file;
+
+pub struct OriginFile {
+    pub path: PathBuf,
+}
+
+impl OriginFile {
+    pub fn new(directory: &Path) -> Self {
+        Self { path: directory.join("origin") }
+    }
+
+    /// Declares the directory to be the original.
+    pub fn renew(&self) -> io::Result<()> {
+        replace_data_file(&self.path, |file| {
+            let text = format_creation_time(&file.metadata()?);
+            file.write_all(text.as_bytes())
+        })
+    }
+
+    /// Returns `false` without the file: earlier releases wrote none, and an operator deletes it to
+    /// confirm a move.
+    pub fn is_copy(&self) -> bool {
+        let stored = std::fs::read(&self.path).ok().zip(self.path.metadata().ok());
+        stored.is_some_and(|(text, metadata)| text != format_creation_time(&metadata).as_bytes())
+    }
+}
+
+fn format_creation_time(metadata: &Metadata) -> String {
+    let time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    format!("{}\n", time.unwrap_or_default().as_nanos())
+}

@@ -1,0 +1,204 @@
+//! Handles a disk from when the cluster had one or two voters (R20).
+//!
+//! Such a disk names no voter that must have a current one, so [`super::recovery`] cannot rely on
+//! it. But each of those voters takes part in every commit. A committed membership that its log
+//! lacks therefore proves a rollback, and the log may have forked since. A fork can reuse log IDs,
+//! which defeats Raft's log matching, so the controller discards its whole state.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ceview_model::MembershipStamp;
+use ceview_rollout::Command;
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::data_file::write_data_file;
+use super::log_store::LogStore;
+use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
+use super::replica::{RecoveryPhase, Replica};
+use super::snapshot::{ClusterState, decode_snapshot};
+use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
+use super::transfer::exchange_until_stalled;
+use super::types::{ControllerId, LogData, LogEntry, LogId, Membership, decode_command};
+
+/// With more voters, old disks on all of them would be half of a cluster of up to six.
+const MAX_UNANIMOUS_VOTER_COUNT: usize = 2;
+/// The peer first encodes its state.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What a controller tells its peers about its membership. Release 0.3.0 sends the default.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MembershipReport {
+    pub committed: MembershipStamp,
+    /// The last membership in its log, if no later one can commit without this controller.
+    pub upper_bound: Option<MembershipStamp>,
+}
+
+impl MembershipReport {
+    pub fn new(id: ControllerId, cluster: &ClusterState, log: &LogStore) -> Self {
+        let is_voter = |it: &Membership| it.get_joint_config().iter().all(|ids| ids.contains(&id));
+        let upper_bound = find_unanimous_stamp(cluster, log, is_voter);
+        Self { committed: cluster.get_membership_stamp(), upper_bound }
+    }
+}
+
+/// Returns the stamp of the last membership, if it has one or two voters and satisfies `condition`.
+fn find_unanimous_stamp(
+    cluster: &ClusterState,
+    log: &LogStore,
+    condition: impl FnOnce(&Membership) -> bool,
+) -> Option<MembershipStamp> {
+    let pending = log.list_memberships_after(cluster.last_applied);
+    let last = pending.last().unwrap_or(&cluster.membership);
+    let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
+    let stamp = MembershipStamp {
+        log_index: last.log_id().index().unwrap_or(0),
+        max_controller_id: ids.fold(cluster.max_controller_id, Ord::max).0,
+        ..cluster.get_membership_stamp()
+    };
+    (last.voter_ids().count() <= MAX_UNANIMOUS_VOTER_COUNT && condition(last.membership()))
+        .then_some(stamp)
+}
+
+impl Replica {
+    pub(super) fn report_membership(&self) -> MembershipReport {
+        MembershipReport::new(self.id, &self.machine.read_cluster(), &self.log)
+    }
+
+    /// Returns whether a client that knows `stamp` must be refused, because the voters that this
+    /// controller relies on could all have old disks.
+    pub(crate) fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
+        find_unanimous_stamp(&self.machine.read_cluster(), &self.log, |_| true)
+            .is_some_and(|own| stamp.is_ahead_of(&own))
+    }
+
+    /// Stops this controller if `report`, or the ID of `peer`, proves that its own disk is old.
+    /// Otherwise returns whether the disk of `peer` is proven to be old.
+    pub(super) fn compare_memberships(
+        &self,
+        peer: ControllerId,
+        report: &MembershipReport,
+    ) -> Result<bool> {
+        let own = self.report_membership();
+        let max_controller_id = report.committed.max_controller_id.max(peer.0);
+        let proof = MembershipStamp { max_controller_id, ..report.committed };
+        if own.upper_bound.is_some_and(|bound| proof.is_ahead_of(&bound)) {
+            self.rollback_proof.set(proof).ok();
+            self.stopping.cancel();
+            bail!("controller {peer} has a membership that this disk predates");
+        }
+        Ok(report.upper_bound.is_some_and(|bound| own.committed.is_ahead_of(&bound)))
+    }
+
+    /// Stops Raft, and stores a peer's state for the next start. `proof` is the membership that the
+    /// log lacks, and `start_log` was the end of the log when this process started.
+    pub(super) async fn discard_state(
+        &self,
+        proof: &MembershipStamp,
+        start_log: Option<LogId>,
+    ) -> Result<()> {
+        let problem = "its disk is from before the cluster grew";
+        tracing::warn!("stopping this controller: {problem}");
+        *self.recovery.lock() = RecoveryPhase::Blocked(problem.into());
+        self.detach_from_leader();
+        if let Some(raft) = self.raft.get() {
+            raft.shutdown().await?;
+        }
+        let is_forked = self.has_saved_request_after(start_log).await?;
+        if is_forked {
+            let message = format!(
+                "controller {0} may have saved requests that its cluster lacks, because {problem}. \
+                 To discard them and rejoin, delete the file {FORK_FILE_NAME:?} in its data \
+                 directory, or run `ceview controller join --replace {0}`; then repeat them",
+                self.id
+            );
+            self.store_file(FORK_FILE_NAME, message.clone().into())
+                .await
+                .context(message.clone())?;
+            bail!(message);
+        }
+        let (cluster, snapshot) = self.fetch_current_state(proof, problem).await;
+        self.check_still_member(cluster.membership.get_node(&self.id).is_none())?;
+        ensure!(
+            cluster.membership.voter_ids().any(|voter| voter != self.id),
+            "controller {} is the only voter, and {problem}; run `ceview controller restore` on \
+             the newest data directory",
+            self.id
+        );
+        // An earlier process may have saved requests in a fork.
+        self.store_file(DISCARDED_FILE_NAME, self.machine.encode_state().await?).await?;
+        self.store_file(REPLACEMENT_FILE_NAME, snapshot).await?;
+        tracing::warn!(
+            "restarting with the cluster's state; {DISCARDED_FILE_NAME} has the old one"
+        );
+        Ok(())
+    }
+
+    /// Also returns `true` if compaction has removed entries after `start_log`.
+    async fn has_saved_request_after(&self, start_log: Option<LogId>) -> Result<bool> {
+        let indexes = start_log.next_index()..self.log.get_last_log_id().next_index();
+        let entries = self.log.clone().try_get_log_entries(indexes.clone()).await?;
+        Ok(entries.len() < indexes.count() || entries.iter().any(is_client_request))
+    }
+
+    async fn store_file(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+        let path = self.directory.join(name);
+        let context = format!("cannot write {path:?}");
+        self.machine.run_blocking(move |_| write_data_file(&path, &contents)).await.context(context)
+    }
+
+    /// Asks each peer in turn, until one has applied `proof`.
+    async fn fetch_current_state(
+        &self,
+        proof: &MembershipStamp,
+        problem: &str,
+    ) -> (ClusterState, Vec<u8>) {
+        loop {
+            let mut reason = format!(
+                "{problem}, and it needs the state of a controller of this release, or `ceview \
+                 controller join --replace {}`",
+                self.id
+            );
+            for id in self.connections.list_peers() {
+                match self.fetch_state(id).await {
+                    Ok(state) if !proof.is_ahead_of(&state.0.get_membership_stamp()) => {
+                        return state;
+                    }
+                    Ok(_) => reason += &format!("; controller {id} is behind"),
+                    Err(error) => reason += &format!("; controller {id}: {error:#}"),
+                }
+            }
+            *self.recovery.lock() = RecoveryPhase::Blocked(reason);
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn fetch_state(&self, id: ControllerId) -> Result<(ClusterState, Vec<u8>)> {
+        let mut connection = self.connections.connect(id, Purpose::Call).await?;
+        let mut snapshot = Vec::new();
+        loop {
+            let request = Request::ReadState { offset: snapshot.len() as u64 };
+            let response = exchange_until_stalled(&mut connection, &request, FETCH_TIMEOUT).await?;
+            let Response::SnapshotChunk(chunk) = response else { bail!("unexpected response") };
+            snapshot.extend_from_slice(&chunk);
+            ensure!(snapshot.len() <= MAX_SNAPSHOT_BYTES, "the snapshot is too large");
+            if chunk.len() < SNAPSHOT_CHUNK_BYTES {
+                let verify = move || Ok((decode_snapshot(&snapshot)?.0, snapshot));
+                return tokio::task::spawn_blocking(verify).await?;
+            }
+        }
+    }
+}
+
+/// Returns whether `entry` is an operator's request or an enrollment.
+fn is_client_request(entry: &LogEntry) -> bool {
+    let EntryPayload::Normal(LogData::Mesh { command, .. }) = &entry.payload else { return false };
+    match decode_command(command) {
+        Ok(Command::Operate(request)) => request.actor != "controller",
+        Ok(Command::Enroll(_)) | Err(_) => true,
+        Ok(_) => false,
+    }
+}

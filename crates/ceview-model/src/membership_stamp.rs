@@ -1,0 +1,53 @@
+//! The evidence by which others show a controller that its disk predates the cluster's growth (R20).
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a membership of the controllers. Within one cluster, neither number ever decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MembershipStamp {
+    /// `None` if the holder knows only how many controllers there are.
+    pub cluster_id: Option<u64>,
+    /// The index of the membership's log entry.
+    pub log_index: u64,
+    /// The highest controller ID that was issued up to that entry.
+    pub max_controller_id: u64,
+}
+
+impl MembershipStamp {
+    /// Returns what a list of `controller_count` addresses shows, such as an enrollment token's.
+    pub fn from_controller_count(controller_count: usize) -> Self {
+        Self { max_controller_id: controller_count as u64, ..Self::default() }
+    }
+
+    /// Returns whether a log whose last membership is `other` cannot hold this one. The stamps of
+    /// different clusters are not comparable, because a restore issues IDs again.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        (self.cluster_id.is_none() || self.cluster_id == other.cluster_id)
+            && (self.log_index > other.log_index
+                || self.max_controller_id > other.max_controller_id)
+    }
+}
+
+impl fmt::Display for MembershipStamp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cluster_id = self.cluster_id.unwrap_or(0);
+        write!(formatter, "{cluster_id:016x}-{}-{}", self.log_index, self.max_controller_id)
+    }
+}
+
+impl FromStr for MembershipStamp {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut parts = text.splitn(3, '-');
+        let mut parse_next = |radix| u64::from_str_radix(parts.next().unwrap_or_default(), radix);
+        Ok(Self {
+            cluster_id: Some(parse_next(16)?),
+            log_index: parse_next(10)?,
+            max_controller_id: parse_next(10)?,
+        })
+    }
+}

@@ -1,0 +1,156 @@
+//! Disks that hang, are slow or are full, and the files that survive them.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use crate::cluster::{Cluster, NODE_PORT, build_policy, wait_until};
+use crate::faults::stop_thread;
+use crate::old_disks::{start_live_agent, stop_agent};
+
+/// Runs `action` while the writes of `machine` to its log do not return.
+fn run_with_hung_disk(cluster: &Cluster, machine: usize, action: impl FnOnce() + Send) {
+    let run = || {
+        stop_thread(cluster, machine, "raft-log");
+        action();
+    };
+    std::thread::scope(|scope| scope.spawn(run).join().unwrap());
+}
+
+fn wait_for_blocked_reason(cluster: &Cluster, id: u64, text: &str) {
+    cluster.wait_for_status(0, id, |it| {
+        it.blocked_reason.as_ref().is_some_and(|it| it.contains(text))
+    });
+}
+
+#[test]
+fn a_voter_whose_disk_hangs_is_reported_and_permits_no_removal_or_retirement() {
+    let cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 1");
+    run_with_hung_disk(&cluster, 1, || {
+        cluster.assert_fails("controller remove 3", 1, "would leave no majority");
+        cluster.run("controller rotate-ca");
+        cluster.assert_fails("controller retire-ca", 1, "controller 2 is unreachable or does not");
+        wait_for_blocked_reason(&cluster, 2, "the disk has not answered");
+        cluster.save_policy(&[0], 1);
+    });
+    cluster.wait_until_healthy();
+    cluster.run("controller retire-ca");
+}
+
+#[test]
+fn two_voters_with_slow_disks_elect_a_leader() {
+    let mut cluster = Cluster::start(2);
+    cluster.kill(&[0, 1]);
+    for machine in 0..2 {
+        cluster.spawn(machine);
+        cluster.wait_for_status(machine, machine as u64 + 1, |_| true);
+    }
+    let (cluster, is_done) = (&cluster, &AtomicBool::new(false));
+    let result = std::thread::scope(|scope| {
+        for (machine, delay_ms) in [(0, 1300), (1, 1700)] {
+            scope.spawn(move || {
+                while !is_done.load(Ordering::Relaxed) {
+                    let delay = Duration::from_millis(delay_ms);
+                    run_with_hung_disk(cluster, machine, || std::thread::sleep(delay));
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+            });
+        }
+        let result = cluster.try_save_policy(&cluster.connect(&[0, 1]), build_policy(1));
+        is_done.store(true, Ordering::Relaxed);
+        result
+    });
+    result.unwrap();
+}
+
+#[test]
+fn the_status_shows_a_snapshot_that_cannot_be_written() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    cluster.edit_config(0, |text| text.replace("bytes = 33554432", "bytes = 1000000"));
+    cluster.grow_to(1);
+    let path = cluster.get_data_directory(0).join("snapshot");
+    std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+    cluster
+        .try_save_policy(&cluster.connect(&[0]), build_policy(1) + &" ".repeat(2 << 20))
+        .unwrap();
+    wait_for_blocked_reason(&cluster, 1, "cannot write the snapshot");
+    std::fs::remove_dir(&path).unwrap();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_restore_changes_no_file_of_its_source_and_ranks_the_restored_cluster_higher() {
+    let mut cluster = Cluster::start(1);
+    cluster.save_policy(&[0], 1);
+    cluster.kill(&[0]);
+    let read_files = |cluster: &Cluster| {
+        let directory = cluster.get_data_directory(0);
+        ["log.redb", "log.tail", "snapshot"]
+            .map(|name| std::fs::read(directory.join(name)).unwrap())
+    };
+    let read_position = |cluster: &Cluster, source| {
+        let line = cluster.format_creation(2, &format!("restore {source}"));
+        let text =
+            String::from_utf8(cluster.build_command(&line).output().unwrap().stderr).unwrap();
+        ["epoch ", "term ", "index "].map(|name| {
+            let mut numbers = text.split_once(name).expect(&text).1.split([',', ';']);
+            numbers.next().unwrap().parse::<u64>().unwrap()
+        })
+    };
+    let files = read_files(&cluster);
+    cluster.create(1, "restore data-0 --accept-loss --config new.toml");
+    assert!(read_files(&cluster) == files);
+    assert!(read_position(&cluster, "data-1") > read_position(&cluster, "data-0"));
+}
+
+#[test]
+fn an_agent_enrolls_after_a_first_start_on_a_full_disk() {
+    let cluster = Cluster::start(1);
+    let options = format!("--token {}", cluster.run("token create --tag tag:gateway").trim());
+    // An interrupted creation leaves a file of the full size, without redb's magic number.
+    let directory = cluster.get_path("truck");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("nodes.redb.empty"), vec![0; 1 << 20]).unwrap();
+    let program = env!("CARGO_BIN_EXE_ceview");
+    let script = format!(
+        "trap '' XFSZ; ulimit -f 1; exec \"$0\" agent --name truck --data-dir truck {options}"
+    );
+    let output =
+        Command::new("sh").args(["-c", &script, program]).current_dir(&cluster.directory).output();
+    assert!(String::from_utf8(output.unwrap().stderr).unwrap().contains("File too large"));
+    assert!(!directory.join("nodes.redb").exists());
+    start_live_agent(&cluster, "truck", &options);
+}
+
+#[test]
+fn an_agent_excludes_a_second_one_after_its_lock_file_is_deleted() {
+    let cluster = Cluster::start(1);
+    let token = cluster.run("token create --tag tag:gateway");
+    let _agent = start_live_agent(&cluster, "truck", &format!("--token {token}"));
+    std::fs::remove_file(cluster.get_path("truck/lock")).unwrap();
+    let mut second = crate::old_disks::spawn_agent(&cluster, "truck", "");
+    let status = wait_until("the second agent exits", || second.0.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1));
+}
+
+#[test]
+fn a_node_that_starts_offline_keeps_a_new_token_until_it_has_the_new_addresses() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("settings set offline_start_tags=tag:gateway");
+    let token = cluster.run("token create --tag tag:gateway");
+    stop_agent(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+    cluster.kill(&[0]);
+    cluster.edit_config(0, |text| text.replace(&format!(":{NODE_PORT}"), ":7300"));
+    cluster.grow_to(1);
+    let path = cluster.get_path("truck/token");
+    std::fs::write(&path, cluster.run("token create --tag tag:gateway")).unwrap();
+    cluster.kill(&[0]);
+
+    stop_agent(start_live_agent(&cluster, "truck", ""));
+    assert!(path.exists());
+    cluster.spawn(0);
+    let _agent = start_live_agent(&cluster, "truck", "");
+    wait_until("the token is deleted", || (!path.exists()).then_some(()));
+}

@@ -1,0 +1,80 @@
+//! Slow links between controllers, idle connections to them, and addresses that change.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use crate::cluster::{Cluster, NODE_PORT, PEER_PORT, build_policy, wait_until};
+
+/// Copies `source` to `target` at up to 100 KB/s.
+fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream) {
+    let mut buffer = [0; 4000];
+    while let Ok(length @ 1..) = source.read(&mut buffer)
+        && target.write_all(&buffer[..length]).is_ok()
+    {
+        std::thread::sleep(Duration::from_micros(10 * length as u64));
+    }
+    target.shutdown(Shutdown::Both).ok();
+}
+
+/// Returns the address of a slow link to `target`.
+fn start_slow_link(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind((target.ip(), 0)).unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            let (reader, writer) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || copy_slowly(&reader, &writer));
+            std::thread::spawn(move || copy_slowly(&client, &server));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_large_entry_is_saved_over_a_slow_link() {
+    let mut cluster = Cluster::start(1);
+    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into());
+    cluster.create(1, &format!("join --peer-address {address}"));
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster
+        .try_save_policy(&cluster.connect(&[0]), build_policy(1) + &" ".repeat(900_000))
+        .unwrap();
+}
+
+#[test]
+fn idle_connections_delay_no_handshake_on_the_node_port_or_the_peer_port() {
+    ceview_proto::raise_open_file_limit();
+    let cluster = Cluster::start(1);
+    for port in [NODE_PORT, PEER_PORT] {
+        let connect = || TcpStream::connect((cluster.get_ip(0), port)).unwrap();
+        let idle_connections = Vec::from_iter((0..1100).map(|_| connect()));
+        // The controller closes this connection as soon as it has begun a handshake.
+        let (mut stream, start) = (connect(), Instant::now());
+        stream.write_all(b"not a ClientHello").unwrap();
+        stream.read_to_end(&mut Vec::new()).ok();
+        assert!(start.elapsed() < Duration::from_secs(5), "port={port}");
+        drop(idle_connections);
+    }
+}
+
+#[test]
+fn the_cluster_is_healthy_only_once_a_moved_controller_has_saved_its_addresses() {
+    let mut cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 1");
+    let client = cluster.connect(&[0]);
+    for (old_port, new_port) in [NODE_PORT].into_iter().chain(7300..).zip(7300..7308) {
+        cluster.kill(&[2]);
+        let suffix = format!(":{new_port}");
+        cluster.edit_config(2, |text| text.replace(&format!(":{old_port}"), &suffix));
+        cluster.spawn(2);
+        let status = wait_until("the cluster is healthy", || {
+            let get_status = |_| cluster.runtime.block_on(client.get_cluster_status()).unwrap();
+            (0..20).map(get_status).find(|status| status.is_healthy)
+        });
+        assert!(status.controllers[2].addresses.node_address.ends_with(&suffix));
+    }
+}

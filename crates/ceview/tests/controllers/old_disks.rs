@@ -1,0 +1,171 @@
+//! Disks from when the cluster had one or two voters.
+
+use std::fs::File;
+
+use ceview_api::{Client, Config};
+
+use crate::administration::Agent;
+use crate::cluster::{Cluster, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+
+/// Grows a cluster from `old_count` to `new_count` voters, and saves policy 1. Also returns the
+/// operator's configuration from before the growth.
+fn grow_cluster(old_count: usize, new_count: usize) -> (Cluster, Config) {
+    let mut cluster = Cluster::start(old_count);
+    let old_config = cluster.load_config();
+    for machine in 0..old_count {
+        cluster.kill(&[machine]);
+        let copy = cluster.get_path(&format!("old-{machine}"));
+        copy_directory(&cluster.get_data_directory(machine), &copy);
+        cluster.spawn(machine);
+    }
+    for machine in old_count..new_count {
+        cluster.create(machine, "join");
+        cluster.spawn(machine);
+    }
+    cluster.wait_until_healthy();
+    cluster.save_policy(&[0], 1);
+    (cluster, old_config)
+}
+
+fn copy_old_files(cluster: &Cluster, machine: usize) {
+    let copy = cluster.get_path(&format!("old-{machine}"));
+    copy_directory(&copy, &cluster.get_data_directory(machine));
+}
+
+/// Starts `machine` as from an image of its whole old disk, which does not show that it is a copy.
+fn start_from_old_image(cluster: &mut Cluster, machine: usize) {
+    copy_old_files(cluster, machine);
+    std::fs::remove_file(cluster.get_data_directory(machine).join("origin")).ok();
+    cluster.spawn(machine);
+}
+
+/// Waits until the old disks have elected a leader, and returns a client that knows no better.
+fn wait_for_fork(cluster: &Cluster, old_config: &Config) -> Client {
+    let client = Client::new(old_config).unwrap();
+    wait_until("the fork answers", || cluster.runtime.block_on(client.get_policy()).ok());
+    client
+}
+
+#[test]
+fn forked_controllers_refuse_a_current_operator_and_rejoin_without_their_logs() {
+    for (old_count, new_count) in [(1, 3), (2, 5)] {
+        let (mut cluster, old_config) = grow_cluster(old_count, new_count);
+        let all = Vec::from_iter(0..new_count);
+        cluster.kill(&all);
+        (0..old_count).for_each(|machine| start_from_old_image(&mut cluster, machine));
+        wait_for_fork(&cluster, &old_config);
+
+        let client = cluster.connect(&all).with_timeout(SHORT_TIMEOUT);
+        cluster.runtime.block_on(client.get_policy()).unwrap_err();
+        cluster.try_save_policy(&client, build_policy(2)).unwrap_err();
+
+        (old_count..new_count).for_each(|machine| cluster.spawn(machine));
+        cluster.assert_policy(&all, 1);
+        assert_eq!(cluster.wait_until_healthy().controllers.len(), new_count);
+        assert!(cluster.get_data_directory(0).join("discarded.backup").exists());
+    }
+}
+
+#[test]
+fn a_fork_that_saved_a_request_exits_until_it_is_replaced() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    cluster.try_save_policy(&wait_for_fork(&cluster, &old_config), build_policy(2)).unwrap();
+
+    (1..3).for_each(|machine| cluster.spawn(machine));
+    assert_eq!(cluster.wait_for_exit(0), Some(1));
+    cluster.assert_fails("controller run --data-dir data-0", 1, "join --replace 1");
+
+    // The others have restarted, so they wait for controller 1 and cannot save its removal.
+    std::fs::remove_file(cluster.get_data_directory(0).join("forked")).unwrap();
+    cluster.spawn(0);
+    cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
+fn a_fork_admits_no_node_and_refuses_no_token_of_the_grown_cluster() {
+    let (mut cluster, old_config) = {
+        let mut cluster = Cluster::start(1);
+        let token = cluster.run("token create --tag tag:gateway");
+        drop(start_live_agent(&cluster, "truck", &format!("--token {token}")));
+        cluster.kill(&[0]);
+        copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+        let old_config = cluster.load_config();
+        cluster.grow_to(3);
+        (cluster, old_config)
+    };
+    let agent = start_live_agent(&cluster, "truck", "");
+    let address = format!("{}:", cluster.get_ip(2)).into_bytes();
+    wait_until("the node has stored the controllers", || {
+        let bytes = std::fs::read(cluster.get_path("truck/nodes.redb")).ok()?;
+        bytes.windows(address.len()).any(|window| window == address).then_some(())
+    });
+    stop_agent(agent);
+    let token = cluster.run("token create --tag tag:gateway");
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    wait_for_fork(&cluster, &old_config);
+
+    let mut agents = [("truck", String::new()), ("dock", format!("--token {token}"))]
+        .map(|(name, options)| (name, spawn_agent(&cluster, name, &options)));
+    std::thread::sleep(2 * SHORT_TIMEOUT);
+    for (name, agent) in &mut agents {
+        assert!(agent.0.try_wait().unwrap().is_none(), "name={name} has exited");
+        assert!(!is_forwarding(&cluster, name), "name={name} has a lease from the fork");
+    }
+    (1..3).for_each(|machine| cluster.spawn(machine));
+    for (name, _) in &agents {
+        wait_until("the node forwards", || is_forwarding(&cluster, name).then_some(()));
+    }
+}
+
+pub fn spawn_agent(cluster: &Cluster, name: &str, options: &str) -> Agent {
+    let line = format!("agent --data-dir {name} --name {name} --listen {}:0", cluster.get_ip(7));
+    let log = File::create(cluster.get_path(&format!("log-{name}"))).unwrap();
+    Agent(cluster.build_command(&format!("{line} {options}")).stderr(log).spawn().unwrap())
+}
+
+pub fn start_live_agent(cluster: &Cluster, name: &str, options: &str) -> Agent {
+    let agent = spawn_agent(cluster, name, options);
+    wait_until("the node forwards", || is_forwarding(cluster, name).then_some(()));
+    agent
+}
+
+pub fn stop_agent(mut agent: Agent) {
+    let pid = rustix::process::Pid::from_child(&agent.0);
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    agent.0.wait().unwrap();
+}
+
+fn is_forwarding(cluster: &Cluster, name: &str) -> bool {
+    let output = cluster.build_command(&format!("status --json --data-dir {name}")).output();
+    serde_json::from_slice::<serde_json::Value>(&output.unwrap().stdout)
+        .is_ok_and(|status| status.get("stop_reason").is_some_and(|reason| reason.is_null()))
+}
+
+#[test]
+fn copied_directories_of_one_or_two_voters_wait_for_the_operator() {
+    for count in [1, 2] {
+        let (mut cluster, _) = grow_cluster(count, count);
+        let all = Vec::from_iter(0..count);
+        cluster.kill(&all);
+        for &machine in &all {
+            let directory = cluster.get_data_directory(machine);
+            let moved = cluster.get_path(&format!("moved-{machine}"));
+            std::fs::rename(&directory, &moved).unwrap();
+            copy_directory(&moved, &directory);
+            cluster.spawn(machine);
+        }
+        // Without creation times in the file system, a copy is like an image of the disk.
+        if cluster.directory.path().metadata().unwrap().created().is_ok() {
+            cluster.wait_for_status(0, 1, |status| {
+                status.blocked_reason.as_ref().is_some_and(|it| it.contains("directory is a copy"))
+            });
+            let client = cluster.connect(&all).with_timeout(2 * SHORT_TIMEOUT);
+            cluster.runtime.block_on(client.get_policy()).unwrap_err();
+            std::fs::remove_file(cluster.get_data_directory(0).join("origin")).unwrap();
+        }
+        cluster.assert_policy(&all, 1);
+    }
+}

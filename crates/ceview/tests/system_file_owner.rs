@@ -1,0 +1,34 @@
+//! A controller that root runs in the data directory of a service.
+
+use std::os::unix::fs::{MetadataExt, chown};
+use std::process::{Command, Stdio};
+
+const SERVICE_UID: u32 = 4711;
+
+#[test]
+#[ignore = "needs root"]
+fn files_that_root_creates_get_the_owner_of_the_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    std::fs::create_dir(&data_directory).unwrap();
+    chown(&data_directory, Some(SERVICE_UID), Some(SERVICE_UID)).unwrap();
+    let build_command = |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ceview"));
+        command.args(["--config", "operator.toml", "controller"]).args(line.split_whitespace());
+        command.current_dir(&directory).stdout(Stdio::null());
+        command
+    };
+    let ip = format!("127.{}.{}.1", rand::random_range(128..255), rand::random::<u8>());
+    let init = format!(
+        "init --range 10.10.0.0/16 --data-dir data --node-listen {ip}:7100 \
+         --peer-listen {ip}:7101 --api-listen {ip}:7102"
+    );
+    assert!(build_command(&init).status().unwrap().success());
+    let mut controller = build_command("run --data-dir data").spawn().unwrap();
+    let status = build_command("backup backup").status().unwrap();
+    controller.kill().and_then(|()| controller.wait()).unwrap();
+    assert!(status.success());
+    for name in ["controller.toml", "log.redb", "log.tail", "origin", "snapshot"] {
+        assert_eq!(data_directory.join(name).metadata().unwrap().uid(), SERVICE_UID, "name={name}");
+    }
+}
