@@ -3,14 +3,19 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
+use ceview_model::control::ClusterInfo;
+use ceview_proto::EnrollmentToken;
 use futures::future::try_join_all;
+use smol_str::SmolStr;
 
 use crate::{Host, NodeConfig, NodeHandle};
 
 const TOKEN_FILE_NAME: &str = "token";
 const MAX_LISTED_NAME_COUNT: usize = 5;
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Makes `configs` run the nodes that `host` has stored, so that a changed name, such as a new host
 /// name, never enrolls a second node beside the first.
@@ -48,12 +53,44 @@ impl TokenFile {
         }
     }
 
-    /// A node forwards only after its enrollment is on disk.
-    pub async fn delete_after_enrollment(self, nodes: Vec<NodeHandle>) {
-        if try_join_all(nodes.iter().map(NodeHandle::wait_until_forwarding)).await.is_ok()
-            && let Err(error) = std::fs::remove_file(&self.0)
-        {
+    /// Deletes the file once no node needs `token`. `versions` is from [`load_cluster_versions`].
+    ///
+    /// A node forwards only after its enrollment is on disk. One that was already enrolled can forward
+    /// without a controller, and needs the token's addresses until it has stored the current ones.
+    pub async fn delete_after_enrollment(
+        self,
+        token: Arc<str>,
+        host: Host,
+        nodes: Vec<NodeHandle>,
+        versions: Vec<(SmolStr, u64)>,
+    ) -> anyhow::Result<()> {
+        try_join_all(nodes.iter().map(NodeHandle::wait_until_forwarding)).await?;
+        let addresses = token.parse().map_or(Vec::new(), |it: EnrollmentToken| it.controllers);
+        for (name, first_version) in versions {
+            let needs_token = |cluster: &ClusterInfo| {
+                cluster.version == first_version
+                    && addresses.iter().any(|address| !cluster.controllers.contains(address))
+            };
+            while needs_token(&host.export_disk(&name).await?.0.header.cluster) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        if let Err(error) = std::fs::remove_file(&self.0) {
             tracing::warn!(path = ?self.0, %error, "cannot delete the enrollment token");
         }
+        Ok(())
     }
+}
+
+/// Lists those of `configs` that are enrolled, each with its stored [`ClusterInfo::version`].
+pub(crate) async fn load_cluster_versions(
+    host: &Host,
+    configs: &[NodeConfig],
+) -> anyhow::Result<Vec<(SmolStr, u64)>> {
+    let mut versions = Vec::new();
+    for NodeConfig { name, .. } in configs {
+        let stored = host.export_disk(name).await?.0;
+        versions.extend(stored.checkpoint.map(|_| (name.clone(), stored.header.cluster.version)));
+    }
+    Ok(versions)
 }

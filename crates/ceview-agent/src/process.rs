@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::apps::{self, AppArgs};
-use crate::enrollment::{TokenFile, select_stored_nodes};
+use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
 use crate::local::{Server, Services};
 use crate::readiness::{notify_ready, notify_when_bindable};
 use crate::restart_backoff::RestartBackoff;
@@ -97,10 +97,19 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     for config in options.nodes.iter_mut().filter(|config| config.token.is_none()) {
         config.token = file_token.clone();
     }
+    let versions = match file_token {
+        Some(_) => load_cluster_versions(&host, &options.nodes).await?,
+        None => Vec::new(),
+    };
     let nodes =
         try_join_all(options.nodes.into_iter().map(|config| host.start_node(config))).await?;
-    if file_token.is_some() {
-        tokio::spawn(token_file.delete_after_enrollment(nodes.clone()));
+    if let Some(token) = file_token {
+        tokio::spawn(token_file.delete_after_enrollment(
+            token,
+            host.clone(),
+            nodes.clone(),
+            versions,
+        ));
     }
     let apps = match nodes.as_slice() {
         [node] => {
