@@ -15,4 +15,5 @@ segment gets an acknowledgement, at most one in 500 ms, to which a peer without 
 **Tests.** `data_within_any_advertised_window_is_accepted` and
 `segment_of_another_connection_on_the_same_ports_gets_one_acknowledgement` in `ceview-stack`, which failed without the fix.
 
-**Cost.** 32 bytes of a 1 MiB window.
+**Cost.** Each receive buffer has 32 more bytes, so that the window keeps its size. The first version lacked them, and the last
+bytes of a 1 MiB upload to a stalled reader then took a probe each.

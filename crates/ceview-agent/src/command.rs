@@ -5,10 +5,11 @@ use std::net::Ipv4Addr;
 
 use ceview_model::control::PeerTarget;
 use ceview_node::{Node, Refusal};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::apps::Interface;
-use crate::{AgentError, PacketBatch, PortEvent, StatusReport, doctor};
+use crate::task::PortQueue;
+use crate::{AgentError, PacketBatch, StatusReport, doctor};
 
 type NodeReader = Box<dyn FnOnce(&Node) + Send>;
 
@@ -16,7 +17,7 @@ pub(crate) enum Command {
     SendPackets(PacketBatch),
     #[cfg(feature = "egress-bypass")]
     SendPacketsIgnoringRules(PacketBatch),
-    OpenPort(mpsc::Sender<PortEvent>),
+    OpenPort(Box<PortQueue>),
     Resolve(PeerTarget, oneshot::Sender<Result<Ipv4Addr, Refusal>>),
     ReadNode(NodeReader),
     AttachInterface(Box<Interface>),

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::apps::Interface;
 use crate::command::Command;
+use crate::task::PortQueue;
 use crate::{AgentError, PacketPort, PacketSender, StatusReport, doctor};
 
 const PORT_QUEUE_LENGTH: usize = 256;
@@ -58,7 +59,7 @@ impl NodeHandle {
     /// Opens the node's packet port, which replaces any earlier one.
     pub async fn open_packet_port(&self) -> PacketPort {
         let (sender, receiver) = mpsc::channel(PORT_QUEUE_LENGTH);
-        self.send_command(Command::OpenPort(sender)).await;
+        self.send_command(Command::OpenPort(Box::new(PortQueue::new(sender)))).await;
         PacketPort { sender: self.get_packet_sender(), receiver }
     }
 

@@ -64,5 +64,5 @@ impl From<&[u8]> for PacketBatch {
 pub enum PortEvent {
     /// Packets that passed the filter, with the addresses that the local application expects.
     Packets(PacketBatch),
-    Refused(FlowRefusal),
+    Refused(Vec<FlowRefusal>),
 }

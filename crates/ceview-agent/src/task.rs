@@ -7,6 +7,7 @@ mod crypto;
 mod inbox;
 mod interface;
 mod packets;
+mod port_queue;
 mod receive;
 mod report;
 mod send_queues;
@@ -28,6 +29,7 @@ use self::commands::Lookup;
 use self::crypto::HandshakeJobs;
 use self::inbox::Inbox;
 use self::packets::DriverDrops;
+pub(crate) use self::port_queue::PortQueue;
 use self::receive::ReceiveState;
 use self::send_queues::SendQueues;
 use crate::apps::Interface;
@@ -41,7 +43,7 @@ use crate::scheduler::{Events, Slot, Task};
 use crate::store::{Mutation, WriteResult, flatten_reply};
 use crate::udp::ReceiveBuffer;
 use crate::wakers::{Source, Wakers};
-use crate::{AgentError, NodeConfig, NodeState, PacketBatch, PortEvent};
+use crate::{AgentError, NodeConfig, NodeState, PacketBatch};
 
 /// A hub gets more consecutive turns and more jobs than a leaf, because more nodes wait for it.
 const MIN_WEIGHT: usize = 2;
@@ -101,7 +103,7 @@ pub struct NodeTask {
     control: ControlSockets,
     inbox: Inbox,
     commands: mpsc::Receiver<Command>,
-    port: Option<mpsc::Sender<PortEvent>>,
+    port: Option<Box<PortQueue>>,
     state: watch::Sender<NodeState>,
     /// A copy of what `state` holds, which is cheaper to compare against.
     published: NodeState,
@@ -261,6 +263,7 @@ impl NodeTask {
             self.node.poll_timeout(now),
             self.lookups.first().map(|lookup| lookup.deadline),
             self.shutdown_deadline,
+            self.port.as_ref().and_then(|port| port.poll_timeout(now.instant)),
         ];
         let Some(deadline) = deadlines.into_iter().flatten().min() else { return };
         if self.timer_deadline.is_none_or(|armed| deadline < armed) {

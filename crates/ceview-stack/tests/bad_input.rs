@@ -13,7 +13,8 @@ fn hostile_peer_neither_crashes_the_stack_nor_corrupts_a_stream() {
     assert!(read_count > 1_000_000, "read_count={read_count}");
 }
 
-/// Actions for `run_script`. Each segment has 60,000 bytes, and the receive buffer has 1 MiB.
+/// Actions for `run_script`. Each segment has 60,000 bytes, and the receive buffer has 1 MiB
+/// and 32 bytes.
 const SEND_DATA: [u8; 12] = [0, 255, 255, 0, 0, 0, 0, 255, 0, 0, 255, 255];
 const SEND_DATA_WITH_FIN: [u8; 12] = [0, 255, 255, 0, 0, 0, 0, 4, 0, 0, 255, 255];
 const SEND_DATA_ONE_MIB_AHEAD: [u8; 12] = [0, 255, 255, 1, 145, 0, 0, 255, 0, 0, 255, 255];
@@ -31,5 +32,5 @@ fn fin_beyond_the_window_does_not_truncate_the_stream() {
 #[test]
 fn data_beyond_the_buffer_is_not_stored() {
     let actions = [vec![SEND_DATA_ONE_MIB_AHEAD], ADVANCE_STREAM.repeat(19), vec![READ; 20]];
-    assert!(hostile_peer::run_script(actions.concat().as_flattened()) <= 1 << 20);
+    assert!(hostile_peer::run_script(actions.concat().as_flattened()) <= (1 << 20) + 32);
 }

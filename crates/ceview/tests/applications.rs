@@ -335,6 +335,54 @@ fn half_close_backpressure_and_reset_reach_the_other_application() {
     assert_eq!(read_array::<1>(&client).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
+/// Also sees a reset that follows the end of the stream, which a read does not.
+#[track_caller]
+fn wait_for_reset(stream: &TcpStream) {
+    wait_until(|| stream.take_error().unwrap(), Option::is_some);
+}
+
+fn abort_stream(stream: TcpStream) {
+    socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
+}
+
+#[test]
+fn failure_resets_a_half_closed_connection() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let [(client, server), (_revoked_client, revoked_server)] = [(); 2].map(|()| {
+        let (client, mut server) = mesh.connect_to_service();
+        client.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(server.read(&mut [0]).unwrap(), 0);
+        (client, server)
+    });
+    abort_stream(client);
+    wait_for_reset(&server);
+    mesh.cluster.apply_policy(&build_policy(&["tcp:7"]), "complete");
+    wait_for_reset(&revoked_server);
+}
+
+#[test]
+fn proxy_client_that_aborts_before_the_reply_resets_its_service() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let _first = mesh.connect_to_service();
+    send_signal(mesh.server.get_pid(), Signal::STOP);
+    let socks_request = [&[5, 1, 0, 5, 1, 0][..], &encode_socks_address("server", 80)].concat();
+    let http_request = b"CONNECT server:80 HTTP/1.1\r\n\r\n".to_vec();
+    for (proxy, request) in [(mesh.socks, socks_request), (mesh.http, http_request)] {
+        let mut client = connect_tcp(proxy);
+        client.write_all(&request).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        abort_stream(client);
+    }
+    send_signal(mesh.server.get_pid(), Signal::CONT);
+    // A proxy that sees the abort before the request opens no connection.
+    std::thread::sleep(Duration::from_secs(1));
+    mesh.service.set_nonblocking(true).unwrap();
+    while let Ok((server, _)) = mesh.service.accept() {
+        server.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+        assert_eq!(read_array::<1>(&server).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
+
 #[test]
 fn stopping_an_agent_resets_its_idle_connections() {
     let mesh = Mesh::start(&["tcp:80"]);

@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 
 use super::Sockets;
 use super::server::accept_next;
-use super::splice::{connect_target, reset_on_close, splice_streams};
+use super::splice::{MeshStream, connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
 use crate::descriptors::{look_up_host, reserve_descriptor_for};
 use crate::log_limit::log_limited;
@@ -27,15 +27,14 @@ pub(super) async fn forward_client(
 pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: HostPort) {
     let mut clients = JoinSet::new();
     while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
-        let target = target.clone();
+        let (mesh, target) = (MeshStream::from(mesh), target.clone());
         clients.spawn(async move {
-            let peer = Some(*mesh.peer_addr().ip());
-            let _permit = reserve_descriptor_for(peer).inspect_err(|_| mesh.abort())?;
+            let peer = Some(*mesh.stream.peer_addr().ip());
+            let _permit = reserve_descriptor_for(peer)?;
             let service = connect_service(&target).await.inspect_err(|error| {
                 log_limited!(warn, %target, %error, "cannot connect to the exposed service");
-                mesh.abort();
             })?;
-            service.set_nodelay(true)?;
+            let _ = service.set_nodelay(true);
             splice_streams(service, mesh).await
         });
     }

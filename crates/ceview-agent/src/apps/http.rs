@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use super::Sockets;
 use super::credentials::Credentials;
 use super::server::limit_request_time;
-use super::splice::{connect_target, splice_streams};
+use super::splice::{MeshStream, connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
 
 const MAX_HEAD_LENGTH: usize = 16 << 10;
@@ -71,7 +71,7 @@ async fn open_tunnel(
     client: &mut TcpStream,
     sockets: &Sockets,
     credentials: Option<Credentials>,
-) -> io::Result<Result<ceview_stack::TcpStream, Failure>> {
+) -> io::Result<Result<MeshStream, Failure>> {
     let mut bytes = Vec::with_capacity(MAX_HEAD_LENGTH);
     let request = limit_request_time(async {
         loop {
@@ -91,8 +91,9 @@ async fn open_tunnel(
         Ok(mesh) => mesh,
         Err(error) => return Ok(Err(Failure::from_connect_error(&error))),
     };
+    reset_on_close(client);
     client.write_all(b"HTTP/1.1 200 Connection established\r\n\r\n").await?;
-    mesh.write_all(&bytes[head_length..]).await?;
+    mesh.stream.write_all(&bytes[head_length..]).await?;
     Ok(Ok(mesh))
 }
 

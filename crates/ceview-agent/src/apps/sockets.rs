@@ -144,10 +144,12 @@ impl Sockets {
 fn handle_event(driver: &mut Driver, event: PortEvent) {
     match event {
         PortEvent::Packets(batch) => driver.handle_packets(batch.iter()),
-        PortEvent::Refused(FlowRefusal { protocol, local, remote, reason }) => {
-            let flow = Flow { protocol, source: local, destination: remote };
-            let is_permanent = !matches!(reason, Refusal::PeeringTimeout | Refusal::Stopped(_));
-            driver.handle_refusal(flow, convert_refusal(reason), is_permanent);
+        PortEvent::Refused(refusals) => {
+            for FlowRefusal { protocol, local, remote, reason } in refusals {
+                let flow = Flow { protocol, source: local, destination: remote };
+                let is_permanent = !matches!(reason, Refusal::PeeringTimeout | Refusal::Stopped(_));
+                driver.handle_refusal(flow, convert_refusal(reason), is_permanent);
+            }
         }
     }
 }

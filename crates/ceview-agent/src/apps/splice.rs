@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::task::ready;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest};
+use tokio::net::tcp::ReadHalf;
+use tokio::sync::Barrier;
 
 use super::Sockets;
 use super::target::HostPort;
@@ -14,32 +16,51 @@ use crate::log_limit::log_limited;
 
 const CHUNK_SIZE: usize = 64 << 10;
 
+/// A connection that is reset when it is dropped, unless it was copied to its end. Otherwise the
+/// peer would take a truncated stream for a whole one.
+pub(super) struct MeshStream {
+    pub stream: ceview_stack::TcpStream,
+    is_complete: bool,
+}
+
+impl From<ceview_stack::TcpStream> for MeshStream {
+    fn from(stream: ceview_stack::TcpStream) -> Self {
+        Self { stream, is_complete: false }
+    }
+}
+
+impl Drop for MeshStream {
+    fn drop(&mut self) {
+        if !self.is_complete {
+            self.stream.abort();
+        }
+    }
+}
+
 /// Opens a connection for a proxy client, and logs a refusal, since SOCKS5 cannot carry its text.
-pub(super) async fn connect_target(
-    sockets: &Sockets,
-    target: &HostPort,
-) -> io::Result<ceview_stack::TcpStream> {
-    let result = sockets.connect(&target.host, target.port).await;
+pub(super) async fn connect_target(sockets: &Sockets, target: &HostPort) -> io::Result<MeshStream> {
+    let result = sockets.connect(&target.host, target.port).await.map(MeshStream::from);
     result.inspect_err(|error| log_limited!(info, %target, reason = %error, "connection refused"))
 }
 
 /// Copies in both directions until both have ended. An end of stream passes as a half-close.
 pub(super) async fn splice_streams(
-    local: tokio::net::TcpStream,
-    mesh: ceview_stack::TcpStream,
+    mut local: tokio::net::TcpStream,
+    mut mesh: MeshStream,
 ) -> io::Result<()> {
     // The kernel then also resets the connection if this process is killed.
     reset_on_close(&local);
-    let mut pair = Pair { local, mesh, is_complete: false };
-    let peer = pair.mesh.peer_addr();
-    let (local_reader, local_writer) = pair.local.split();
-    let (mesh_reader, mesh_writer) = tokio::io::split(&mut pair.mesh);
+    let (peer, both_ended) = (mesh.stream.peer_addr(), Barrier::new(2));
+    let (local_reader, local_writer) = local.split();
     let result = tokio::try_join!(
-        copy_stream(local_reader, mesh_writer),
-        copy_stream(mesh_reader, local_writer)
+        copy_stream(local_reader, &mesh.stream, &both_ended),
+        copy_stream(&mesh.stream, local_writer, &both_ended)
     );
     match &result {
-        Ok(_) => pair.is_complete = true,
+        Ok(_) => {
+            mesh.is_complete = true;
+            let _ = socket2::SockRef::from(&local).set_linger(None);
+        }
         Err(error) if is_refusal(error) => {
             log_limited!(info, %peer, reason = %error, "connection stopped")
         }
@@ -52,21 +73,20 @@ fn is_refusal(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::HostUnreachable)
 }
 
-/// Resets both connections unless the copy completed. Otherwise an application would take a
-/// truncated stream for a whole one.
-struct Pair {
-    local: tokio::net::TcpStream,
-    mesh: ceview_stack::TcpStream,
-    is_complete: bool,
+/// A reader whose failure shows without a read: after its end, and while the writer is behind.
+trait StreamSource: AsyncRead + Unpin {
+    fn wait_for_failure(&self) -> impl Future<Output = io::Error> + Send;
 }
 
-impl Drop for Pair {
-    fn drop(&mut self) {
-        if self.is_complete {
-            let _ = socket2::SockRef::from(&self.local).set_linger(None);
-        } else {
-            self.mesh.abort();
-        }
+impl StreamSource for &ceview_stack::TcpStream {
+    async fn wait_for_failure(&self) -> io::Error {
+        self.wait_for_error().await
+    }
+}
+
+impl StreamSource for ReadHalf<'_> {
+    async fn wait_for_failure(&self) -> io::Error {
+        self.ready(Interest::ERROR).await.err().unwrap_or_else(|| ErrorKind::ConnectionReset.into())
     }
 }
 
@@ -75,15 +95,28 @@ pub(super) fn reset_on_close(stream: &tokio::net::TcpStream) {
 }
 
 async fn copy_stream(
-    mut reader: impl AsyncRead + Unpin,
+    mut reader: impl StreamSource,
     mut writer: impl AsyncWrite + Unpin,
+    both_ended: &Barrier,
 ) -> io::Result<()> {
     loop {
         let chunk = read_chunk(&mut reader).await?;
-        if chunk.is_empty() {
-            return writer.shutdown().await;
+        let pass_chunk = async {
+            writer.write_all(&chunk).await?;
+            if chunk.is_empty() {
+                writer.shutdown().await?;
+                both_ended.wait().await;
+            }
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = pass_chunk => result?,
+            error = reader.wait_for_failure() => return Err(error),
         }
-        writer.write_all(&chunk).await?;
+        if chunk.is_empty() {
+            return Ok(());
+        }
     }
 }
 

@@ -2,13 +2,12 @@
 
 use ceview_node::Millis;
 use ceview_tunnel::Event;
-use tokio::sync::mpsc::error::TrySendError;
 
 use super::send_queues::{SendQueues, SendRequest};
 use super::{NodeTask, TurnContext};
+use crate::PacketBatch;
 use crate::clock::read_now;
 use crate::wakers::Source;
-use crate::{PacketBatch, PortEvent};
 
 /// Each transmit takes a system call, which costs more than the rest of a small packet.
 const MIN_PARALLEL_TRANSMIT_COUNT: usize = 16;
@@ -33,6 +32,8 @@ impl NodeTask {
 
     /// Sends, delivers and reports everything in the turn's output, and empties it.
     pub(super) fn flush_output(&mut self, turn: &mut TurnContext<'_>) {
+        self.port.take_if(|port| port.is_closed());
+        self.port.iter_mut().for_each(|port| port.send_pending());
         for round_index in 0.. {
             if !turn.output.is_empty() {
                 self.discard_late_output(turn);
@@ -49,11 +50,10 @@ impl NodeTask {
             let commands = turn.output.iter_stream_commands();
             self.drops.send_failed +=
                 self.control.run_stream_commands(&context, cluster, commands) as u64;
-            // A refusal goes first, so that it explains the reset that follows it.
             for event in turn.output.events.drain(..) {
                 match event {
                     Event::FlowRefused(refusal) => {
-                        self.send_to_port(PortEvent::Refused(refusal.into()))
+                        self.port.iter_mut().for_each(|port| port.push_refusal(refusal.into()))
                     }
                     Event::CutOffNotice(_) => self.handle_cut_off_notice(),
                     Event::PeeringNeeded(_)
@@ -83,7 +83,7 @@ impl NodeTask {
 
     /// Returns whether the applications are about to lose packets because they read too slowly.
     pub(super) fn is_port_congested(&self) -> bool {
-        self.port.as_ref().is_some_and(|port| port.capacity() < port.max_capacity() / 4)
+        self.port.as_ref().is_some_and(|port| port.is_congested())
     }
 
     fn send_transmits(&mut self, turn: &mut TurnContext<'_>) {
@@ -138,18 +138,8 @@ impl NodeTask {
         } else if self.port.is_some() {
             batch = PacketBatch::from_ranges(turn.output.take_packets());
         }
-        if !batch.is_empty() {
-            self.send_to_port(PortEvent::Packets(batch));
-        }
-    }
-
-    fn send_to_port(&mut self, event: PortEvent) {
-        match self.port.as_ref().map(|port| port.try_send(event)) {
-            Some(Err(TrySendError::Full(PortEvent::Packets(batch)))) => {
-                self.drops.port_full += batch.len() as u64
-            }
-            Some(Err(TrySendError::Closed(_))) => self.port = None,
-            _ => {}
+        if let Some(port) = &mut self.port {
+            self.drops.port_full += port.send_packets(batch) as u64;
         }
     }
 }

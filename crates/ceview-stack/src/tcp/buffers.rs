@@ -8,7 +8,11 @@ use std::io;
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 use smoltcp::socket::tcp::{Socket, SocketBuffer};
 
-/// One mapping, whose halves are the receive and the send buffer of a socket.
+/// One unit of the largest window scale in use. The advertised window omits a unit, see
+/// [`reduce_window`](super::segment::reduce_window), and still has to reach the full capacity.
+const RECEIVE_RESERVE: usize = 32;
+
+/// One mapping, whose parts are the receive and the send buffer of a socket.
 pub(super) struct Buffers {
     mapping: MmapRaw,
 }
@@ -19,14 +23,15 @@ impl Buffers {
     /// # Safety
     /// The caller must drop the socket before the returned `Buffers`.
     pub unsafe fn create_socket(capacity: usize) -> io::Result<(Socket<'static>, Self)> {
-        let mapping = MmapRaw::from(MmapOptions::new().len(2 * capacity).map_anon()?);
+        let mapping =
+            MmapRaw::from(MmapOptions::new().len(2 * capacity + RECEIVE_RESERVE).map_anon()?);
         // One touched byte must not commit a 2 MiB page. Kernels without huge pages refuse this.
         #[cfg(target_os = "linux")]
         let _ = mapping.advise(memmap2::Advice::NoHugePage);
         // SAFETY: the mapping is zeroed, writable and borrowed only here. It stays mapped for as
         // long as the socket exists, by this function's contract.
         let bytes = unsafe { std::slice::from_raw_parts_mut(mapping.as_mut_ptr(), mapping.len()) };
-        let (receive_bytes, send_bytes) = bytes.split_at_mut(capacity);
+        let (send_bytes, receive_bytes) = bytes.split_at_mut(capacity);
         let socket = Socket::new(SocketBuffer::new(receive_bytes), SocketBuffer::new(send_bytes));
         Ok((socket, Self { mapping }))
     }

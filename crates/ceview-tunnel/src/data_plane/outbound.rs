@@ -144,12 +144,15 @@ impl DataPlane {
         bytes: &[u8],
         expires_at: Instant,
     ) -> Result<(), Failure> {
-        if !context.view.local.addresses.contains(packet.source) {
+        // A kernel uses a retired source for each address on which it has an older connection.
+        let is_source_retired = !context.view.local.addresses.contains(packet.source);
+        if is_source_retired && !packet.can_open_flow() {
             return Err(Failure::Refused(RefusalReason::AddressRetired));
         }
-        let is_retired = self.directory.is_retired(packet.destination);
+        let is_retired = is_source_retired || self.directory.is_retired(packet.destination);
         let refusal = self.peerings.find_refusal(packet.destination, context.now);
         // A retired address is requested too, because a node that is no peer may have it by now.
+        // The request also tells the controllers who dials a retired range.
         let queue = refusal.is_none().then(|| self.peerings.request(context, packet.destination));
         if let Some(reason) = is_retired.then_some(RefusalReason::AddressRetired).or(refusal) {
             return Err(Failure::Refused(reason));

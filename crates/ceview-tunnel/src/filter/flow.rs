@@ -60,6 +60,8 @@ pub(super) struct Flow {
     pub has_outlived_address: bool,
     /// The application's last packet came from another address than the one in use.
     pub is_bound: bool,
+    /// The flow was opened against `origin`, and revoked. Its datagrams are no replies.
+    is_reversed: bool,
     verdict: Verdict,
     /// The version under which `verdict` was computed.
     rule_version: u64,
@@ -88,6 +90,7 @@ impl Flow {
             origin,
             has_outlived_address: false,
             is_bound: false,
+            is_reversed: false,
             verdict: Verdict::Allowed,
             rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
@@ -136,10 +139,29 @@ impl Flow {
         self.verdict == Verdict::Allowed
     }
 
-    /// Turns a revoked flow into one that the rules allow in direction `origin`.
-    pub fn reopen(&mut self, origin: Direction) {
-        self.origin = origin;
-        self.verdict = Verdict::Allowed;
+    /// Returns whether a datagram in `direction` passes. Both ends can send on one pair of ports,
+    /// each under its own rule, so a revoked flow goes on in a direction that is still allowed.
+    pub fn admit_datagram(
+        &mut self,
+        context: &FilterContext<'_>,
+        ports: FlowPorts,
+        direction: Direction,
+    ) -> bool {
+        if self.revalidate(context, ports) && (direction == self.origin || !self.is_reversed) {
+            return true;
+        }
+        let is_allowed = direction != self.origin && context.allows(direction, ports);
+        if is_allowed {
+            // Between equal ports neither end is the client, and which sent first is chance.
+            self.is_reversed = !self.is_reversed && ports.local_port != ports.remote_port;
+            (self.origin, self.verdict) = (direction, Verdict::Allowed);
+        }
+        is_allowed
+    }
+
+    /// Returns whether a reset has ended the connection, and it no longer holds its addresses.
+    pub fn has_ended_by_reset(&self, now: Instant) -> bool {
+        self.tcp.is_reset && !self.is_open(now)
     }
 
     /// Records a segment, whether or not it passed.

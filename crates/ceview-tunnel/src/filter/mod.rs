@@ -84,17 +84,11 @@ impl FilterContext<'_> {
 
     /// Returns whether the inbound `packet` may open a flow.
     pub fn can_open_inbound(&self, packet: &Packet) -> bool {
-        let Payload::Segment(Segment { source_port, destination_port, kind }) = packet.payload
-        else {
+        let Payload::Segment(Segment { source_port, destination_port, .. }) = packet.payload else {
             return false;
         };
-        let is_opening = match kind {
-            SegmentKind::Tcp(tcp) => tcp.is_opening(),
-            SegmentKind::Datagram | SegmentKind::IcmpRequest => true,
-            SegmentKind::EchoReply => false,
-        };
         let ports = Direction::Inbound.build_ports(packet.protocol, source_port, destination_port);
-        is_opening
+        packet.can_open_flow()
             && self.peer.addresses.contains(packet.source)
             && self.allows(Direction::Inbound, ports)
     }
@@ -447,11 +441,17 @@ fn continue_flow(
     input: AddressPair,
     flow: &mut Flow,
 ) -> Result<FlowAddresses, Denial> {
-    let mut is_allowed = flow.revalidate(context, ports);
-    // Both ends can send datagrams on one pair of ports, each under its own rule.
-    if !is_allowed && *kind == SegmentKind::Datagram && context.allows(direction, ports) {
-        flow.reopen(direction);
-        is_allowed = true;
+    let is_allowed = match kind {
+        SegmentKind::Datagram => flow.admit_datagram(context, ports, direction),
+        _ => flow.revalidate(context, ports),
+    };
+    // A kernel cannot answer on a retired address that it has given up.
+    if is_allowed
+        && direction == Direction::Inbound
+        && flow.has_ended_by_reset(context.now)
+        && !context.get_addresses().are_valid(flow.addresses.application)
+    {
+        return Err(Denial::InvalidAddress);
     }
     flow.observe(context.now, direction, kind);
     // The caller answers a refused outbound packet itself.

@@ -97,7 +97,7 @@ impl TunnelAddresses {
         (!self.are_valid(flow.wire)).then(|| self.select_wire_pair(active))
     }
 
-    fn are_valid(self, pair: AddressPair) -> bool {
+    pub fn are_valid(self, pair: AddressPair) -> bool {
         self.own.contains(pair.local) && self.peer.contains(pair.remote)
     }
 

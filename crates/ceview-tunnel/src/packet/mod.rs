@@ -97,6 +97,16 @@ pub(crate) struct Quote {
 }
 
 impl Packet {
+    /// Returns whether this can be the first packet of a flow.
+    pub fn can_open_flow(&self) -> bool {
+        let Payload::Segment(segment) = self.payload else { return false };
+        match segment.kind {
+            SegmentKind::Tcp(tcp) => tcp.is_opening(),
+            SegmentKind::Datagram | SegmentKind::IcmpRequest => true,
+            SegmentKind::EchoReply => false,
+        }
+    }
+
     /// Returns `None` unless `bytes` starts with a complete unicast IPv4 packet.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let header = Ipv4HeaderSlice::from_slice(bytes).ok()?;

@@ -1,7 +1,7 @@
 //! Renumbering (R14, R16).
 
 use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
-use ceview_tunnel::{DropReason, RefusalReason};
+use ceview_tunnel::{DropReason, Event, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
 use rand::RngExt;
 
@@ -292,4 +292,33 @@ fn late_connection_to_a_retired_address_is_reset_and_blocks_no_other() {
     assert_eq!(parse_reset(&network[0].take_packets()[0]), Some((0, 8)));
     let (client, server) = ((get_new_address(0), 40_000), (get_new_address(1), 22));
     assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
+}
+
+/// A kernel interface has given up the address by then, so the application cannot answer.
+#[test]
+fn connection_on_retired_addresses_that_a_cut_off_ended_is_reset_at_its_other_end() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    open_connection(&mut network);
+    renumber(&mut network, 0..3);
+    for is_cut_off in [true, false] {
+        network[0].is_reachable = !is_cut_off;
+        network.apply(1, vec![Operation::SetCutOff(NodeId(0), is_cut_off)]);
+        network.run_for(seconds(20));
+    }
+    for _ in 0..2 {
+        network.transfer(0, 1, &build_client_segment());
+    }
+    assert_eq!(network[0].take_packets().pop().and_then(|it| parse_reset(&it)), Some((501, 101)));
+}
+
+/// The controllers learn of a dial to a retired range from the request.
+#[test]
+fn dial_between_retired_addresses_requests_a_peering() {
+    let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
+    renumber(&mut network, 0..3);
+    let request = Event::PeeringNeeded(get_server().0);
+    network.send(0, &build_client_segment());
+    assert!(!network[0].events.contains(&request));
+    network.send(0, &build_tcp(get_client(), get_server(), "S", 100, None));
+    assert!(network[0].events.contains(&request));
 }

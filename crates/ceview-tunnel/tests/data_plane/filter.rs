@@ -166,6 +166,26 @@ fn datagrams_on_shared_ports_continue_under_the_remaining_rule() {
 }
 
 #[test]
+fn revoked_datagrams_do_not_pass_as_replies_to_their_server() {
+    let (rule, reverse_rule) = (build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None));
+    let request = build_udp(get_client(), get_server(), b"request");
+    let stream = split_packet(&build_udp(get_server(), get_client(), &[1; 3000]), 1, 1200);
+    for restored_rules in [vec![rule.clone()], vec![rule.clone(), reverse_rule.clone()]] {
+        let mut network = create_network(&[rule.clone(), reverse_rule.clone()]);
+        assert_passes(&mut network, 0, &request);
+        network.set_rules(BOTH, std::slice::from_ref(&reverse_rule));
+        for _ in 0..2 {
+            stream.iter().for_each(|fragment| assert_passes(&mut network, 1, fragment));
+            assert_blocked_at_both_ends(&mut network, 0, &request);
+            network[0].inbox.clear();
+        }
+        network.set_rules(BOTH, &restored_rules);
+        assert_passes(&mut network, 0, &request);
+        assert_passes(&mut network, 1, &stream[0]);
+    }
+}
+
+#[test]
 fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
     let kept_rule = build_rule(0, 1, TCP, Some(443));
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22)), kept_rule.clone()]);

@@ -2,14 +2,19 @@
 
 use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::time::Duration;
 
-use crate::app_support::{connect_tcp, read_array};
+use crate::app_support::{IO_TIMEOUT, connect_tcp, read_array};
 use crate::nat_support::{Namespace, run_script};
 use crate::support::wait_until;
 use crate::tun_support::{Host, Testbed};
 use crate::{add_container, start_pair, wait_for_echo};
 
 const ONE_WAY_POLICY: &str = r#"{"grants": [{"src": ["client"], "dst": ["server"], "ip": ["*"]}]}"#;
+
+const BLOCK_FIRST_HOST: &str = "nft 'add table ip outage
+    add chain ip outage input { type filter hook input priority 0; }
+    add rule ip outage input iifname port1 drop'";
 
 /// The client's end and the server's end.
 type Subscription = (TcpStream, TcpStream);
@@ -82,11 +87,7 @@ fn a_connection_fails_after_a_cut_off() {
         if is_renumbered {
             testbed.run_json("renumber 100.64.0.0/10 --wait complete");
         }
-        run_script(
-            "nft 'add table ip outage
-                    add chain ip outage input { type filter hook input priority 0; }
-                    add rule ip outage input iifname port1 drop'",
-        );
+        run_script(BLOCK_FIRST_HOST);
         testbed.run_json("node confirm-down client");
         // The server resets its end, and then deletes a retired address.
         read_array::<1>(&subscriptions[0].1).unwrap_err();
@@ -97,6 +98,37 @@ fn a_connection_fails_after_a_cut_off() {
         run_script("nft delete table ip outage");
         assert_failed(&subscriptions);
     }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_connection_to_a_published_port_fails_after_a_cut_off() {
+    let (testbed, host, peer) = start_pair();
+    let container = add_container(&host);
+    host.run_script("nft 'add rule ip docker prerouting tcp dport 1883 dnat to 172.17.0.2'");
+    let listener = container.run(|| TcpListener::bind("0.0.0.0:1883")).unwrap();
+    let stream = peer.namespace.run(|| connect_tcp(([10, 10, 0, 1], 1883)));
+    let accepted = listener.accept().unwrap().0;
+    accepted.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    run_script(BLOCK_FIRST_HOST);
+    testbed.run_json("node confirm-down client");
+    read_array::<1>(&stream).unwrap_err();
+    run_script("nft delete table ip outage");
+    assert_failed(&[(accepted, stream)]);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_removal_resets_more_idle_connections_than_the_packet_port_has_slots() {
+    let (testbed, client, server) = start_pair();
+    testbed.cluster.apply_policy(ONE_WAY_POLICY, "complete");
+    let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:1883")).unwrap();
+    // The probes that follow an agent's start would reset the connections too.
+    std::thread::sleep(Duration::from_secs(15));
+    let subscribe = |_| (connect_tcp(([10, 10, 0, 2], 1883)), listener.accept().unwrap().0);
+    let subscriptions = client.namespace.run(|| Vec::from_iter((0..400).map(subscribe)));
+    testbed.cluster.apply_policy(&ONE_WAY_POLICY.replace('*', "tcp:7"), "complete");
+    assert_failed(&subscriptions);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use self::wire::{ReplyCode, Request};
 use super::Sockets;
 use super::credentials::Credentials;
 use super::server::{limit_request_time, receive_datagram};
-use super::splice::{connect_target, splice_streams};
+use super::splice::{connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
 use super::udp_forward::{Payloads, SESSION_IDLE_TIMEOUT, run_sessions};
 use crate::descriptors::reserve_descriptor;
@@ -31,8 +31,13 @@ pub(super) async fn serve_client(
     match Box::pin(limit_request_time(wire::read_request(&mut client, credentials))).await? {
         Request::Connect(target) => match Box::pin(connect_target(&sockets, &target)).await {
             Ok(mesh) => {
-                wire::write_reply(&mut client, ReplyCode::Succeeded, mesh.local_addr().into())
-                    .await?;
+                reset_on_close(&client);
+                wire::write_reply(
+                    &mut client,
+                    ReplyCode::Succeeded,
+                    mesh.stream.local_addr().into(),
+                )
+                .await?;
                 splice_streams(client, mesh).await
             }
             Err(error) => wire::write_failure(&mut client, ReplyCode::from(&error)).await,

@@ -20,11 +20,28 @@ const CTA_STATUS_MASK: u16 = 26;
 /// `ESTABLISHED`, and `FIN_WAIT` and `CLOSE_WAIT`, in which one direction is still open.
 const RECEIVING_STATES: [u8; 3] = [3, 4, 5];
 
-/// Lists the connections of containers. A kernel without conntrack has none.
+/// A TCP connection on which data can still arrive.
+struct Entry {
+    /// The ends as the interface sees them, if a peer opened the connection.
+    inbound: Connection,
+    /// The same, if this machine or one of its containers did.
+    outbound: Connection,
+}
+
+/// Lists the connections that containers have opened.
 pub fn list_masqueraded_connections() -> impl Iterator<Item = Connection> {
-    let mask = DefaultNla::new(CTA_STATUS_MASK, Status::SrcNat.bits().to_be_bytes().into());
-    let filter =
-        vec![ConntrackAttribute::CtaStatus(Status::SrcNat), ConntrackAttribute::Other(mask)];
+    list_entries(Status::SrcNat).map(|entry| entry.outbound)
+}
+
+/// Lists the connections that containers have accepted on a published port.
+pub fn list_published_connections() -> impl Iterator<Item = Connection> {
+    list_entries(Status::DstNat).map(|entry| entry.inbound)
+}
+
+/// Lists the entries that have `status`. A kernel without conntrack has none.
+fn list_entries(status: Status) -> impl Iterator<Item = Entry> {
+    let mask = DefaultNla::new(CTA_STATUS_MASK, status.bits().to_be_bytes().into());
+    let filter = vec![ConntrackAttribute::CtaStatus(status), ConntrackAttribute::Other(mask)];
     let header = NetfilterHeader::new(NetfilterProtoFamily::IPv4, 0, 0);
     let request = NetfilterMessage::new(header, ConntrackMessage::Get(filter));
     let entries = dump_objects::<NetfilterMessage>(NETLINK_NETFILTER, request).unwrap_or_default();
@@ -34,23 +51,25 @@ pub fn list_masqueraded_connections() -> impl Iterator<Item = Connection> {
     })
 }
 
-fn parse_entry(entry: &[ConntrackAttribute]) -> Option<Connection> {
+fn parse_entry(entry: &[ConntrackAttribute]) -> Option<Entry> {
     let is_receiving = |info: &ProtoInfo| {
         matches!(info, ProtoInfo::TCP(fields)
             if RECEIVING_STATES.iter().any(|&it| fields.contains(&ProtoInfoTCP::State(it))))
     };
-    let (mut connection, mut is_open) = (None, false);
+    let (mut inbound, mut outbound, mut is_open) = (None, None, false);
     for attribute in entry {
         match attribute {
-            ConntrackAttribute::CtaTupleReply(tuple) => connection = parse_reply_tuple(tuple),
+            ConntrackAttribute::CtaTupleOrig(tuple) => inbound = parse_tuple(tuple),
+            ConntrackAttribute::CtaTupleReply(tuple) => outbound = parse_tuple(tuple),
             ConntrackAttribute::CtaProtoInfo(infos) => is_open = infos.iter().any(is_receiving),
             _ => {}
         }
     }
-    connection.filter(|_| is_open)
+    is_open.then_some(Entry { inbound: inbound?, outbound: outbound? })
 }
 
-fn parse_reply_tuple(tuple: &[Tuple]) -> Option<Connection> {
+/// Returns the connection whose remote end sends the packets that `tuple` describes.
+fn parse_tuple(tuple: &[Tuple]) -> Option<Connection> {
     use {IPTuple::*, ProtoTuple::*};
     let [Tuple::Ip(addresses), Tuple::Proto(ports), ..] = tuple else { return None };
     match (&addresses[..], &ports[..]) {

@@ -57,8 +57,10 @@ pub(super) async fn write_packets(device: Arc<AsyncDevice>, mut events: mpsc::Re
         match event {
             PortEvent::Packets(batch) => writers.write_batch(batch).await,
             // The data plane also sends the kernel a reset or an ICMP error, without the reason.
-            PortEvent::Refused(flow) => {
-                log_limited!(info, target = %flow.remote, reason = %flow.reason, "flow refused");
+            PortEvent::Refused(flows) => {
+                for flow in flows {
+                    log_limited!(info, target = %flow.remote, reason = %flow.reason, "flow refused");
+                }
             }
         }
     }

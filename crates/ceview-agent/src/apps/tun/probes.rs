@@ -5,7 +5,7 @@
 //! both cases. So the agent gives the kernel a SYN-ACK for each connection, which it answers with an
 //! ACK and otherwise ignores (RFC 5961). That ACK opens the flow, or the filter or the peer resets it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tun_rs::{AsyncDevice, VIRTIO_NET_HDR_LEN};
 
-use super::conntrack::list_masqueraded_connections;
+use super::conntrack::{list_masqueraded_connections, list_published_connections};
 use super::routing::Routing;
 use super::sockets::{Connection, list_receiving_connections};
 use crate::NodeHandle;
@@ -28,7 +28,13 @@ const PROBES_PER_BATCH: usize = 40;
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const TIME_TO_LIVE: u8 = 64;
 
-// From linux/netfilter/nfnetlink_conntrack.h and nf_conntrack_tcp.h.
+/// Unlike a keepalive, these pass conntrack without valid sequence numbers: a SYN if the peer opened
+/// the connection, and otherwise a SYN-ACK.
+#[derive(Clone, Copy)]
+enum Probe {
+    Syn,
+    SynAck,
+}
 
 /// Returns when the node has stopped. `is_probed` is cancelled after the first round.
 pub async fn probe_after_outages(
@@ -59,19 +65,20 @@ pub async fn probe_after_outages(
 async fn probe_connections(device: &AsyncDevice, routing: Routing) -> io::Result<()> {
     let connections = tokio::task::spawn_blocking(move || list_connections(routing)).await??;
     for batch in connections.chunks(PROBES_PER_BATCH) {
-        for &connection in batch {
-            device.send(&build_probe(connection)).await?;
+        for &(connection, probe) in batch {
+            device.send(&build_probe(connection, probe)).await?;
         }
         sleep(BATCH_INTERVAL).await;
     }
     Ok(())
 }
 
-fn list_connections(routing: Routing) -> io::Result<Vec<Connection>> {
+fn list_connections(routing: Routing) -> io::Result<Vec<(Connection, Probe)>> {
     let installed = routing.read_state()?.installed;
-    let mut connections = BTreeSet::from_iter(list_receiving_connections()?);
-    connections.extend(list_masqueraded_connections());
-    connections.retain(|Connection { local, remote }| {
+    let sockets = list_receiving_connections()?.into_iter().chain(list_masqueraded_connections());
+    let mut connections = BTreeMap::from_iter(sockets.map(|it| (it, Probe::SynAck)));
+    connections.extend(list_published_connections().map(|it| (it, Probe::Syn)));
+    connections.retain(|Connection { local, remote }, _| {
         installed.addresses.contains(local.ip())
             && !installed.addresses.contains(remote.ip())
             && installed.is_routed(*remote.ip())
@@ -79,11 +86,14 @@ fn list_connections(routing: Routing) -> io::Result<Vec<Connection>> {
     Ok(Vec::from_iter(connections))
 }
 
-/// Unlike a keepalive, a SYN-ACK passes conntrack without valid sequence numbers.
-fn build_probe(Connection { local, remote }: Connection) -> Vec<u8> {
+fn build_probe(Connection { local, remote }: Connection, probe: Probe) -> Vec<u8> {
     let mut bytes = vec![0; VIRTIO_NET_HDR_LEN];
     let builder = PacketBuilder::ipv4(remote.ip().octets(), local.ip().octets(), TIME_TO_LIVE);
-    let builder = builder.tcp(remote.port(), local.port(), 0, 0).syn().ack(0);
+    let builder = builder.tcp(remote.port(), local.port(), 0, 0).syn();
+    let builder = match probe {
+        Probe::Syn => builder,
+        Probe::SynAck => builder.ack(0),
+    };
     builder.write(&mut bytes, &[]).expect("a vector takes any write");
     bytes
 }
