@@ -27,6 +27,11 @@ pub trait DatagramSocket: Send + Sync {
 
     /// Switches between a small receive buffer and the usual one. Queued datagrams remain.
     fn limit_backlog(&self, is_limited: bool);
+
+    /// Sets the firewall mark of a kernel socket, which needs `CAP_NET_ADMIN`.
+    fn set_mark(&self, _mark: u32) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }
 
 const RECEIVE_BATCH_SIZE: usize = 16;
@@ -128,6 +133,10 @@ impl TunnelSocket {
 }
 
 impl DatagramSocket for TunnelSocket {
+    fn set_mark(&self, mark: u32) -> io::Result<()> {
+        socket2::SockRef::from(self.socket.get_ref()).set_mark(mark)
+    }
+
     fn local_address(&self) -> SocketAddr {
         self.local_address
     }

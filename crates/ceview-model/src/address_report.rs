@@ -35,14 +35,35 @@ impl AddressReport {
         self.omitted_flow_count = self.omitted_flow_count.saturating_add(excess_count as u32);
         self.flows.truncate(Self::MAX_FLOW_COUNT);
         self.flows.shrink_to_fit();
-        if let Some(InterfaceReport { listeners, dependencies, bindings }) = &mut self.interface {
+        if let Some(InterfaceReport { listeners, dependencies, bindings, route_spans }) =
+            &mut self.interface
+        {
             if let Some(bindings) = bindings {
                 *bindings = bindings.iter().copied().take(Self::MAX_BINDING_COUNT).collect();
             }
             *listeners = listeners.iter().copied().take(Self::MAX_LISTENER_COUNT).collect();
-            *dependencies = dependencies.iter().copied().take(Self::MAX_DEPENDENCY_COUNT).collect();
+            if dependencies.len() > Self::MAX_DEPENDENCY_COUNT {
+                let omitted = dependencies[Self::MAX_DEPENDENCY_COUNT - MAX_SPAN_COUNT..].iter();
+                let routes = omitted.filter(|it| it.kind == DependencyKind::Route);
+                *route_spans = cover_addresses(routes.map(|it| it.network.network()).collect());
+            }
+            *route_spans = route_spans.iter().copied().take(MAX_SPAN_COUNT).collect();
+            let max_count = Self::MAX_DEPENDENCY_COUNT - route_spans.len();
+            *dependencies = dependencies.iter().copied().take(max_count).collect();
         }
     }
+}
+
+const MAX_SPAN_COUNT: usize = AddressReport::MAX_DEPENDENCY_COUNT / 2;
+
+/// Returns at most [`MAX_SPAN_COUNT`] intervals that contain `addresses`, and omit the widest gaps.
+fn cover_addresses(addresses: BTreeSet<Ipv4Addr>) -> Vec<[Ipv4Addr; 2]> {
+    let addresses = Vec::from_iter(addresses);
+    let mut gaps = Vec::from_iter(addresses.windows(2));
+    gaps.sort_by_key(|gap| std::cmp::Reverse(gap[1].to_bits() - gap[0].to_bits()));
+    let starts = BTreeSet::from_iter(gaps.iter().take(MAX_SPAN_COUNT - 1).map(|gap| gap[1]));
+    let spans = addresses.chunk_by(|_, next| !starts.contains(next));
+    spans.map(|span| [span[0], span[span.len() - 1]]).collect()
 }
 
 /// The open flows to one service between one pair of addresses, as the local application sees them.
@@ -68,6 +89,9 @@ pub struct InterfaceReport {
     /// on every address. `None` from an agent of release 0.2.0.
     #[serde(with = "crate::encoding::added")]
     pub bindings: Option<Vec<Binding>>,
+    /// Closed intervals that contain the first address of each route that `dependencies` omits.
+    #[serde(with = "crate::encoding::added")]
+    pub route_spans: Vec<[Ipv4Addr; 2]>,
 }
 
 impl InterfaceReport {
@@ -76,7 +100,7 @@ impl InterfaceReport {
         let overlay = sockets.iter().filter(|it| own.contains(it.address));
         let is_wildcard = |it: &&Binding| it.address.is_unspecified();
         let bindings = overlay.clone().chain(sockets.iter().filter(is_wildcard)).copied().collect();
-        let mut report = Self { listeners: Vec::new(), dependencies, bindings: Some(bindings) };
+        let mut report = Self { dependencies, bindings: Some(bindings), ..Self::default() };
         let retiring = own.retiring().unwrap_or(own.active());
         let services = report.list_sole_addresses(own).into_iter().flatten();
         report.listeners = services.filter(|it| it.1 == Some(retiring)).map(|it| it.0).collect();

@@ -169,6 +169,8 @@ pub enum ControllerMessage {
         /// The time until the proxy's other nodes send their heartbeats.
         heartbeat_delay: Duration,
     },
+    /// Ranges that a node may have kept from before a restore, and drops at the next `Ranges` (R27).
+    ReleasedRanges(Arc<[Ipv4Net]>),
 }
 
 impl ControllerMessage {

@@ -3,8 +3,10 @@
 mod acks;
 mod inbound;
 mod outbound;
+mod ranges;
 
 use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +86,9 @@ pub struct ControlClient {
     state: Option<Checkpoint>,
     cluster: Arc<ClusterInfo>,
     ranges: Arc<[Ipv4Net]>,
+    lost_ranges: BTreeSet<Ipv4Net>,
+    node_resolvers: BTreeSet<Ipv4Addr>,
+    has_interface: bool,
     key_ring: KeyRing,
     lease: LeaseState,
     persistence: Persistence,
@@ -128,6 +133,9 @@ impl ControlClient {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
             ranges: stored.header.ranges,
+            lost_ranges: stored.header.lost_ranges,
+            node_resolvers: stored.header.node_resolvers,
+            has_interface: false,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,
@@ -166,11 +174,6 @@ impl ControlClient {
 
     pub fn controller_release(&self) -> &Release {
         &self.controller_release
-    }
-
-    /// Returns the ranges of the mesh, including the retired ones that are not released.
-    pub fn get_ranges(&self) -> &[Ipv4Net] {
-        &self.ranges
     }
 
     pub fn persisted_head(&self) -> Option<Head> {
@@ -281,6 +284,8 @@ impl ControlClient {
             keys: self.key_ring.get_all().to_vec(),
             cluster: self.cluster.clone(),
             ranges: self.ranges.clone(),
+            lost_ranges: self.lost_ranges.clone(),
+            node_resolvers: self.node_resolvers.clone(),
             lease: self.lease.to_stored(self.config.instance, now),
             listen_port: self.listen_port,
         }))

@@ -3,6 +3,8 @@
 //! The view is stored as a checkpoint and a log, so that a write is as large as the update and not
 //! as large as the view.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
@@ -30,6 +32,12 @@ pub struct Header {
     pub listen_port: u16,
     #[serde(with = "ceview_model::encoding::added")]
     pub ranges: Arc<[Ipv4Net]>,
+    /// Those of `ranges` that no controller of the current recovery epoch has named.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub lost_ranges: BTreeSet<Ipv4Net>,
+    /// The machine's resolvers that are or were nodes.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub node_resolvers: BTreeSet<Ipv4Addr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -134,6 +142,9 @@ pub(crate) struct Persistence {
     pub error: Option<SmolStr>,
     /// The disk may hold a lease, under which a restarted node would forward from the stored view.
     pub may_hold_lease: bool,
+    pub stored_ranges: Arc<[Ipv4Net]>,
+    /// Those of the last header that a write has started with.
+    written_ranges: Arc<[Ipv4Net]>,
     is_header_dirty: bool,
     /// The next write is a checkpoint, which makes `pending_log` unnecessary.
     needs_checkpoint: bool,
@@ -152,6 +163,8 @@ impl Persistence {
             persisted_head: None,
             error: None,
             may_hold_lease: stored.header.lease.is_some(),
+            stored_ranges: stored.header.ranges.clone(),
+            written_ranges: stored.header.ranges.clone(),
             is_header_dirty: false,
             needs_checkpoint: false,
             pending_log: Vec::new(),
@@ -207,6 +220,9 @@ impl Persistence {
         let newest_pair = header.as_ref().and_then(|header| header.keys.last());
         let has_lease = header.as_ref().is_some_and(|header| header.lease.is_some());
         self.may_hold_lease |= has_lease;
+        if let Some(header) = &header {
+            self.written_ranges = header.ranges.clone();
+        }
         self.in_flight = Some(InFlight {
             head: checkpoint.map(|checkpoint| checkpoint.view.head),
             has_header: header.is_some(),
@@ -236,6 +252,7 @@ impl Persistence {
         self.persisted_head = write.head;
         if write.has_header {
             self.may_hold_lease = write.has_lease;
+            self.stored_ranges = self.written_ranges.clone();
         }
         Some(write)
     }

@@ -627,3 +627,46 @@ fn key_chain_includes_an_offered_key_that_no_view_named() {
         assert_eq!(newest.chain.find_predecessor(newest.identity_key, |it| *it == key), Some(key));
     }
 }
+
+fn build_ranges(texts: &[&str]) -> Arc<[ipnet::Ipv4Net]> {
+    texts.iter().map(|text| text.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_kernel_interface_acks_a_new_range_only_from_the_disk() {
+    let mut harness = Harness::start(false);
+    harness.client.attach_interface();
+    harness.receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
+    harness.send_rule_change();
+    harness.fail_write();
+    let is_ack = |it: &_| matches!(it, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. });
+    assert!(!harness.take_messages().iter().any(is_ack));
+    harness.clock.boot_ms += 1000;
+    harness.persist();
+    assert!(harness.take_messages().contains(&build_ack(2)));
+}
+
+#[test]
+fn the_range_of_a_lost_renumber_is_kept_until_it_is_released() {
+    let mut harness = Harness::start(false);
+    let [restored, lost] = ["10.10.0.0/16", "100.64.0.0/10"].map(|it| build_ranges(&[it]));
+    harness.receive(ControllerMessage::Ranges([restored[0], lost[0]].into()));
+    let ControllerMessage::Snapshot(mut view) = build_snapshot(1, Keys::Single(FIRST_KEY)) else {
+        panic!()
+    };
+    view.head.epoch = 1;
+    harness.connect();
+    harness.send_welcome();
+    harness.receive(ControllerMessage::Ranges(restored.clone()));
+    assert!(harness.client.get_ranges().contains(&lost[0]));
+    harness.receive(ControllerMessage::Snapshot(view));
+    harness.persist();
+    harness.restart();
+    harness.reconnect();
+    harness.receive(ControllerMessage::Ranges(restored.clone()));
+    assert!(harness.client.get_ranges().contains(&lost[0]));
+
+    harness.receive(ControllerMessage::ReleasedRanges(lost));
+    harness.receive(ControllerMessage::Ranges(restored.clone()));
+    assert_eq!(harness.client.get_ranges(), &*restored);
+}

@@ -93,6 +93,9 @@ pub struct Mesh {
     pub(crate) address_reports: AddressReports,
     #[serde(with = "ceview_model::encoding::added")]
     pub(crate) retired_ranges: RetiredRanges,
+    /// The ranges that the operator has released although the restored state lacks them.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub(crate) released_ranges: Arc<[ipnet::Ipv4Net]>,
 }
 
 impl Mesh {

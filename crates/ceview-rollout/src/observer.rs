@@ -31,6 +31,7 @@ pub enum Notice {
     /// Sent at once, because the node's controller may be the last one that it knows.
     Cluster(Arc<ClusterInfo>),
     Ranges(Arc<[Ipv4Net]>),
+    ReleasedRanges(Arc<[Ipv4Net]>),
     PeeringRefused {
         target: PeerTarget,
         reason: PeeringRefusal,

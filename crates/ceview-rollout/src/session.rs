@@ -157,6 +157,9 @@ impl Session {
             Notice::LeaseReleased => output.messages.push(ControllerMessage::LeaseReleased),
             Notice::Unreachable => output.messages.push(ControllerMessage::Heartbeat),
             Notice::Cluster(cluster) => output.messages.push(ControllerMessage::Cluster(cluster)),
+            Notice::ReleasedRanges(ranges) => {
+                output.messages.push(ControllerMessage::ReleasedRanges(ranges))
+            }
             Notice::Ranges(ranges) => output.messages.push(ControllerMessage::Ranges(ranges)),
             Notice::PeeringRefused { target, reason } => {
                 output.messages.push(ControllerMessage::PeeringRefused { target, reason });

@@ -29,8 +29,8 @@ pub use ping::{PingReply, PingRequest};
 pub use sockets::Sockets;
 pub use target::{DOMAIN, parse_target};
 use tokio::task::JoinSet;
-pub(crate) use tun::Interface;
 pub use tun::{DEFAULT_INTERFACE_NAME, remove_interface};
+pub(crate) use tun::{Interface, SOCKET_MARK};
 
 use self::arguments::{Expose, Forward, Transport};
 use self::credentials::Credentials;

@@ -67,6 +67,9 @@ impl NodeTask {
             }
             Command::ReadNode(read) => read(&self.node),
             Command::AttachInterface(interface) => {
+                if let Err(error) = self.socket.set_mark(crate::apps::SOCKET_MARK) {
+                    self.log_problem(&format!("--tun: cannot set SO_MARK: {error}"));
+                }
                 self.interface = Some(interface);
                 self.update_interface(None, turn.now);
             }

@@ -36,12 +36,13 @@ impl ControlClient {
     }
 
     /// Keys and ranges are in the header. Waiting for them lets a key offer share the packet of the
-    /// acknowledgement, and has a retired key erased and a new range stored before a gate opens. No
-    /// gate relies on that, so a failed write ends the wait.
+    /// acknowledgement, and has a retired key erased and a new range stored before a gate opens. A
+    /// failed write ends the wait, except for the range of a kernel interface (R27).
     fn must_write_before_ack(&self) -> bool {
         !self.controller_release.capabilities.contains(Capability::EarlyAcks)
             || self.persistence.may_hold_lease
             || self.persistence.expects_header_write()
+            || self.has_unstored_range()
             || self.get_key_request().is_some()
     }
 

@@ -9,7 +9,6 @@ use ceview_model::control::{
 use ceview_model::{
     Capabilities, Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange,
 };
-use ipnet::Ipv4Net;
 use smol_str::{SmolStr, ToSmolStr};
 
 use super::{ControlClient, Phase, Sent};
@@ -150,6 +149,10 @@ impl ControlClient {
             (_, Message::Ranges(ranges)) => {
                 return Ok(self.apply_ranges(&ranges).then_some(ClientEvent::RangesChanged));
             }
+            (_, Message::ReleasedRanges(ranges)) => {
+                self.forget_lost_ranges(&ranges);
+                return Ok(None);
+            }
             (_, Message::Cluster(cluster)) => {
                 self.set_cluster(cluster);
                 return Ok(None);
@@ -205,6 +208,9 @@ impl ControlClient {
     fn apply_snapshot(&mut self, snapshot: NodeView) -> Result<ViewChange, ClientError> {
         self.validate_node_id(snapshot.local.id)?;
         let generation = snapshot.head.generation;
+        if self.view().is_some_and(|view| view.head.epoch < snapshot.head.epoch) {
+            self.mark_ranges_lost();
+        }
         let change = if let Some(state) = &mut self.state {
             let head = state.view.head;
             if (snapshot.head.epoch, generation) < (head.epoch, head.generation) {
@@ -249,21 +255,6 @@ impl ControlClient {
         if let Some(applied) = self.view().map(|view| view.head.generation) {
             self.edit_lease(|lease| lease.activate_grant(applied));
         }
-    }
-
-    /// Keeps the range of an address that only the backlog will retire. Returns whether the stored
-    /// ranges changed.
-    fn apply_ranges(&mut self, ranges: &[Ipv4Net]) -> bool {
-        let addresses = self.view().into_iter().flat_map(|view| view.local.addresses.iter());
-        let uncovered =
-            Vec::from_iter(addresses.filter(|it| !ranges.iter().any(|range| range.contains(it))));
-        let kept = self.ranges.iter().filter(|range| uncovered.iter().any(|it| range.contains(it)));
-        let ranges: Arc<[_]> = kept.chain(ranges).copied().collect();
-        let is_changed = std::mem::replace(&mut self.ranges, ranges) != self.ranges;
-        if is_changed {
-            self.persistence.mark_header_dirty();
-        }
-        is_changed
     }
 
     fn apply_endpoints(

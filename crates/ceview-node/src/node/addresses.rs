@@ -1,5 +1,7 @@
 //! What a kernel interface needs from its node, and what it reports through it (R24, R25).
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use ceview_model::{FlowSummary, InterfaceReport};
@@ -13,6 +15,12 @@ impl Node {
     /// it polls for messages.
     pub fn set_interface_report(&mut self, interface: InterfaceReport, now: Instant) {
         self.address_reporter.set_interface(interface, now);
+        self.client.attach_interface();
+    }
+
+    /// Stores the machine's resolvers that are or were nodes.
+    pub fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
+        self.client.set_node_resolvers(addresses);
     }
 
     /// Makes the node report that it is failing, until `error` is `None` (R27).

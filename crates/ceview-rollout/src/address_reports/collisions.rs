@@ -69,6 +69,13 @@ impl AddressReports {
             for it in self.get_interface(node.id()).iter().flat_map(|it| &it.dependencies) {
                 add_dependency(it.kind, it.network, Some(node.id()));
             }
+            // A route that the report only summarizes can start at any address of its span.
+            for &[first, last] in
+                self.get_interface(node.id()).iter().flat_map(|it| &it.route_spans)
+            {
+                let nearest = plan.new_range.network().max(first).min(last);
+                add_dependency(DependencyKind::Route, nearest.into(), Some(node.id()));
+            }
         }
         if dependencies.is_empty() {
             return Vec::new();

@@ -179,8 +179,11 @@ impl AdmissionRequest {
         } else {
             output.messages.push(ControllerMessage::Snapshot(Box::new(mesh.build_view(node.id()))));
         }
-        if mesh.addresses.iter_retired_plans().next().is_some() {
-            // The node has kept the range of an address that its view had, which may be released.
+        if !mesh.released_ranges.is_empty() {
+            output.messages.push(ControllerMessage::ReleasedRanges(mesh.released_ranges.clone()));
+        }
+        if mesh.addresses.iter_retired_plans().next().is_some() || mesh.head().epoch > 0 {
+            // The node drops a released range only once it has its view.
             output.messages.push(ControllerMessage::Ranges(mesh.list_ranges()));
         }
         output.messages.push(ControllerMessage::Endpoints { version, peers });

@@ -167,6 +167,7 @@ impl Mesh {
             self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
         }
         self.rotations.start_recovery_epoch(generation);
+        self.released_ranges = Arc::default();
         self.deadlines.responsiveness = Default::default();
         self.deadlines.missing_keys = Default::default();
         for id in Vec::from_iter(self.iter_open_changes().map(|change| change.id)) {

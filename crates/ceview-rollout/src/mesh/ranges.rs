@@ -84,7 +84,17 @@ impl Mesh {
             return Err(Refusal::conflict(format!("{range} is in use"))
                 .with_help("a range can be released once a renumber has retired it"));
         }
-        self.retired_ranges.release_range(range)?;
+        if let Err(refusal) = self.retired_ranges.release_range(range) {
+            // Only the nodes know the range of a renumber that a restore has lost.
+            let may_be_lost = self.head().epoch > 0 && !self.common.version.precedes_version_5();
+            if !may_be_lost || self.released_ranges.contains(&range) {
+                return Err(refusal);
+            }
+            self.released_ranges = self.released_ranges.iter().copied().chain([range]).collect();
+            for (node_id, _) in self.address_reports.iter_kernel_nodes() {
+                observer.notify(node_id, Notice::ReleasedRanges(self.released_ranges.clone()));
+            }
+        }
         self.announce_ranges(observer);
         Ok(())
     }

@@ -73,3 +73,13 @@ fn version_3_keeps_no_retired_range() {
     fleet.operate(Action::UpgradeToVersion4).unwrap();
     assert_eq!(list_retired(&fleet), [""; 0]);
 }
+
+#[test]
+fn an_unknown_range_can_be_released_only_after_a_restore() {
+    let mut fleet = Fleet::new(&[]);
+    assert_eq!(release_range(&mut fleet, "100.64.0.0/10"), Err(RefusalKind::NotFound));
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    assert_eq!(release_range(&mut fleet, "10.10.0.0/16"), Err(RefusalKind::Conflict));
+    assert_eq!(release_range(&mut fleet, "100.64.0.0/10"), Ok(()));
+    assert_eq!(release_range(&mut fleet, "100.64.0.0/10"), Err(RefusalKind::NotFound));
+}

@@ -97,3 +97,81 @@ fn the_interface_has_an_owner() {
     let link = client.run_script("ip -details link show ceview0");
     assert!(link.contains("user root"), "{link}");
 }
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_lan_host_behind_a_masquerading_node_only_answers_peers() {
+    let (_testbed, gateway, server) = start_pair();
+    let laptop = Namespace::create();
+    gateway.run_script(&format!(
+        "echo 1 > /proc/sys/net/ipv4/ip_forward
+         ip link add name eth1 up type veth peer name eth0 netns {}
+         ip address add 192.168.7.1/24 dev eth1
+         nft 'add table ip lan
+              add chain ip lan postrouting {{ type nat hook postrouting priority 100; }}
+              add rule ip lan postrouting masquerade
+              add chain ip lan prerouting {{ type nat hook prerouting priority -100; }}
+              add rule ip lan prerouting tcp dport 8007 dnat to 192.168.7.2:7'",
+        laptop.get_path()
+    ));
+    let script = "ip address add 192.168.7.2/24 dev eth0; ip link set eth0 up; ip route add default via 192.168.7.1";
+    laptop.run(|| run_script(script));
+    crate::serve_echo(&laptop);
+    wait_for_echo(&server.namespace, "10.10.0.1:8007");
+
+    let receiver = server.namespace.run(|| UdpSocket::bind("10.10.0.2:514")).unwrap();
+    receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    for (namespace, payload) in [(&laptop, "laptop"), (&gateway.namespace, "gateway")] {
+        let sender = namespace.run(|| UdpSocket::bind("0.0.0.0:0")).unwrap();
+        sender.send_to(payload.as_bytes(), "10.10.0.2:514").unwrap();
+    }
+    assert_eq!(receiver.recv(&mut [0; 16]).unwrap(), "gateway".len());
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn only_the_agent_sends_outside_the_tunnel_from_the_wireguard_port() {
+    let (_testbed, mut client, _server) = start_pair();
+    let container = add_container(&client);
+    wait_for_echo(&container, "10.10.0.2:7");
+    let rule = client.run_script("ip rule list priority 5100");
+    let port: u16 =
+        rule.split(' ').skip_while(|&it| it != "sport").nth(1).unwrap().parse().unwrap();
+    run_script("ip route replace local 10.10.0.2 dev lo table local");
+    let receiver = UdpSocket::bind("0.0.0.0:514").unwrap();
+    receiver.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    let is_leaked_from = |namespace: &Namespace| {
+        let sender = namespace.run(|| UdpSocket::bind(("0.0.0.0", port))).unwrap();
+        let _ = sender.send_to(b"probe", "10.10.0.2:514");
+        sender.send_to(b"control", "203.0.1.1:514").unwrap();
+        receiver.recv(&mut [0; 16]).unwrap() == b"probe".len()
+    };
+    assert!(!is_leaked_from(&container));
+    client.agent.kill();
+    let ruleset = client.run_script("nft list ruleset; nft flush ruleset");
+    assert!(!is_leaked_from(&client.namespace));
+    client.run_script(&format!("ip rule delete priority 5100; nft -f - <<'EOF'\n{ruleset}EOF"));
+    assert!(!is_leaked_from(&client.namespace));
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_strict_reverse_path_filter_passes_tunnel_packets_from_an_address_in_the_range() {
+    let (_testbed, client, _server) = start_pair();
+    client.run_script("echo 1 | tee /proc/sys/net/ipv4/conf/*/rp_filter; nft flush ruleset");
+    let rule =
+        wait_until(|| client.run_script("ip rule list priority 5100"), |it| !it.contains("fwmark"));
+    let port = rule.split(' ').skip_while(|&it| it != "sport").nth(1).unwrap();
+    client.run_script(
+        "nft 'add table ip count
+              add chain ip count input { type filter hook input priority 0; }
+              add rule ip count input ip saddr 10.10.9.9 counter'",
+    );
+    run_script("ip address add 10.10.9.9/32 dev lo");
+    let sender = UdpSocket::bind("10.10.9.9:0").unwrap();
+    let send_and_count = || {
+        sender.send_to(b"handshake", format!("203.0.1.2:{port}")).unwrap();
+        client.run_script("nft list table ip count")
+    };
+    wait_until(send_and_count, |table| !table.contains("packets 0"));
+}

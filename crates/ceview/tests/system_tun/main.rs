@@ -4,6 +4,8 @@
 mod app_support;
 mod carriers;
 mod containers;
+mod host_routes;
+mod interface_limits;
 mod isolation;
 #[path = "../nat_support/mod.rs"]
 mod nat_support;
@@ -125,6 +127,7 @@ fn the_agent_repairs_its_configuration_and_leaves_it_closed() {
         "ip link set ceview0 down",
         "ip address flush dev ceview0",
         "ip route flush table all dev ceview0 scope link",
+        "ip route flush table all dev ceview0",
         "ip rule delete priority 5100",
         "ip rule delete priority 5099",
         "nft flush ruleset",

@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::nat_support::run_script;
 use crate::support::wait_until;
+use crate::tun_support::{Host, Testbed};
 use crate::{is_leaked, start_pair, wait_for_echo};
 
 #[test]
@@ -76,6 +77,13 @@ fn an_old_disk_does_not_release_a_range_that_it_lacks() {
 fn a_resolver_in_a_retired_range_is_reachable_unless_it_was_a_node() {
     let (testbed, mut client, _server) = start_pair();
     testbed.run_json("renumber 100.64.0.0/10 --wait complete");
+    restart_with_resolvers(&testbed, &mut client);
+    let list_leaks = || ["10.10.0.2", "10.10.9.53"].map(|address| is_leaked(&client, address));
+    wait_until(list_leaks, |&leaks| leaks == [false, true]);
+}
+
+/// The first resolver is the server, and the second is no node.
+fn restart_with_resolvers(testbed: &Testbed, client: &mut Host) {
     let path = testbed.cluster.get_path("resolv.conf");
     std::fs::write(&path, "nameserver 10.10.0.2\nnameserver 10.10.9.53\n").unwrap();
     client.namespace.run(|| {
@@ -84,6 +92,24 @@ fn a_resolver_in_a_retired_range_is_reachable_unless_it_was_a_node() {
         run_script(&format!("mount --make-rprivate /; mount --bind {path:?} /etc/resolv.conf"));
         client.agent.restart();
     });
-    let list_leaks = || ["10.10.0.2", "10.10.9.53"].map(|address| is_leaked(&client, address));
-    wait_until(list_leaks, |&leaks| leaks == [false, true]);
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation() {
+    let mut testbed = Testbed::start();
+    testbed.run_json("settings set prepeer_small_group_size=0");
+    let [mut client, server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
+    crate::serve_echo(&server.namespace);
+    restart_with_resolvers(&testbed, &mut client);
+    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
+    wait_for_echo(&client.namespace, "10.10.0.2:7");
+
+    testbed.run_json("node revoke server --wait complete");
+    client.agent.kill();
+    client.namespace.run(|| testbed.cluster.run_ok(&["remove-tun"]));
+    restart_with_resolvers(&testbed, &mut client);
+    client.agent.wait_until_forwarding();
+    wait_until(|| is_leaked(&client, "10.10.9.9"), |&is_leaked| !is_leaked);
+    assert!(!is_leaked(&client, "10.10.0.2"));
 }

@@ -13,7 +13,7 @@ use netlink_packet_netfilter::nftables::InetHookNumber;
 
 use super::collisions::Collisions;
 use super::nftables::{Chain, Condition, Rule, Ruleset};
-use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT};
+use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT, SOCKET_MARK};
 
 pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
 pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
@@ -28,6 +28,8 @@ const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
 pub struct Firewall<'a> {
     pub interface_name: &'a str,
     pub wireguard_port: u16,
+    /// The kernel forwards the packets that it receives from the interface.
+    pub is_forwarding: bool,
     pub container_names: &'a BTreeSet<Vec<u8>>,
     /// Those of the interface.
     pub addresses: &'a BTreeSet<Ipv4Addr>,
@@ -56,6 +58,12 @@ impl Firewall<'_> {
         let chains = vec![
             build_inbound("from_mesh", libc::NF_IP_PRI_RAW, self.list_rules_from_mesh()),
             build_inbound("to_node", local_priority, self.list_rules_to_node()),
+            Chain {
+                name: "forwarded",
+                hook: InetHookNumber::Forward,
+                priority: libc::NF_IP_PRI_FILTER,
+                rules: self.list_forwarding_rules(),
+            },
             build_outbound("to_mesh", self.list_rules_to_mesh()),
             build_outbound("from_node", self.list_rules_from_node()),
         ];
@@ -89,13 +97,27 @@ impl Firewall<'_> {
         rules
     }
 
+    /// Masquerading would give a LAN host the node's access. Such a host may only answer a connection
+    /// that the machine has translated to it. A machine that forwards nothing needs no conntrack.
+    fn list_forwarding_rules(&self) -> Vec<Rule> {
+        let mut conditions = vec![Condition::OutputName(self.interface_name.into())];
+        if self.is_forwarding {
+            conditions.extend(TRACKED_STATES.map(Condition::OtherState));
+        }
+        let mut rules = self.accept_internal_interfaces(Condition::InputName);
+        rules.push((conditions, NF_DROP));
+        rules
+    }
+
     /// The first rules keep the machine from answering in a peer's name.
     fn list_rules_to_mesh(&self) -> Vec<Rule> {
         let peer_addresses = self.collisions.local_peer_addresses.iter();
         let mut rules =
             Vec::from_iter(peer_addresses.map(|&it| drop_address(IPV4_DESTINATION_OFFSET, it)));
         rules.extend(self.accept_own_interfaces(Condition::OutputName));
-        rules.push(accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]));
+        let (mut conditions, verdict) = accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
+        conditions.push(Condition::Mark(SOCKET_MARK));
+        rules.push((conditions, verdict));
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));
         rules

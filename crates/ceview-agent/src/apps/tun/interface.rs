@@ -22,10 +22,11 @@ use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
 use super::nftables::Table;
 use super::plan::Configuration;
-use super::resolvers::{RetiredResolvers, list_resolvers};
+use super::resolvers::{MeshResolvers, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
 use super::sockets::{abort_connections, list_bindings};
+use super::sysctl::is_forwarding_from;
 use crate::log_limit::log_limited;
 
 pub struct Interface {
@@ -42,8 +43,9 @@ pub struct Interface {
     /// they stay routed until a controller has sent the ranges.
     inherited_ranges: BTreeSet<Ipv4Net>,
     dependencies: BTreeSet<Dependency>,
-    retired_resolvers: RetiredResolvers,
+    resolvers: MeshResolvers,
     links: LinkRoles,
+    is_forwarding: bool,
     /// The addresses in the ingress filters, or `None` if those have to be read again.
     filtered_addresses: Option<BTreeSet<Ipv4Addr>>,
     old_flows: Vec<FlowSummary>,
@@ -74,10 +76,11 @@ impl Interface {
             inherited_ranges: BTreeSet::new(),
             dependencies: BTreeSet::new(),
             links: LinkRoles::default(),
+            is_forwarding: false,
             filtered_addresses: None,
             old_flows: Vec::new(),
             scan: None,
-            retired_resolvers: RetiredResolvers::default(),
+            resolvers: MeshResolvers::default(),
             masqueraded_addresses: list_masqueraded_connections()
                 .map(|it| *it.local.ip())
                 .collect(),
@@ -100,7 +103,7 @@ impl Interface {
 
     /// Takes a controller's answer that `address` is retired. Returns whether an update is due.
     pub fn record_retired_address(&mut self, address: Ipv4Addr) -> bool {
-        self.retired_resolvers.mark_former_node(address)
+        self.resolvers.mark_former_node(address)
     }
 
     pub fn has_old_flows(&self) -> bool {
@@ -153,8 +156,17 @@ impl Interface {
         }
         let ranges = node.client().get_ranges().iter().chain(&self.inherited_ranges);
         let (own, ranges) = (view.local.addresses, &Vec::from_iter(ranges.copied()));
-        let resolvers = self.retired_resolvers.update_resolvers(own, ranges, &self.dependencies);
-        let exempt = self.dependencies.iter().filter(|it| self.retired_resolvers.is_exempt(it));
+        let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
+        let is_peer = |address| find_peer(address).is_some();
+        self.resolvers.node_addresses.extend(node.client().get_node_resolvers());
+        let resolvers = self.resolvers.update_resolvers(
+            own,
+            ranges,
+            &self.dependencies,
+            is_peer,
+            Instant::now(),
+        );
+        let exempt = self.dependencies.iter().filter(|it| self.resolvers.is_exempt(it));
         let mut expected = Configuration::plan(
             own,
             ranges,
@@ -162,7 +174,6 @@ impl Interface {
             &self.old_flows,
             &exempt.copied().collect(),
         );
-        let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
         if !self.is_probed.is_cancelled() {
             let held = self.masqueraded_addresses.intersection(&installed.addresses);
             expected.addresses.extend(held.filter(|&&address| find_peer(address).is_none()));
@@ -178,6 +189,7 @@ impl Interface {
         result.context("cannot edit addresses and routes")?;
         self.protect_addresses(&expected.addresses, &expected, &collisions)?;
         node.set_address_collision(collisions.error);
+        node.set_node_resolvers(&self.resolvers.node_addresses);
         resolvers.into_iter().for_each(|it| node.request_peering(PeerTarget::Address(it)));
         if !installed.addresses.is_subset(&expected.addresses)
             || !installed.fallbacks.is_subset(&expected.fallbacks)
@@ -200,14 +212,19 @@ impl Interface {
         set_rules(get_table(&self.name), Some(self.wireguard_port))
             .context("cannot add a routing rule")?;
         self.table.verify_table().context("cannot read the nftables rules")?;
-        let RoutingState { installed, mut dependencies, link_uses } =
-            self.routing.read_state().context("cannot read routes")?;
+        let state = self.routing.read_state().context("cannot read routes")?;
+        self.routing.restore_local_routes(&state).context("cannot add a local route")?;
+        let RoutingState { installed, mut dependencies, link_uses, .. } = state;
         let links = list_links().context("cannot list the interfaces")?;
+        if let Some(own_link) = links.iter().find(|link| link.index == self.index) {
+            own_link.limit_packet_size().context("cannot set the interface's MTU")?;
+        }
         self.links = LinkRoles::classify_links(&links, &link_uses, self.index);
         for link in links.iter().filter(|link| !self.links.external_indexes.contains(&link.index)) {
             self.set_ingress_filter(link.index, &BTreeSet::new());
         }
         self.filtered_addresses = None;
+        self.is_forwarding = is_forwarding_from(&self.name);
         let controllers = self.controllers.iter().map(|&it| (DependencyKind::Controller, it));
         let hosts = controllers.chain(list_resolvers().map(|it| (DependencyKind::Resolver, it)));
         dependencies.extend(hosts.map(|(kind, it)| Dependency { kind, network: it.into() }));
@@ -226,6 +243,7 @@ impl Interface {
         let firewall = Firewall {
             interface_name: &self.name,
             wireguard_port: self.wireguard_port,
+            is_forwarding: self.is_forwarding,
             container_names: &self.links.container_names,
             addresses,
             collisions,

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::link::{LinkFlags, LinkHeader, LinkMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkHeader, LinkMessage};
 use netlink_sys::protocols::NETLINK_ROUTE;
 
-use super::netlink::{RawMessage, dump_objects, find_attribute, find_string};
+use super::netlink::{RawMessage, dump_objects, find_attribute, find_string, send_request};
 
 /// The size of `struct ifinfomsg`.
 const LINK_HEADER_BYTES: usize = 16;
@@ -27,6 +27,8 @@ pub struct Link {
     name: Vec<u8>,
     kind: Vec<u8>,
     master_index: Option<u32>,
+    mtu: Option<u32>,
+    max_segment_count: Option<u32>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -47,13 +49,36 @@ fn parse_link(RawMessage(bytes): &RawMessage) -> Option<Link> {
     let (header, attributes) = bytes.split_at_checked(LINK_HEADER_BYTES)?;
     let header = LinkHeader::parse(header).ok()?;
     let info = find_attribute(attributes, libc::IFLA_LINKINFO).unwrap_or_default();
-    let master = find_attribute(attributes, libc::IFLA_MASTER).unwrap_or_default();
+    let find_number =
+        |kind| find_attribute(attributes, kind)?.try_into().ok().map(u32::from_ne_bytes);
     (!header.flags.contains(LinkFlags::Loopback)).then_some(Link {
         index: header.index,
         name: find_string(attributes, libc::IFLA_IFNAME)?.into(),
         kind: find_string(info, libc::IFLA_INFO_KIND).unwrap_or_default().into(),
-        master_index: master.try_into().ok().map(u32::from_ne_bytes),
+        master_index: find_number(libc::IFLA_MASTER),
+        mtu: find_number(libc::IFLA_MTU),
+        max_segment_count: find_number(libc::IFLA_GSO_MAX_SEGS),
     })
+}
+
+impl Link {
+    /// Lowers the MTU, and the number of segments in an offloaded packet, to what the agent reads.
+    pub fn limit_packet_size(&self) -> io::Result<()> {
+        let (mtu, segment_count) =
+            (ceview_tunnel::DEFAULT_MTU as u32, tun_rs::IDEAL_BATCH_SIZE as u32);
+        let mut link = LinkMessage::default();
+        link.header.index = self.index;
+        if self.mtu > Some(mtu) {
+            link.attributes.push(LinkAttribute::Mtu(mtu));
+        }
+        if self.max_segment_count > Some(segment_count) {
+            link.attributes.push(LinkAttribute::GsoMaxSegs(segment_count));
+        }
+        match link.attributes.is_empty() {
+            true => Ok(()),
+            false => send_request(NETLINK_ROUTE, Message::SetLink(link), 0),
+        }
+    }
 }
 
 impl LinkRoles {
@@ -117,6 +142,8 @@ mod tests {
             name: name.into(),
             kind: kind.into(),
             master_index,
+            mtu: None,
+            max_segment_count: None,
         });
         let uses = rows.iter().filter(|row| row.4.has_route).map(|row| (row.0, row.4)).collect();
         let expected = LinkRoles {

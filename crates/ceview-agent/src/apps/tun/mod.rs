@@ -17,6 +17,7 @@ mod resolvers;
 mod routing;
 mod rules;
 mod sockets;
+mod sysctl;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -34,6 +35,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tun_rs::DeviceBuilder;
 
 pub(crate) use self::interface::Interface;
+pub(crate) use self::rules::SOCKET_MARK;
 use crate::routes::NetlinkMonitor;
 use crate::{NodeHandle, PacketPort};
 

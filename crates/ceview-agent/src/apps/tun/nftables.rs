@@ -40,6 +40,7 @@ pub enum Condition {
     InputName(Vec<u8>),
     OutputName(Vec<u8>),
     Protocol(u8),
+    Mark(u32),
     Address {
         offset: usize,
         address: Ipv4Addr,
@@ -231,6 +232,9 @@ fn compile_condition(condition: &Condition) -> [Expression; 2] {
         Condition::OutputName(name) => [load_metadata(MetaKey::Oifname), compare_name(name)],
         &Condition::Protocol(protocol) => {
             [load_metadata(MetaKey::L4Proto), compare(Operator::Equal, &[protocol])]
+        }
+        Condition::Mark(mark) => {
+            [load_metadata(MetaKey::Mark), compare(Operator::Equal, &mark.to_ne_bytes())]
         }
         &Condition::Address { offset, address } => {
             [load_address(offset), compare(Operator::Equal, &address.octets())]

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ceview_model::{Dependency, DependencyKind};
 use ipnet::Ipv4Net;
-use netlink_packet_core::{NLM_F_CREATE, NLM_F_REPLACE};
+use netlink_packet_core::{NLM_F_CREATE, NLM_F_REPLACE, NlasIterator, Parseable};
 use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{
@@ -17,11 +17,13 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use netlink_sys::protocols::NETLINK_ROUTE;
 
 use super::links::LinkUse;
-use super::netlink::{dump_objects, ignore_absence, send_request};
+use super::netlink::{RawMessage, dump_objects, ignore_absence, send_request};
 use super::plan::{Configuration, Target};
 
 /// The metric of a route that applies when the kernel has deleted the one into the interface.
 const FALLBACK_METRIC: u32 = 1;
+/// The size of `struct rtmsg`.
+const ROUTE_HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Copy)]
 pub struct Routing {
@@ -34,6 +36,8 @@ pub struct RoutingState {
     pub installed: Configuration,
     /// What the machine has configured outside the interface.
     pub dependencies: BTreeSet<Dependency>,
+    /// The addresses whose packets the kernel delivers locally through the interface.
+    local_addresses: BTreeSet<Ipv4Addr>,
     /// By interface index.
     pub link_uses: BTreeMap<u32, LinkUse>,
 }
@@ -43,6 +47,23 @@ pub struct RoutingState {
 /// address whose peer is the route's gateway, and otherwise the oldest, which may be retired.
 fn get_gateway(address: Ipv4Addr) -> Ipv4Addr {
     address | Ipv4Addr::new(240, 0, 0, 0)
+}
+
+/// Keeps each attribute that the library can parse. It refuses a whole route for one that it cannot,
+/// such as `congctl`.
+fn parse_route(RawMessage(bytes): &RawMessage) -> io::Result<RouteMessage> {
+    RouteMessage::parse(bytes.as_slice()).or_else(|_| {
+        let (header, attributes) = bytes.split_at(ROUTE_HEADER_BYTES.min(bytes.len()));
+        let mut route = RouteMessage::parse(header).map_err(io::Error::other)?;
+        for attribute in NlasIterator::new(attributes).flatten() {
+            let length = usize::from(attribute.length());
+            let part = RouteMessage::parse(
+                [header, &attribute.into_inner()[..length]].concat().as_slice(),
+            );
+            route.attributes.extend(part.into_iter().flat_map(|part| part.attributes));
+        }
+        Ok(route)
+    })
 }
 
 /// Derives the table's number from the interface's name, so that a later run finds it again.
@@ -76,15 +97,13 @@ impl Routing {
         let mut request = RouteMessage::default();
         request.header.address_family = AddressFamily::Inet;
         for message in dump_objects(NETLINK_ROUTE, Message::GetRoute(request))? {
-            if let Message::NewRoute(route) = message {
-                self.classify_route(&route, &mut state);
-            }
+            self.classify_route(&parse_route(&message)?, &mut state);
         }
         Ok(state)
     }
 
     fn classify_route(&self, route: &RouteMessage, state: &mut RoutingState) {
-        let RoutingState { installed, dependencies, link_uses } = state;
+        let RoutingState { installed, dependencies, local_addresses, link_uses } = state;
         let (mut link_indexes, mut has_other_gateway) = (Vec::new(), false);
         let (mut table, mut gateways) = (route.header.table.into(), Vec::new());
         let (mut destination, mut source) = (Ipv4Addr::UNSPECIFIED, Ipv4Addr::UNSPECIFIED);
@@ -105,6 +124,9 @@ impl Routing {
             }
         }
         let network = Ipv4Net::new_assert(destination, route.header.destination_prefix_length);
+        if route.header.kind == RouteType::Local && link_indexes == [self.interface_index] {
+            local_addresses.insert(destination);
+        }
         for index in link_indexes {
             let link_use = link_uses.entry(index).or_default();
             link_use.has_route = true;
@@ -129,6 +151,10 @@ impl Routing {
             dependencies.extend((network.prefix_len() > 0).then_some(Dependency { kind, network }));
             let kind = DependencyKind::Gateway;
             dependencies.extend(gateways.iter().map(|&it| Dependency { kind, network: it.into() }));
+        } else if route.header.kind == RouteType::Unicast && gateways != [get_gateway(source)] {
+            // A rule can select any table. One with our own gateways is that of another agent.
+            let kind = DependencyKind::Route;
+            dependencies.extend((network.prefix_len() > 0).then_some(Dependency { kind, network }));
         }
     }
 
@@ -163,6 +189,19 @@ impl Routing {
         }
         for &address in installed.addresses.difference(&expected.addresses) {
             ignore_absence(self.delete_address(address))?;
+        }
+        Ok(())
+    }
+
+    /// The kernel creates the local route of an address only once, and another program can flush it.
+    pub fn restore_local_routes(&self, state: &RoutingState) -> io::Result<()> {
+        for &address in state.installed.addresses.difference(&state.local_addresses) {
+            let local_table = Self { table: libc::RT_TABLE_LOCAL.into(), ..*self };
+            let mut route = local_table.build_route(address.into(), Some(Target::Underlay));
+            (route.header.kind, route.header.scope) = (RouteType::Local, RouteScope::Host);
+            route.attributes.push(RouteAttribute::Oif(self.interface_index));
+            route.attributes.push(RouteAttribute::PrefSource(RouteAddress::Inet(address)));
+            create_object(Message::NewRoute(route))?;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use netlink_sys::protocols::NETLINK_ROUTE;
 
 use super::netlink::dump_objects;
 use super::routing::{create_object, delete_object};
+use super::sysctl::has_strict_reverse_path_filter;
 
 pub const DHCP_CLIENT_PORT: u16 = 68;
 pub const DHCP_SERVER_PORT: u16 = 67;
@@ -18,10 +19,13 @@ pub const DHCP_SERVER_PORT: u16 = 67;
 /// Before the main table, and after the rules that `ip rule add` gives small numbers.
 const RULE_PRIORITY: u32 = 5100;
 
-/// Sends every packet to `table`, except those from `wireguard_port` and from a DHCP client, whose
-/// server can be in the mesh's range. `None` deletes the rules.
+/// The firewall mark of the agent's UDP socket. Container networks use the higher bits.
+pub const SOCKET_MARK: u32 = 0xce;
+
+/// Sends every packet to `table`, except those of the agent's socket on `wireguard_port` and of a
+/// DHCP client, whose server can be in the mesh's range. `None` deletes the rules.
 pub fn set_rules(table: u32, wireguard_port: Option<u16>) -> io::Result<()> {
-    let dhcp_rule = build_rule(
+    let mut dhcp_rule = build_rule(
         RULE_PRIORITY - 1,
         RouteHeader::RT_TABLE_MAIN.into(),
         RuleFlags::empty(),
@@ -33,14 +37,31 @@ pub fn set_rules(table: u32, wireguard_port: Option<u16>) -> io::Result<()> {
     for message in dump_objects(NETLINK_ROUTE, Message::GetRule(request))? {
         if let Message::NewRule(rule) = message
             && (rule.attributes.contains(&RuleAttribute::Table(table))
-                || is_same_rule(&rule, &dhcp_rule))
+                || has_attributes(&rule, &dhcp_rule))
         {
             own_rules.push(rule);
         }
     }
     if let Some(port) = wireguard_port {
-        for expected in [dhcp_rule, build_rule(RULE_PRIORITY, table, RuleFlags::Invert, port)] {
-            if own_rules.extract_if(.., |rule| is_same_rule(rule, &expected)).count() == 0 {
+        let mut tunnel_rule = build_rule(RULE_PRIORITY, table, RuleFlags::Invert, port);
+        for rule in [&mut dhcp_rule, &mut tunnel_rule] {
+            rule.attributes.push(RuleAttribute::Iifname("lo".into()));
+        }
+        // The kernel's lookup of a reverse path never has the mark. It has the port only if some
+        // rule tests the ports of packets that are not local.
+        let mark = RuleAttribute::FwMark(SOCKET_MARK);
+        let port_rule = has_strict_reverse_path_filter().then(|| {
+            let mut rule = build_rule(RULE_PRIORITY + 1, table, RuleFlags::empty(), port);
+            rule.header.action = RuleAction::Nop;
+            rule
+        });
+        tunnel_rule.attributes.extend(port_rule.is_none().then_some(mark.clone()));
+        for expected in [dhcp_rule, tunnel_rule].into_iter().chain(port_rule) {
+            let is_expected = |rule: &mut RuleMessage| {
+                has_attributes(rule, &expected)
+                    && rule.attributes.contains(&mark) == expected.attributes.contains(&mark)
+            };
+            if own_rules.extract_if(.., is_expected).count() == 0 {
                 create_object(Message::NewRule(expected))?;
             }
         }
@@ -49,7 +70,7 @@ pub fn set_rules(table: u32, wireguard_port: Option<u16>) -> io::Result<()> {
 }
 
 /// The kernel lists a rule with further attributes, which have default values.
-fn is_same_rule(listed: &RuleMessage, expected: &RuleMessage) -> bool {
+fn has_attributes(listed: &RuleMessage, expected: &RuleMessage) -> bool {
     expected.attributes.iter().all(|attribute| listed.attributes.contains(attribute))
 }
 

@@ -59,8 +59,8 @@ fn build_sample() -> Write {
         keys: vec![keys],
         cluster: Arc::new(cluster),
         lease: None,
-        ranges: [].into(),
         listen_port: 51820,
+        ..Header::default()
     };
     let to = Head { generation: Generation(1), ..Head::default() };
     let deltas = vec![(to.generation, [Operation::SetCutOff(NodeId(2), true)].into())];

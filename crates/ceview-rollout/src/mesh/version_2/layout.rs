@@ -172,6 +172,7 @@ impl TryFrom<MeshV2> for Mesh {
             renumber: stored.renumber,
             address_reports: Default::default(),
             retired_ranges: <_>::default(),
+            released_ranges: <_>::default(),
             requests: stored.requests,
             events: stored.events,
             next_timer_check_at: stored.next_timer_check_at,

@@ -1,0 +1,72 @@
+//! The addresses that a kernel interface keeps off the machine's other networks (R27).
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use ipnet::Ipv4Net;
+
+use super::ControlClient;
+
+impl ControlClient {
+    /// Returns the ranges of the mesh, including the retired and lost ones that are not released.
+    pub fn get_ranges(&self) -> &[Ipv4Net] {
+        &self.ranges
+    }
+
+    /// Returns the machine's resolvers that are or were nodes.
+    pub fn get_node_resolvers(&self) -> &BTreeSet<Ipv4Addr> {
+        &self.node_resolvers
+    }
+
+    /// Makes the node acknowledge a new range only once it is stored.
+    pub fn attach_interface(&mut self) {
+        self.has_interface = true;
+    }
+
+    pub(crate) fn set_node_resolvers(&mut self, addresses: &BTreeSet<Ipv4Addr>) {
+        if self.node_resolvers != *addresses {
+            self.node_resolvers = addresses.clone();
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    /// Controllers of a later recovery epoch can lack a range that no operator has released.
+    pub(super) fn mark_ranges_lost(&mut self) {
+        self.lost_ranges = self.ranges.iter().copied().collect();
+        self.persistence.mark_header_dirty();
+    }
+
+    /// Keeps the lost ranges, and that of an address which only the backlog will retire. Keeps all
+    /// until the controller's epoch is known. Returns whether the stored ranges changed.
+    pub(super) fn apply_ranges(&mut self, ranges: &[Ipv4Net]) -> bool {
+        self.forget_lost_ranges(ranges);
+        let addresses = self.view().into_iter().flat_map(|view| view.local.addresses.iter());
+        let uncovered =
+            Vec::from_iter(addresses.filter(|it| !ranges.iter().any(|range| range.contains(it))));
+        let kept = self.ranges.iter().filter(|range| {
+            !self.is_established()
+                || self.lost_ranges.contains(range)
+                || uncovered.iter().any(|it| range.contains(it))
+        });
+        let ranges: Arc<[_]> = kept.chain(ranges).copied().collect();
+        let is_changed = std::mem::replace(&mut self.ranges, ranges) != self.ranges;
+        if is_changed {
+            self.persistence.mark_header_dirty();
+        }
+        is_changed
+    }
+
+    /// Leaves it to the controllers whether `ranges` are routed.
+    pub(super) fn forget_lost_ranges(&mut self, ranges: &[Ipv4Net]) {
+        if self.lost_ranges.extract_if(.., |range| ranges.contains(range)).count() > 0 {
+            self.persistence.mark_header_dirty();
+        }
+    }
+
+    /// Returns whether a reboot without a controller would send a range in clear text.
+    pub(super) fn has_unstored_range(&self) -> bool {
+        self.has_interface
+            && self.ranges.iter().any(|range| !self.persistence.stored_ranges.contains(range))
+    }
+}
