@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ceview_model::{ChangeId, Identity, NodeId};
 
 use crate::events::format_quantity;
+use crate::membership::Membership;
 use crate::policy_store::QueuedRuleChange;
 use crate::{
     ChangeKind, ClusterTime, Gate, Mesh, Observer, PolicyBasis, PolicyRequest, PolicyVersion,
@@ -207,6 +208,14 @@ impl Mesh {
         let previous_rules = self.policies.current().rules.clone();
         let queued =
             self.policies.start_next(&self.common.members).expect("a rule change is queued");
+        // A retag is how an operator corrects an imported row.
+        for (node_id, identity) in queued.retags.iter() {
+            if !self.common.version.precedes_version_5()
+                && self.common.members[*node_id].membership == Membership::Reserved
+            {
+                self.tokens.record_import(identity);
+            }
+        }
         let rules = &self.policies.current().rules;
         let (draft, affects_peerings) =
             self.rule_changes.draft_start(&queued, previous_rules, rules, &self.common);

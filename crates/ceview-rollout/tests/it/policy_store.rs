@@ -378,3 +378,12 @@ fn started_and_queued_retags_count_toward_the_limit_on_pending_rules() {
         assert!(refusal.unwrap().message.contains("over the limit of 4000000"));
     }
 }
+
+#[test]
+fn retagged_row_restricts_the_tokens_of_its_new_tags_to_imported_names() {
+    let mut fleet = Fleet::new(&[]);
+    let row = Reservation { identity: make_retag("db-1", &["typo"]), address: None };
+    fleet.operate(Action::ImportInventory(vec![row])).unwrap();
+    fleet.submit(make_retag_action("db-1", &["db"]));
+    assert_eq!(["db-2", "db-1"].map(|name| fleet.enroll(name).is_ok()), [false, true]);
+}
