@@ -51,7 +51,7 @@ pub use mesh::{
     validate_tag_count,
 };
 pub use observer::{Notice, Observer};
-pub use policy_store::{PolicyVersion, VersionEntry, VersionState};
+pub use policy_store::{PolicyStep, PolicyVersion, VersionEntry, VersionState};
 pub use progress::{Hold, OldKey, OpenFlow, PendingResponse, Progress, ResponseKind, StepProgress};
 pub use refusal::{Refusal, RefusalKind};
 pub use renumber::{OldAddressEntry, OldAddressKind, UnreportedReason};

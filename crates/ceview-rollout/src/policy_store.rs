@@ -34,6 +34,12 @@ pub(crate) struct QueuedRuleChange {
     pub version: Arc<PolicyVersion>,
 }
 
+/// What one rule change does to the rules and identities that the changes before it leave.
+pub struct PolicyStep {
+    pub rules: Arc<RuleDelta>,
+    pub retags: Arc<[(NodeId, Arc<Identity>)]>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PolicyStore {
     current: CompiledPolicy,

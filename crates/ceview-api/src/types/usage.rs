@@ -15,7 +15,8 @@ pub struct Impact {
     pub unheard_nodes: NodeNames,
     /// Nodes whose record is shorter than 24 h, mostly because their agent restarted.
     pub partial_nodes: NodeNames,
-    /// Peered pairs of nodes with leases that lose a service, and of which neither end reported.
+    /// Peered pairs of nodes with leases that lose a service, and of which neither end reported
+    /// the whole 24 h.
     #[serde(default)]
     pub unknown_pair_count: u64,
     /// Those of them whose ends are both `live`.

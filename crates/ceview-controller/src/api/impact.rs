@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_api::{EndedConnections, Impact, NodeNames, NodePair, NodeState};
-use ceview_model::{NodeId, Rule, Subject, subtract_services};
-use ceview_rollout::{Mesh, Node, PolicyRequest, Refusal};
+use ceview_model::{NodeId, Rule, RuleSet, Service, subtract_services};
+use ceview_rollout::{Mesh, Node, PolicyRequest, PolicyStep, Refusal};
 use roaring::RoaringBitmap;
 
 use super::context::{Api, get_unix_ms};
 use super::convert::get_node_state;
 use super::error::ApiError;
-use super::survey::{FlowUse, Scope, Survey};
+use super::survey::{FlowUse, Purpose, Scope, Survey};
 
 const PERIOD: Duration = Duration::from_hours(24);
 const MAX_GROUP_COUNT: usize = 1000;
@@ -21,20 +21,25 @@ const MAX_NAME_COUNT: usize = 100;
 
 /// Asks the nodes which of their flows `change` would end. `mesh` has prepared it.
 ///
-/// Connections exist under the policy in force, so those that a queued change ends count too.
+/// Connections exist under the policy in force, so those that a queued change ends count too, even
+/// if a later change allows them again.
 pub async fn measure_impact(
     api: &Api,
     mesh: Mesh,
     change: PolicyRequest,
     max_examples: Option<usize>,
 ) -> Result<Impact, ApiError> {
-    let (mesh, change) = (Arc::new(mesh), Arc::new(change));
-    let inputs = (mesh.clone(), change.clone());
-    let scope = tokio::task::spawn_blocking(move || build_scope(&inputs.0, &inputs.1)).await??;
-    let survey = Survey::run(&mesh, &scope, |request| api.replica.collect_usage(request)).await;
+    let (mesh, steps, scope) = tokio::task::spawn_blocking(move || -> Result<_, Refusal> {
+        let steps = mesh.list_pending_steps(&change)?;
+        let scope = build_scope(&mesh, &steps);
+        Ok((mesh, steps, scope))
+    })
+    .await??;
+    let collect = |request| api.replica.collect_usage(request);
+    let survey = Survey::run(&mesh, &scope, Purpose::Impact, collect).await;
     let max_examples = max_examples.unwrap_or(DEFAULT_EXAMPLE_COUNT);
-    Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &change, &survey, max_examples))
-        .await??)
+    Ok(tokio::task::spawn_blocking(move || build_impact(&mesh, &steps, &survey, max_examples))
+        .await?)
 }
 
 /// Refuses a change whose `impact` exceeds `max_count`, or may do so unseen.
@@ -48,42 +53,97 @@ pub fn check_impact(impact: &Impact, max_count: u64) -> Result<(), Refusal> {
         }
         (_, 0) => return Ok(()),
         (_, count) => format!(
-            "cannot verify the limit of {max_count} ended connections: of {count} affected pairs of nodes, neither end reported"
+            "cannot verify the limit of {max_count} ended connections: of {count} affected pairs of nodes, neither end reported the whole 24 h"
         ),
     };
     Err(Refusal::conflict(message)
         .with_help("a dry run without the limit lists the connections and the nodes"))
 }
 
-fn build_scope(mesh: &Mesh, change: &PolicyRequest) -> Result<Scope, Refusal> {
-    let removed = mesh.get_current_policy().rules.diff(&mesh.build_rules_after(change)).removed;
-    let retagged = mesh.list_future_identities(&change.retags)?.into_keys();
-    Ok(Scope::new(mesh, &removed, retagged.map(|node_id| node_id.0).collect(), PERIOD))
+fn build_scope(mesh: &Mesh, steps: &[PolicyStep]) -> Scope {
+    let removed = RuleSet::from_iter(steps.iter().flat_map(|step| &step.rules.removed).cloned());
+    let retagged = steps.iter().flat_map(|step| step.retags.iter()).map(|(node_id, _)| node_id.0);
+    Scope::new(mesh, removed.as_slice(), retagged.collect(), PERIOD)
 }
 
-fn build_impact(
-    mesh: &Mesh,
-    change: &PolicyRequest,
-    survey: &Survey,
-    max_examples: usize,
-) -> Result<Impact, Refusal> {
-    let (old_rules, new_rules) = (&mesh.get_current_policy().rules, mesh.build_rules_after(change));
-    let identities = [BTreeMap::new(), mesh.list_future_identities(&change.retags)?];
-    let to_subjects = |ends: [_; 2]| -> [[Subject<'_>; 2]; 2] {
-        identities.each_ref().map(|identities| ends.map(|end| Node::to_subject(end, identities)))
-    };
-    let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
-    for (ends, key, usage) in survey.iter_flows(mesh) {
-        let [old, new] = to_subjects(ends);
-        if !new_rules.allows(new[0], new[1], key.protocol, key.port) {
-            old_rules.any_rule(old[0], old[1], |rule| {
-                let is_match = rule.service.contains(key.protocol, key.port);
-                if is_match {
-                    flows_by_rule.entry((rule, key.port)).or_default().push((ends, usage));
-                }
-                is_match
-            });
+/// A source and a destination, and services that the policy in force allows between them.
+type Access<'a> = ([&'a Node; 2], Vec<Service>);
+
+/// Returns for each of `accesses` whether one of `steps` denies a part of it.
+fn find_denials(mesh: &Mesh, steps: &[PolicyStep], accesses: &[Access<'_>]) -> Vec<bool> {
+    let (mut rules, mut identities) = (mesh.get_current_policy().rules.clone(), BTreeMap::new());
+    let mut denials = vec![false; accesses.len()];
+    for step in steps.iter().take_while(|_| !accesses.is_empty()) {
+        Arc::make_mut(&mut rules).apply_delta(&step.rules);
+        identities.extend(step.retags.iter().cloned());
+        let retagged = RoaringBitmap::from_iter(step.retags.iter().map(|(node_id, _)| node_id.0));
+        let removed = step.rules.removed.iter().map(|rule| rule.service);
+        let removed = subtract_services(removed.collect(), Vec::new());
+        let is_removed = |service: &Service| {
+            let start = (service.protocol, service.first_port);
+            let next =
+                removed.get(removed.partition_point(|it| (it.protocol, it.last_port) < start));
+            next.is_some_and(|it| {
+                (it.protocol, it.first_port) <= (service.protocol, service.last_port)
+            })
+        };
+        for ((ends, services), is_denied) in accesses.iter().zip(&mut denials) {
+            if !*is_denied
+                && (services.iter().any(is_removed)
+                    || ends.iter().any(|end| retagged.contains(end.id().0)))
+            {
+                let [source, destination] = ends.map(|end| end.to_subject(&identities));
+                let allowed = rules.list_services(source, destination);
+                *is_denied = !subtract_services(services.clone(), allowed).is_empty();
+            }
         }
+    }
+    denials
+}
+
+/// Lists the peered pairs that lose a service to `steps`, and of which neither end has a whole report.
+fn list_unknown_pairs<'a>(
+    mesh: &'a Mesh,
+    steps: &[PolicyStep],
+    survey: &Survey,
+) -> Vec<[&'a Node; 2]> {
+    let gaps = &survey.unheard_nodes | &survey.partial_nodes;
+    let whole = &survey.heard_nodes - &survey.partial_nodes;
+    let find_unknown = |id: NodeId| {
+        let node = mesh.get_node(id).filter(|_| !whole.contains(id.0));
+        node.filter(|node| node.is_member() && node.is_leased(mesh.now()))
+    };
+    let pairs = gaps.iter().map(NodeId).filter_map(find_unknown).flat_map(|node| {
+        let peers = mesh.iter_peers(node.id()).filter_map(find_unknown);
+        let is_first = |peer: &&Node| node.id() < peer.id() || !gaps.contains(peer.id().0);
+        peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
+    });
+    let accesses = Vec::from_iter(pairs.map(|ends| {
+        let [source, destination] = ends.map(|end| end.record.as_subject());
+        (ends, mesh.get_current_policy().rules.list_services(source, destination))
+    }));
+    let denied = accesses.iter().zip(find_denials(mesh, steps, &accesses)).filter(|it| it.1);
+    denied.map(|((ends, _), _)| *ends).collect()
+}
+
+fn build_impact(mesh: &Mesh, steps: &[PolicyStep], survey: &Survey, max_examples: usize) -> Impact {
+    let flows = survey.list_flows(mesh).into_iter().filter_map(|(ends, key, usage)| {
+        let ends = Some([ends[0]?, ends[1]?]).filter(|it| it.iter().all(|end| end.is_member()))?;
+        let service = Service { protocol: key.protocol, first_port: key.port, last_port: key.port };
+        Some(((ends, vec![service]), (ends, key, usage)))
+    });
+    let (accesses, flows): (Vec<_>, Vec<_>) = flows.unzip();
+    let denied = flows.into_iter().zip(find_denials(mesh, steps, &accesses)).filter(|it| it.1);
+    let mut flows_by_rule = BTreeMap::<_, Vec<_>>::new();
+    for ((ends, key, usage), _) in denied {
+        let [source, destination] = ends.map(|end| end.record.as_subject());
+        mesh.get_current_policy().rules.any_rule(source, destination, |rule| {
+            let is_match = rule.service.contains(key.protocol, key.port);
+            if is_match {
+                flows_by_rule.entry((rule, key.port)).or_default().push((ends, usage));
+            }
+            is_match
+        });
     }
     let mut groups = Vec::from_iter(
         flows_by_rule
@@ -92,29 +152,10 @@ fn build_impact(
     );
     groups.sort_by_key(|group| std::cmp::Reverse(group.open_count + group.recent_count));
 
-    let find_unheard = |id: NodeId| {
-        let node = mesh.get_node(id).filter(|_| !survey.heard_nodes.contains(id.0));
-        node.filter(|node| node.is_member() && node.is_leased(mesh.now()))
-    };
-    let loses_service = |ends: &[_; 2]| {
-        let [old, new] = to_subjects(*ends);
-        !subtract_services(
-            old_rules.list_services(old[0], old[1]),
-            new_rules.list_services(new[0], new[1]),
-        )
-        .is_empty()
-    };
-    let pairs = survey.unheard_nodes.iter().map(NodeId).filter_map(find_unheard).flat_map(|node| {
-        let peers = mesh.iter_peers(node.id()).filter_map(find_unheard);
-        let is_first = move |peer: &&Node| {
-            node.id() < peer.id() || !survey.unheard_nodes.contains(peer.id().0)
-        };
-        peers.filter(is_first).flat_map(move |peer| [[node, peer], [peer, node]])
-    });
-    let unknown_pairs = Vec::from_iter(pairs.filter(loses_service));
+    let unknown_pairs = list_unknown_pairs(mesh, steps, survey);
     let is_live = |node: &&Node| get_node_state(mesh, node) == NodeState::Live;
     let live_pairs = unknown_pairs.iter().filter(|ends| ends.iter().all(is_live));
-    Ok(Impact {
+    Impact {
         open_count: groups.iter().map(|group| group.open_count).sum(),
         recent_count: groups.iter().map(|group| group.recent_count).sum(),
         group_count: groups.len() as u64,
@@ -123,7 +164,7 @@ fn build_impact(
         partial_nodes: list_names(mesh, &survey.partial_nodes),
         unknown_live_pair_count: live_pairs.count() as u64,
         unknown_pair_count: unknown_pairs.len() as u64,
-    })
+    }
 }
 
 fn build_group(
@@ -141,7 +182,7 @@ fn build_group(
     });
     EndedConnections {
         rule: rule.to_string(),
-        service: ceview_model::Service::format_port(rule.service.protocol, port),
+        service: Service::format_port(rule.service.protocol, port),
         open_count: flows.iter().map(|(_, usage)| u64::from(usage.open_count)).sum(),
         recent_count: flows.iter().filter(|(_, usage)| usage.open_count == 0).count() as u64,
         pair_count: flows.len() as u64,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ceview_model::{NodeId, Rule, Selector, UsageQuery, subtract_services};
+use ceview_model::{NodeId, Rule, Selector, Subject, UsageQuery, subtract_services};
 use ceview_rollout::{Mesh, Node};
 use foldhash::HashMap;
 use roaring::RoaringBitmap;
@@ -12,8 +12,10 @@ use crate::usage_queries::{UsageRequest, UsageResponse};
 
 /// A longer list would cost more bytes than it saves.
 const MAX_FILTER_LENGTH: usize = 16;
-/// A node's record counts as whole if it starts at most this long after the period in question.
-const COVERAGE_TOLERANCE: Duration = Duration::from_secs(600);
+/// An agent starts its record within this time of its enrollment.
+const ENROLLMENT_TOLERANCE: Duration = Duration::from_secs(10);
+/// A node whose enrollment time is unknown counts as having enrolled this long after the mesh began.
+const MESH_START_TOLERANCE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FlowKey {
@@ -37,6 +39,15 @@ pub struct Scope {
     /// Indexes into `sets`, the smaller set first. Each flow has an end in both sets of some pair.
     pairs: Vec<[usize; 2]>,
     query: UsageQuery,
+}
+
+/// Which nodes a survey asks besides those that it needs for the flows of current members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Also the metered peers of a node with a short record, which is a gap for a day.
+    Impact,
+    /// Also the larger side of each rule, which alone knows the flows of nodes that left the other.
+    Usage,
 }
 
 impl Scope {
@@ -83,6 +94,13 @@ impl Scope {
         }
     }
 
+    /// Also covers the flows that the rules allowed `node_id` while it was `subject`.
+    pub fn add_former_subject(&mut self, node_id: NodeId, subject: Subject<'_>) {
+        for selector in subject.list_selectors(0) {
+            self.indexes.get(&selector).map(|&index| self.sets[index].insert(node_id.0));
+        }
+    }
+
     /// Returns the union of the sets at `side` of the pairs whose other set `is_included` accepts.
     fn unite_sets(
         &self,
@@ -100,31 +118,30 @@ impl Scope {
 
 #[derive(Default)]
 pub struct Survey {
-    pub flows: HashMap<FlowKey, FlowUse>,
+    /// What the source and the destination of each flow reported.
+    reports: HashMap<FlowKey, [Option<FlowUse>; 2]>,
     /// The nodes that were needed and gave no whole report.
     pub unheard_nodes: RoaringBitmap,
     /// The nodes whose record does not reach back far enough, mostly because of a restart.
     pub partial_nodes: RoaringBitmap,
     pub heard_nodes: RoaringBitmap,
+    /// Those of `heard_nodes` whose record is whole even without [`MESH_START_TOLERANCE`].
+    whole_nodes: RoaringBitmap,
     /// How far back the report of each of `heard_nodes` is complete.
     coverages: HashMap<NodeId, Duration>,
     metered_nodes: RoaringBitmap,
 }
 
 impl Survey {
-    /// Asks the smaller side of each pair, then the other side where that left a gap, and last the
-    /// metered nodes that still have a flow without another witness.
+    /// Asks the smaller side of each pair, then the other side where that left a gap or has an open
+    /// flow, and last the metered nodes that still have a flow without another witness.
     pub async fn run<Responses: Future<Output = Vec<UsageResponse>>>(
         mesh: &Mesh,
         scope: &Scope,
+        purpose: Purpose,
         collect: impl Fn(UsageRequest) -> Responses,
     ) -> Self {
-        let mut survey = Self::default();
-        let min_coverage = scope
-            .query
-            .max_age
-            .min(Duration::from_millis(mesh.now().0))
-            .saturating_sub(COVERAGE_TOLERANCE);
+        let (mut survey, max_age) = (Self::default(), scope.query.max_age);
         let request = |nodes: &RoaringBitmap, metered_nodes| {
             collect(UsageRequest {
                 query: scope.query.clone(),
@@ -133,29 +150,31 @@ impl Survey {
             })
         };
         let first = scope.unite_sets(0, |_| true);
-        survey.add_responses(request(&first, [].into()).await, min_coverage);
+        survey.add_responses(request(&first, [].into()).await, mesh, max_age);
 
-        let whole = &survey.heard_nodes - &survey.partial_nodes;
-        let second = scope.unite_sets(1, |set| !set.is_subset(&whole)) - &first;
-        survey.add_responses(request(&second, [].into()).await, min_coverage);
+        let has_gap =
+            |set: &RoaringBitmap| purpose == Purpose::Usage || !set.is_subset(&survey.whole_nodes);
+        let second = scope.unite_sets(1, has_gap) - &first;
+        let nodes = (survey.list_ends_of_open_flows() - &first) | &second;
+        survey.add_responses(request(&nodes, [].into()).await, mesh, max_age);
 
         // An idle peering is dropped, so two metered nodes can have had a flow without being peers.
-        let (metered, unheard) =
-            (survey.metered_nodes.clone(), (first | second) - &survey.heard_nodes);
+        let needed = first | second;
+        let (metered, unheard) = (&survey.metered_nodes & &needed, needed - &survey.heard_nodes);
         let has_metered = |set: &RoaringBitmap| !set.is_disjoint(&metered);
         let mut third =
             (scope.unite_sets(0, has_metered) | scope.unite_sets(1, has_metered)) & &metered;
-        third.extend(
-            metered
-                .iter()
-                .filter(|&id| mesh.iter_peers(NodeId(id)).any(|it| unheard.contains(it.0))),
-        );
-        let whole = &survey.heard_nodes - &survey.partial_nodes;
+        let has_gap = |peer: NodeId| {
+            unheard.contains(peer.0)
+                || purpose == Purpose::Impact && survey.partial_nodes.contains(peer.0)
+        };
+        third.extend(metered.iter().filter(|&id| mesh.iter_peers(NodeId(id)).any(has_gap)));
         let exclusions = third.iter().map(NodeId).map(|id| {
-            (id, Vec::from_iter(mesh.iter_peers(id).filter(|peer| whole.contains(peer.0))))
+            let peers = mesh.iter_peers(id).filter(|peer| survey.whole_nodes.contains(peer.0));
+            (id, Vec::from_iter(peers))
         });
         let responses = request(&third, exclusions.collect());
-        survey.add_responses(responses.await, min_coverage);
+        survey.add_responses(responses.await, mesh, max_age);
         survey.unheard_nodes = unheard - (metered - third) - &survey.heard_nodes;
         survey
     }
@@ -173,35 +192,91 @@ impl Survey {
         }
     }
 
-    /// Iterates over the flows between nodes that are still members.
-    pub fn iter_flows<'a>(
-        &'a self,
-        mesh: &'a Mesh,
-    ) -> impl Iterator<Item = ([&'a Node; 2], FlowKey, FlowUse)> {
-        let get_member = |node_id| mesh.get_node(node_id).filter(|node| node.is_member());
-        self.flows.iter().filter_map(move |(&key, &usage)| {
-            Some(([get_member(key.source)?, get_member(key.destination)?], key, usage))
-        })
+    /// Lists the flows. An end is the node or its replacement, or `None` if it has been deleted.
+    pub fn list_flows<'a>(&self, mesh: &'a Mesh) -> Vec<([Option<&'a Node>; 2], FlowKey, FlowUse)> {
+        let (find_node, mut flows) = (mesh.build_successor_lookup(), HashMap::default());
+        for (&key, reports) in &self.reports {
+            let ids = [key.source, key.destination];
+            let is_member = |&id: &NodeId| mesh.get_node(id).is_some_and(Node::is_member);
+            let [source, destination] = ids.map(|id| find_node(id).map_or(id, Node::id));
+            let flow = flows
+                .entry(FlowKey { source, destination, ..key })
+                .or_insert(FlowUse { open_count: 0, age_s: u32::MAX });
+            if ids.iter().all(is_member) {
+                flow.open_count += self.count_open_flows(ids, reports);
+            }
+            flow.age_s = reports.iter().flatten().map(|it| it.age_s).fold(flow.age_s, Ord::min);
+        }
+        let flows = flows.into_iter();
+        flows
+            .map(|(key, usage)| ([key.source, key.destination].map(&find_node), key, usage))
+            .collect()
     }
 
-    fn add_responses(&mut self, responses: Vec<UsageResponse>, min_coverage: Duration) {
+    /// An end keeps a flow until a timeout if the other end has restarted, so the end with the
+    /// shorter record knows best. A metered node's report can omit the peer.
+    fn count_open_flows(&self, ids: [NodeId; 2], reports: &[Option<FlowUse>; 2]) -> u32 {
+        let counts = reports.map(|report| report.map_or(0, |it| it.open_count));
+        let coverages = [0, 1].map(|side| {
+            let is_omitted = reports[side].is_none() && self.metered_nodes.contains(ids[side].0);
+            self.coverages.get(&ids[side]).filter(|_| !is_omitted)
+        });
+        let [Some(source), Some(destination)] = coverages else { return counts[0].max(counts[1]) };
+        let (side, coverage) = if source < destination { (0, source) } else { (1, destination) };
+        // The rounds are not simultaneous, so the other end can know a newer flow.
+        let is_new = |it: FlowUse| u64::from(it.age_s) < coverage.as_secs();
+        match reports[side].is_none() && reports[1 - side].is_some_and(is_new) {
+            true => counts[1 - side],
+            false => counts[side],
+        }
+    }
+
+    fn list_ends_of_open_flows(&self) -> RoaringBitmap {
+        let open =
+            self.reports.iter().filter(|it| it.1.iter().flatten().any(|it| it.open_count > 0));
+        open.flat_map(|(key, _)| [key.source.0, key.destination.0]).collect()
+    }
+
+    fn add_responses(&mut self, responses: Vec<UsageResponse>, mesh: &Mesh, max_age: Duration) {
         responses.iter().for_each(|response| self.metered_nodes |= &response.skipped_nodes);
         for (node_id, report) in responses.into_iter().flat_map(|response| response.reports) {
+            let Some(node) = mesh.get_node(node_id) else { continue };
+            let (missing_time, tolerance) = measure_gap(mesh, node, report.coverage, max_age);
             if !report.is_truncated {
                 self.heard_nodes.insert(node_id.0);
                 self.coverages.insert(node_id, report.coverage);
+                let is_whole = missing_time <= tolerance.min(ENROLLMENT_TOLERANCE);
+                self.whole_nodes.extend(is_whole.then_some(node_id.0));
             }
-            self.partial_nodes.extend((report.coverage < min_coverage).then_some(node_id.0));
+            self.partial_nodes.extend((missing_time > tolerance).then_some(node_id.0));
             for usage in report.uses {
                 let (source, destination) =
                     if usage.is_inbound { (usage.peer, node_id) } else { (node_id, usage.peer) };
                 let key =
                     FlowKey { source, destination, protocol: usage.protocol, port: usage.port };
-                let flow =
-                    self.flows.entry(key).or_insert(FlowUse { open_count: 0, age_s: u32::MAX });
-                flow.open_count = flow.open_count.max(usage.open_count);
-                flow.age_s = flow.age_s.min(usage.age_s);
+                self.reports.entry(key).or_default()[usize::from(usage.is_inbound)] =
+                    Some(FlowUse { open_count: usage.open_count, age_s: usage.age_s });
             }
         }
     }
+}
+
+/// Returns how much of the last `max_age` is before the `coverage` of `node` although it may have
+/// had flows then, and how much of that is no sign of a lost record.
+fn measure_gap(
+    mesh: &Mesh,
+    node: &Node,
+    coverage: Duration,
+    max_age: Duration,
+) -> (Duration, Duration) {
+    let (start_ms, tolerance) = match mesh.find_enrollment_time(node) {
+        _ if mesh.is_replacement(node) => (0, Duration::ZERO),
+        Some(enrolled_at) => (enrolled_at.0, ENROLLMENT_TOLERANCE),
+        None => (0, MESH_START_TOLERANCE),
+    };
+    let age = Duration::from_millis(mesh.now().0.saturating_sub(start_ms));
+    (
+        age.min(max_age).saturating_sub(coverage),
+        tolerance.saturating_sub(age.saturating_sub(max_age)),
+    )
 }

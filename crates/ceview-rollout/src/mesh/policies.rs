@@ -8,7 +8,7 @@ use ceview_policy::{Policy, PolicyError, PolicyErrors, TestedNodes};
 use ipnet::Ipv4Net;
 
 use super::enrollment::normalize_identity;
-use crate::{CompiledPolicy, Mesh, PolicyRequest, Refusal};
+use crate::{CompiledPolicy, Mesh, PolicyRequest, PolicyStep, Refusal};
 
 fn to_invalid(error: PolicyErrors) -> Refusal {
     Refusal::invalid(error.to_string())
@@ -51,6 +51,16 @@ impl Mesh {
     ) -> Result<BTreeMap<NodeId, Arc<Identity>>, Refusal> {
         let queued = self.policies.queue().iter().flat_map(|queued| queued.retags.iter().cloned());
         Ok(queued.chain(self.resolve_retags(retags)?).collect())
+    }
+
+    /// Lists each queued change, and then the prepared `request`, in the order in which they start.
+    pub fn list_pending_steps(&self, request: &PolicyRequest) -> Result<Vec<PolicyStep>, Refusal> {
+        let queued = self.policies.queue().iter().map(|it| (it.rules.clone(), it.retags.clone()));
+        let rules = request.edit.as_ref().map(|edit| edit.rules.clone());
+        let steps = queued.chain([(rules, self.resolve_retags(&request.retags)?.into())]);
+        Ok(steps
+            .map(|(rules, retags)| PolicyStep { rules: rules.unwrap_or_default(), retags })
+            .collect())
     }
 
     /// Lists every node as rules see it, with `identities` in place of the current ones.

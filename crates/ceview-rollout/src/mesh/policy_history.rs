@@ -1,5 +1,6 @@
 //! Reads earlier versions of the policy, and plans a rollback to one (R22).
 
+mod node_history;
 mod rewritten_literals;
 mod unseen_changes;
 

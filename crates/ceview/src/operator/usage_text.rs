@@ -41,7 +41,9 @@ pub fn render_impact(impact: &Impact) -> String {
         0 => {}
         count => {
             let pairs = format_quantity(count, "pair");
-            gaps = format!("May end connections of {pairs} of which neither end reported.\n{gaps}");
+            gaps = format!(
+                "May end connections of {pairs} of which neither end reported the whole 24 h.\n{gaps}"
+            );
         }
     }
     if impact.groups.is_empty() {

@@ -201,4 +201,39 @@ fn impact_counts_the_connections_that_a_queued_change_has_not_ended_yet() {
 
     assert_eq!(site.preview_grants(&[GRANTS[0], GRANTS[2]])["open_count"], 1);
     cluster.refuse("policy apply policy.hujson --overlap --max-ended 0", 1, "tcp:5432");
+    // Restoring the rule does not save the connection.
+    assert_eq!(site.preview_grants(&GRANTS)["open_count"], 1);
+}
+
+#[test]
+fn uses_outlive_a_replacement_a_retag_and_a_removal_of_their_node() {
+    let mut site = Site::start(1, ["", ""]);
+    site.agents[0].kill();
+    std::fs::remove_dir_all(&site.agents[0].data_directory).unwrap();
+    site.cluster.start_agent("scanner", "--replace scanner", "");
+    let impact = site.preview_grants(&[]);
+    assert_eq!([&impact["open_count"], &impact["recent_count"]], [0, 2]);
+    for line in ["node show scanner", "node tag scanner spare", "node remove scanner"] {
+        site.cluster.succeed(line);
+        let rules = site.query_nodes("policy usage", "")["rules"].take();
+        let uses = [0, 1, 2].map(|index| rules[index]["last_used_unix_ms"].is_u64());
+        assert_eq!(uses, [true, true, false], "line={line:?}");
+    }
+}
+
+#[test]
+fn restart_of_one_end_closes_its_connections_and_of_both_makes_the_impact_unknown() {
+    let mut site = Site::start(1, ["", ""]);
+    // A record that starts within 10 s of the enrollment counts as whole.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    site.agents[1].restart();
+    site.agents[1].wait_until_forwarding();
+    wait_until("both connections count as earlier uses", || {
+        let impact = site.preview_grants(&[]);
+        ["open_count", "recent_count", "unknown_pair_count"].map(|it| &impact[it]) == [0, 2, 0]
+    });
+    site.agents[0].restart();
+    site.agents[0].wait_until_forwarding();
+    assert_eq!(site.preview_grants(&[])["unknown_pair_count"], 1);
+    site.cluster.refuse("policy apply policy.hujson --max-ended 0", 1, "neither end reported");
 }

@@ -1,0 +1,61 @@
+//! What nodes were before a replacement or a retag, for interpreting their records of past flows.
+
+use std::collections::BTreeMap;
+
+use ceview_model::{Generation, Identity, NodeId};
+use foldhash::HashMap;
+
+use crate::{ClusterTime, Mesh, Node, VersionState};
+
+impl Mesh {
+    /// Returns a function that finds the node which replaced an ID, or else the node with that ID.
+    pub fn build_successor_lookup<'a>(&'a self) -> impl Fn(NodeId) -> Option<&'a Node> {
+        let replacements = self.iter_nodes().filter(|node| self.is_replacement(node));
+        let by_origin =
+            HashMap::from_iter(replacements.map(|it| (self.policies.get_origin(it.id()), it)));
+        move |node_id| {
+            let node = self.get_node(node_id);
+            // The store knows only the first and the last node of a line of replacements.
+            let find_by_name = || {
+                let owner = self.find_node(node.filter(|it| !it.is_member())?.name()).ok()?;
+                (self.policies.get_origin(owner.id())..owner.id())
+                    .contains(&node_id)
+                    .then_some(owner)
+            };
+            by_origin.get(&node_id).copied().or_else(find_by_name).or(node)
+        }
+    }
+
+    pub fn is_replacement(&self, node: &Node) -> bool {
+        self.policies.get_origin(node.id()) != node.id()
+    }
+
+    /// Returns when `node` enrolled, which is known until its first rotation.
+    pub fn find_enrollment_time(&self, node: &Node) -> Option<ClusterTime> {
+        self.get_keys_created_at(node.id()).filter(|_| node.key_dropped_in == Generation(0))
+    }
+
+    /// Lists the tags and users that nodes have lost since `since_unix_ms`, each under the node's
+    /// current name and with the last time at which it may have been in force.
+    pub fn list_former_identities(
+        &self,
+        since_unix_ms: u64,
+    ) -> BTreeMap<NodeId, Vec<(Identity, u64)>> {
+        let (find_node, mut identities) = (self.build_successor_lookup(), BTreeMap::new());
+        let entries = self.policies.iter_versions().filter(|it| it.state != VersionState::Aborted);
+        for version in entries.map(|entry| entry.version).filter(|it| !it.retags.is_empty()) {
+            let until_unix_ms = self.changes.find(version.id).map_or(version.saved_unix_ms, |it| {
+                it.ended_unix_ms.unwrap_or(self.common.clock.unix_ms())
+            });
+            for retag in version.retags.iter().filter(|_| until_unix_ms >= since_unix_ms) {
+                let Some(node) = find_node(retag.origin) else { continue };
+                let identity = Identity { name: node.name().clone(), ..(*retag.previous).clone() };
+                let former: &mut Vec<(Identity, u64)> = identities.entry(node.id()).or_default();
+                if identity != *node.record.identity && former.iter().all(|it| it.0 != identity) {
+                    former.push((identity, until_unix_ms));
+                }
+            }
+        }
+        identities
+    }
+}
