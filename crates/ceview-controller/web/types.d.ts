@@ -14,6 +14,7 @@ export interface Overview {
   generation: number;
   policy_id: number;
   in_force_rule_count: number;
+  in_force_version_id: number | null;
   proxy_count: number;
   proxied_node_count: number;
   peering_count: number;
@@ -50,6 +51,7 @@ export interface Change {
   enforced_unix_ms: number | null;
   ended_unix_ms: number | null;
   deadline_unix_ms: number | null;
+  suspended_deadline_unix_ms: number | null;
 }
 
 export interface ChangeDetail extends Change {

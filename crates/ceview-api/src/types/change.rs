@@ -65,6 +65,9 @@ pub struct Change {
     /// ended, while a renumber waits for the operator, and for a change that no operator submitted
     /// until one sets it.
     pub deadline_unix_ms: Option<u64>,
+    /// The deadline of a renumber that waits for the operator. It can be in the past, and applies
+    /// again once the retirement is approved.
+    pub suspended_deadline_unix_ms: Option<u64>,
 }
 
 /// A change and what it waits for. Once it has ended, it has no steps, hold or stragglers.

@@ -29,6 +29,8 @@ pub struct Overview {
     pub rule_count: u64,
     /// The rules of the newest rule change that has started. Controllers of release 0.2.0 omit it.
     pub in_force_rule_count: Option<u64>,
+    /// The policy version in force, which can be a renumber. Null if the history has none.
+    pub in_force_version_id: Option<u64>,
     pub peering_count: u64,
     /// Has an entry for every state.
     pub node_counts: BTreeMap<NodeState, u64>,

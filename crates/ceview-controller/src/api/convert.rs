@@ -60,6 +60,9 @@ pub fn to_change_state(state: rollout::ChangeState) -> ChangeState {
 }
 
 pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
+    let deadline_unix_ms = (change.ended_unix_ms.is_none() && change.has_deadline())
+        .then(|| mesh.to_unix_ms(change.deadline));
+    let is_suspended = mesh.awaits_operator(change.id);
     Change {
         id: change.id.0,
         kind: to_change_kind(change.kind),
@@ -75,10 +78,8 @@ pub fn to_change(mesh: &Mesh, change: &rollout::Change) -> Change {
         started_unix_ms: change.started_unix_ms,
         enforced_unix_ms: change.enforced_unix_ms,
         ended_unix_ms: change.ended_unix_ms,
-        deadline_unix_ms: (change.ended_unix_ms.is_none()
-            && change.has_deadline()
-            && !mesh.awaits_operator(change.id))
-        .then(|| mesh.to_unix_ms(change.deadline)),
+        deadline_unix_ms: deadline_unix_ms.filter(|_| !is_suspended),
+        suspended_deadline_unix_ms: deadline_unix_ms.filter(|_| is_suspended),
     }
 }
 

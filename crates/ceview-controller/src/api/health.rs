@@ -55,6 +55,10 @@ pub fn summarize_mesh(mesh: &Mesh) -> Overview {
         policy_id: policy_id.0,
         rule_count: policy.rules.as_slice().len() as u64,
         in_force_rule_count: Some(mesh.get_current_policy().rules.as_slice().len() as u64),
+        in_force_version_id: mesh
+            .iter_policy_versions()
+            .find(|entry| entry.state == ceview_rollout::VersionState::InForce)
+            .map(|entry| entry.version.id.0),
         peering_count: mesh
             .iter_nodes()
             .map(|node| mesh.iter_peers(node.id()).count() as u64)

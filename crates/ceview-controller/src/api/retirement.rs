@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ceview_api::{OldAddressKind, OldAddressUse, Outcome, WriteQuery};
+use ceview_api::{NodeState, OldAddressKind, OldAddressUse, Outcome, WriteQuery};
 use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, Mesh, OldAddressEntry, Refusal, format_examples};
 
 use super::context::JsonResult;
+use super::convert::get_node_state;
 use super::extract::Path;
 use super::old_addresses::{describe_entry, iter_entries};
 use super::submission::{Proposal, Submission};
@@ -37,10 +38,29 @@ pub async fn approve_retire(
             return Err(Refusal::conflict(message).with_help(help));
         }
         // A preview has the whole list.
-        let warnings = if dry_run { Vec::new() } else { summary };
+        let mut warnings = if dry_run { Vec::new() } else { summary };
+        warnings.extend(describe_cut_offs(mesh, id));
         Ok(Proposal { action: Action::ApproveRetire(id), warnings })
     };
     submission.submit(prepare).await
+}
+
+/// Says which absent nodes the deadline of renumber `id` cuts off once it is no longer suspended.
+fn describe_cut_offs(mesh: &Mesh, id: ChangeId) -> Option<String> {
+    let change =
+        mesh.get_change(id).ok().filter(|it| it.has_deadline() && mesh.awaits_operator(id))?;
+    let responses = mesh.get_progress(id).pending_responses;
+    let awaited = responses.iter().filter(|it| it.late_since.is_some());
+    let awaited = awaited.filter_map(|response| mesh.get_node(response.node_id));
+    let mut absent = awaited.filter(|it| get_node_state(mesh, it) == NodeState::Offline).peekable();
+    absent.peek()?;
+    let remaining = Duration::from_secs(change.deadline.0.saturating_sub(mesh.now().0) / 1000);
+    Some(format!(
+        "the approval lets the deadline cut off offline nodes in {}: {}; `ceview change \
+         set-deadline {id} DURATION` gives them longer",
+        rollout::format_duration(remaining.max(mesh.settings().grace)),
+        format_examples(absent.map(rollout::Node::name), ", ")
+    ))
 }
 
 /// Returns one sentence for each kind of entry, the most harmful first.

@@ -5,6 +5,9 @@ import { getUnixMs, setControllerTime } from "./format.js";
 const TOKEN_KEY = "ceview-token";
 const REQUEST_TIMEOUT_MS = 15_000;
 const MAJORITY_TIMEOUT_MS = 1500;
+/** Nodes reconnect for this long after an outage, so their answers are kept only briefly. */
+const RECOVERY_DURATION_MS = 60_000;
+const RECOVERY_CACHE_LIFETIME_MS = 5000;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string, help: string | null}} problem */
@@ -112,6 +115,18 @@ export function expireCaches() {
   cacheVersion += 1;
 }
 
+let isInOutage = false;
+let outageEndUnixMs = -Infinity;
+
+/** @param {boolean} hasMajority */
+export function recordMajority(hasMajority) {
+  if (isInOutage && hasMajority) {
+    outageEndUnixMs = getUnixMs();
+    expireCaches();
+  }
+  isInOutage = !hasMajority;
+}
+
 /**
  * Returns a function that repeats a costly request only for another key, or after `lifetimeMs`.
  * A refusal is a result too, so that a screen can show it beside its other content.
@@ -124,7 +139,11 @@ export function createCache(lifetimeMs) {
   let cached = null;
   return async (subject, request) => {
     const key = `${cacheVersion}/${subject}`;
-    if (cached?.key === key && getUnixMs() - cached.unixMs < lifetimeMs) return cached;
+    if (cached?.key === key) {
+      const isFromRecovery = cached.unixMs < outageEndUnixMs + RECOVERY_DURATION_MS;
+      const maxAgeMs = isFromRecovery ? RECOVERY_CACHE_LIFETIME_MS : lifetimeMs;
+      if (getUnixMs() - cached.unixMs < maxAgeMs) return cached;
+    }
     const result = await request().catch((error) => {
       if (error instanceof ApiError && !["unauthenticated", "unavailable"].includes(error.code))
         return error;

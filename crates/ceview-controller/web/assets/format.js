@@ -39,7 +39,7 @@ export function formatQuantity(count, noun) {
 /** @param {number} durationMs */
 export function formatDuration(durationMs) {
   const [unit, unitMs] = UNITS_MS.find(([, length]) => durationMs >= 2 * length) ?? ["ms", 1];
-  return `${formatCount(Math.round(durationMs / unitMs))} ${unit}`;
+  return `${formatCount(Math.floor(durationMs / unitMs))} ${unit}`;
 }
 
 /** @param {number} unixMs */

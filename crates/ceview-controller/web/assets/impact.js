@@ -10,7 +10,7 @@ import {
   renderTime,
 } from "./components.js";
 import { renderFlowDiff } from "./diff.js";
-import { createElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { renderCheckTime, renderCoverage } from "./usage.js";
 
@@ -20,35 +20,48 @@ const DEFAULT_EXAMPLE_COUNT = 5;
 
 /** @type {ReturnType<typeof createCache<Outcome>>} */
 const fetchCachedPreview = createCache(300_000);
-let draft = { text: "", sequence: 0 };
+let isDraftSubmitted = false;
+/** The text of the last dry run. */
+let checkedText = "";
 
-/** @param {string} text */
-export function setDraft(text) {
-  draft = { text, sequence: draft.sequence + 1 };
+/** @param {boolean} isSubmitted */
+export function setDraftSubmitted(isSubmitted) {
+  [isDraftSubmitted, checkedText] = [isSubmitted, ""];
+}
+
+function readDraft() {
+  return /** @type {HTMLTextAreaElement} */ (getElement("draft-text")).value;
 }
 
 /** @type {View} */
 export async function renderImpact(parameters, overview) {
   const rollbackId = parameters.get("rollback");
-  if (rollbackId === null && draft.text === "") {
+  if (rollbackId === null && (!isDraftSubmitted || readDraft() === "")) {
     return createElement(
       "section.card",
       renderNote("Paste a policy to see which connections it would end. Nothing is applied."),
     );
   }
   const limit = Number(parameters.get("limit")) || DEFAULT_EXAMPLE_COUNT;
+  const queuedCount = overview.open_changes.filter(({ state }) => state === "queued").length;
+  const { epoch, policy_id, in_force_version_id } = overview;
   const { result, unixMs } = await fetchCachedPreview(
-    `${rollbackId}/${draft.sequence}/${overview.epoch}/${overview.policy_id}/${limit}`,
+    [rollbackId, epoch, policy_id, in_force_version_id, queuedCount, limit].join("/"),
     () =>
       rollbackId === null
-        ? fetchPreview("policy", { text: draft.text }, limit)
+        ? fetchPreview("policy", { text: (checkedText = readDraft()) }, limit)
         : fetchPreview("policy/rollback", { id: Number(rollbackId) }, limit),
   );
+  const editNote =
+    rollbackId === null &&
+    readDraft() !== checkedText &&
+    createElement("p.card.cause", "The text has been edited since this check.");
   if (result instanceof ApiError)
-    return renderCard("Refused", createElement("pre.note.error", result.message));
+    return [editNote, renderCard("Refused", createElement("pre.note.error", result.message))];
   const { impact, flows } = result.preview;
   const subject = rollbackId === null ? "this policy" : `a rollback to #${rollbackId}`;
   return [
+    editNote,
     result.warnings.map((warning) => createElement("p.card.cause", warning)),
     renderCard(
       `Connections that ${subject} would end`,
@@ -84,7 +97,7 @@ function renderConnections(impact, rollback) {
     unknownCount > 0 &&
       createElement("p.cause", [
         createElement("b", `Unknown for ${formatQuantity(unknownCount, "affected pair")}`),
-        ", of which neither end reported",
+        ", of which neither end reported the whole 24 h",
       ]),
     (rows.length > 0 || unknownCount === 0) &&
       renderTable(

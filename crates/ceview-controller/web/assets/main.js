@@ -8,6 +8,7 @@ import {
   fetchJson,
   formatQuery,
   hasToken,
+  recordMajority,
   setToken,
   watchEvents,
 } from "./api.js";
@@ -16,7 +17,7 @@ import { renderChanges } from "./changes.js";
 import { hasData, setControllers, setDataTime, showConnection } from "./connection.js";
 import { getElement, patchChildren } from "./dom.js";
 import { formatSentence } from "./format.js";
-import { renderImpact, setDraft } from "./impact.js";
+import { renderImpact, setDraftSubmitted } from "./impact.js";
 import { renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
 import { renderPolicy } from "./policy.js";
@@ -56,6 +57,8 @@ const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 /** Aborted when the screen or the token changes. */
 let screenController = new AbortController();
 let searchTimer = 0;
+/** The location whose content is on the screen. */
+let renderedHash = "";
 
 function parseRoute() {
   const [screen, query] = location.hash.split("?");
@@ -88,10 +91,16 @@ function sleep(durationMs) {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
+/** @param {string} message */
+function showDisconnection(message) {
+  if (renderedHash !== location.hash) patchChildren(getElement("content"), null);
+  showConnection("disconnected", message);
+}
+
 /** @param {unknown} error */
 function showError(error) {
   if (error instanceof ConnectionError) {
-    showConnection("disconnected", `${error.message} Retrying.`);
+    showDisconnection(`${error.message} Retrying.`);
   } else if (!(error instanceof ApiError)) {
     reportError(error);
     showConnection("stale", "This screen cannot be shown. Reload the page.");
@@ -117,10 +126,11 @@ function showError(error) {
 async function refreshScreen(signal) {
   const { screen, parameters } = parseRoute();
   const silenceTimer = setInterval(() => {
-    if (!signal.aborted) showConnection("disconnected", "The controller has not answered yet.");
+    if (!signal.aborted) showDisconnection("The controller has not answered yet.");
   }, SILENCE_TIMEOUT_MS);
   try {
     const isStale = !(await confirmMajority());
+    recordMajority(!isStale);
     /** @type {Overview} */
     const overview = await fetchJson("overview");
     if (!hasData()) {
@@ -131,6 +141,7 @@ async function refreshScreen(signal) {
     const content = await (VIEWS.get(screen) ?? renderOverview)(parameters, overview);
     if (!signal.aborted) {
       patchChildren(getElement("content"), content);
+      renderedHash = location.hash;
       setDataTime(overview.unix_ms);
       if (isStale) showConnection("stale", STALE_MESSAGE);
       else showConnection(SNAPSHOT_SCREENS.has(screen) ? "snapshot" : "live", null);
@@ -185,7 +196,7 @@ function openScreen() {
 
 function signOut() {
   setToken(null);
-  setDraft("");
+  setDraftSubmitted(false);
   draftInput.value = "";
   setDataTime(null);
   patchChildren(getElement("content"), null);
@@ -208,7 +219,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("draft").addEventListener("submit", (event) => {
   event.preventDefault();
-  setDraft(draftInput.value);
+  setDraftSubmitted(true);
   history.replaceState(null, "", "#impact");
   patchChildren(getElement("content"), null);
   openScreen();

@@ -37,6 +37,7 @@ export function renderProgress(change, tagLimit) {
   const content = [
     renderPipeline(change.steps),
     renderCause(change),
+    renderSuspendedDeadline(change),
     renderStragglers(change.stragglers, tagLimit),
     renderRest(change.stragglers.nodes, change.stragglers.total_count),
     renderOpenFlows(change),
@@ -70,6 +71,16 @@ function renderCause({ hold, stragglers }) {
       ". For a machine that is powered off: ",
       createElement("code", "ceview node confirm-down NAME"),
     ],
+  ]);
+}
+
+/** @param {ChangeDetail} change */
+function renderSuspendedDeadline({ suspended_deadline_unix_ms, stragglers }) {
+  if (suspended_deadline_unix_ms === null || stragglers.total_count === 0) return null;
+  return createElement("p.cause", [
+    createElement("b", ["Suspended deadline: ", renderTime(suspended_deadline_unix_ms)]),
+    ". Once the retirement is approved, it cuts off the nodes that are still awaited,",
+    " which can be before the other times shown.",
   ]);
 }
 

@@ -23,7 +23,7 @@ const fetchCachedUsage = createCache(300_000);
 /** @type {View} */
 export async function renderUsage(parameters, overview) {
   const { result: usage, unixMs } = await fetchCachedUsage(
-    `${overview.epoch}/${overview.policy_id}`,
+    `${overview.epoch}/${overview.in_force_version_id}`,
     () => fetchJson("policy/usage"),
   );
   if (usage instanceof ApiError) return renderCard("Rule usage", renderNote(usage.message));

@@ -8,7 +8,7 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { formatTimestamp } from "../assets/format.js";
+import { formatDuration, formatTimestamp } from "../assets/format.js";
 import { countNodesByStage } from "../assets/pipeline.js";
 import { launchBrowser, signIn } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
@@ -93,6 +93,10 @@ test("each node is in exactly one stage", () => {
 
 test("the latest deadline has a timestamp", () => {
   assert.equal(formatTimestamp(2 ** 64), "9999-12-31 23:59:59 UTC");
+});
+
+test("a duration is never rounded up", () => {
+  assert.equal(formatDuration((2 * 24 + 13) * 3_600_000), "2 d");
 });
 
 test("a wrong token shows an error and no data", async () => {
@@ -194,6 +198,7 @@ test("open changes show their steps and stragglers until they complete", async (
 
   await cluster.runCommand("renumber", "100.64.0.0/10", "--manual-retire");
   await waitForText("Waiting for 26 nodes", findCard("Renumber #"));
+  const deadlineCount = await findCard("Renumber #").getByText("Suspended deadline").count();
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot("renumber-dark");
   await page.emulateMedia({ colorScheme: "light" });
@@ -203,6 +208,7 @@ test("open changes show their steps and stragglers until they complete", async (
   const command = await findCard("Renumber #").getByText("approve-retire").textContent();
   await cluster.runCommand(...command.split(" ").slice(1));
   await waitForText("No change is open.");
+  assert.equal(deadlineCount, 1);
 });
 
 test("a staged renumber shows its next command, and each node's two addresses", async () => {
@@ -260,6 +266,37 @@ test("a dry run names every connection that a policy would end, and usage the un
   await assertFitsPhone("usage");
 });
 
+test("checking again uses the text that is in the box", async () => {
+  await openScreen("Impact");
+  await page.getByLabel("Policy to check").fill(await cluster.runCommand("policy", "get"));
+  await page.getByRole("button", { name: "Dry run" }).click();
+  await waitForText("None that is open");
+  await page.getByLabel("Policy to check").fill('{"grants": []}');
+  await page.getByRole("button", { name: "Check again" }).click();
+  await waitForText("5 of 6");
+});
+
+test("an outage shows no other screen's content, and its end repeats the query", async () => {
+  await openScreen("Usage");
+  await waitForText("1 of 2 rules unused");
+  const startOutage = async () => {
+    await page.route("**/v1/**", (route) => route.abort());
+    await waitForText("did not answer", page.getByRole("alert"));
+  };
+  try {
+    await startOutage();
+    await Promise.all([page.waitForRequest("**/v1/policy/usage*"), page.unrouteAll()]);
+    await waitForText("Snapshot", page.locator("#connection"));
+    await startOutage();
+    await openScreen("Nodes");
+    await page.getByText("rules unused").waitFor({ state: "detached" });
+  } finally {
+    await page.unrouteAll();
+    await openScreen("Usage");
+  }
+  await waitForText("1 of 2 rules unused");
+});
+
 test("usage and impact are unknown once both ends are silent", async () => {
   for (const name of ["dock", ...FORKLIFTS]) await cluster.killAgent(name);
   await page.getByRole("button", { name: "Check again" }).click();
@@ -293,8 +330,15 @@ test("a queued or aborted policy does not look like the one in force", async () 
   await cluster.runCommand("change", "set-deadline", removal.id, "1s");
   await page.goto(`${url}#changes?id=${removal.id}`);
   await waitForText("The deadline cut off 7 nodes");
+});
+
+test("usage lists the rules of a queued policy once it has started", async () => {
+  await cluster.applyPolicy(formatPolicy(443, "").replace("8883", "8884"), ["--wait=saved"]);
+  await openScreen("Usage");
+  await waitForText("tcp:8883", findCard("rules unused"));
   for (const name of ["dock", ...FORKLIFTS])
     await cluster.runCommand("node", "confirm-down", `${name}-1`);
+  await waitForText("tcp:8884");
 });
 
 test("a retag shows the flows that it opened", async () => {

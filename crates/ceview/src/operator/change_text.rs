@@ -65,6 +65,7 @@ pub fn render_detail(detail: &ChangeDetail) -> String {
         indent(&render_steps(detail)),
         render_hold(detail),
         render_stragglers("Waits for", &detail.stragglers),
+        render_suspended_deadline(detail),
         render_open_flows("Can still flow", &detail.open_flows, detail.open_flow_count),
         render_lagging_nodes(detail),
         render_old_keys(detail),
@@ -151,6 +152,17 @@ pub fn render_queue_cause(id: u64, cause: &ChangeDetail) -> String {
         render_open_flows("Can still flow", &cause.open_flows, cause.open_flow_count),
         render_commands(steps),
     )
+}
+
+fn render_suspended_deadline(ChangeDetail { change, stragglers, .. }: &ChangeDetail) -> String {
+    let deadline = change.suspended_deadline_unix_ms.filter(|_| stragglers.total_count > 0);
+    deadline.map_or_else(String::new, |unix_ms| {
+        format!(
+            "The deadline, {}, is suspended. After `approve-retire` it cuts off the nodes that are \
+             still awaited, which can be before the times above\n",
+            format_time(unix_ms)
+        )
+    })
 }
 
 fn render_hold(detail: &ChangeDetail) -> String {

@@ -231,6 +231,7 @@ async fn confirm_impact(client: &Client, operation: &Operation) -> anyhow::Resul
     if let Some(uses) = old_address_uses {
         let stragglers = render_stragglers("Completion would wait for", &stragglers);
         note(&join_sections([render_old_address_uses(&uses), stragglers]));
+        warnings.iter().for_each(|warning| warn(warning));
         return ask_confirmation("This cannot be undone. Retire the old addresses?");
     }
     let impact = impact.filter(|it| it.group_count + count_unknown_pairs(it) > 0);

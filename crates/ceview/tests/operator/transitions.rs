@@ -237,3 +237,15 @@ fn an_address_that_still_drains_cannot_be_pinned_to_another_node() {
     cluster.succeed("renumber --node scanner=10.10.1.5 --wait complete");
     assert_eq!(cluster.get_json("node show scanner")["addresses"], json!(["10.10.1.5"]));
 }
+
+#[test]
+fn a_suspended_deadline_is_shown_and_the_approval_names_whom_it_cuts_off() {
+    let cluster = Cluster::start_with_nodes();
+    cluster.kill_agent("scanner");
+    cluster.succeed("renumber 100.64.0.0/10 --manual-retire --deadline 1s");
+    assert_contains(&cluster.succeed("change show 2"), &["is suspended"]);
+    for option in ["--dry-run", "--wait saved"] {
+        let stderr = cluster.run(&format!("change approve-retire 2 {option}")).stderr;
+        assert_contains(&stderr, &["cut off offline nodes in 10s: scanner"]);
+    }
+}
