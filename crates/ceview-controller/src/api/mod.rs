@@ -8,6 +8,7 @@ mod bodies;
 mod changes;
 mod connections;
 mod context;
+mod controller_addresses;
 mod controllers;
 mod convert;
 mod error;

@@ -1,5 +1,6 @@
 //! Starts renumbers and key rotations, and reports on a renumber's addresses.
 
+use axum::extract::State;
 use ceview_api::{
     AddressMap, NodeSelection, OldAddressUse, Outcome, Page, PageQuery, ReadQuery, RenumberRequest,
     RotationRequest, WriteQuery,
@@ -8,14 +9,15 @@ use ceview_model::ChangeId;
 use ceview_rollout::{self as rollout, Action, AddressPlan, Mesh, Refusal};
 use utoipa_axum::routes;
 
-use super::context::{JsonResult, Routes};
+use super::context::{Api, JsonResult, Routes};
+use super::controller_addresses::ControllerAddresses;
 use super::convert::{describe_address_plan, qualify_tag};
 use super::extract::{Path, Query};
 use super::old_addresses::describe_entry;
 use super::paging::{Order, build_page};
 use super::reader::Reader;
 use super::retirement;
-use super::submission::{BulkSubmission, Submission};
+use super::submission::{BulkSubmission, Proposal, Submission};
 
 pub fn build_routes() -> Routes {
     Routes::new()
@@ -31,8 +33,10 @@ pub fn build_routes() -> Routes {
 /// Move the mesh to a new range, or some nodes to new addresses
 #[utoipa::path(post, path = "/v1/renumber", tag = "changes", params(WriteQuery), request_body = RenumberRequest,
     responses((status = OK, body = Outcome)))]
-async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
+async fn start_renumber(State(api): State<Api>, submission: BulkSubmission) -> JsonResult<Outcome> {
     let request: RenumberRequest = submission.parse_body()?;
+    let cluster = api.read_state().cluster().clone();
+    let controllers = ControllerAddresses::resolve_names(&cluster).await;
     let prepare = move |mesh: &Mesh| {
         let range = request.range.or(mesh.get_range());
         let addresses = request.addresses.iter().map(|(name, &address)| (name.into(), address));
@@ -43,7 +47,8 @@ async fn start_renumber(submission: BulkSubmission) -> JsonResult<Outcome> {
             is_staged: request.staged,
             deadline: request.deadline,
         };
-        Ok(Action::Renumber(request).into())
+        mesh.check_controller_addresses(&request, &controllers.list_addresses(mesh))?;
+        Ok(Proposal { action: Action::Renumber(request), warnings: controllers.warnings.clone() })
     };
     submission.submit(prepare).await
 }

@@ -1,7 +1,9 @@
 //! Starts and aborts a renumber, and publishes its steps.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 
+use ceview_model::control::ClusterInfo;
 use ceview_model::{ChangeId, Generation, NodeId};
 use ipnet::Ipv4Net;
 
@@ -37,6 +39,21 @@ impl Mesh {
             )?;
         }
         Ok(plan)
+    }
+
+    /// Refuses a `request` that assigns one of `addresses`, which the controllers' names resolve to.
+    pub fn check_controller_addresses(
+        &self,
+        request: &RenumberRequest,
+        addresses: &[SocketAddrV4],
+    ) -> Result<(), Refusal> {
+        if !addresses.iter().any(|address| request.range.contains(address.ip())) {
+            return Ok(());
+        }
+        let controllers = addresses.iter().map(SocketAddrV4::to_string).collect();
+        let cluster = ClusterInfo { controllers, ..ClusterInfo::default() };
+        let plan = self.plan_renumber(request)?;
+        self.address_reports.validate_plan(&plan, &self.addresses, &cluster, &self.common)
     }
 
     pub fn get_renumber_hold(&self) -> Option<Hold> {

@@ -1,0 +1,46 @@
+//! A renumber leaves the address behind a controller's host name alone.
+
+use crate::nat_support::{enter_new_namespace, run_script};
+use crate::support::{Cluster, wait_until};
+use crate::tun_support::Process;
+
+const CONTROLLER_IP: &str = "100.64.0.1";
+
+/// Runs `ceview` with a private `/etc/hosts`, in which `one.example.com` is `ip`.
+fn spawn_with_hosts_entry(cluster: &Cluster, ip: &str, arguments: &str) -> Process {
+    std::fs::write(cluster.get_path(ip), format!("{ip} one.example.com\n")).unwrap();
+    let binary = env!("CARGO_BIN_EXE_ceview");
+    let script = format!("mount --bind {ip} /etc/hosts && exec {binary} {arguments}");
+    let mut command = Process::build_command(&format!("unshare --mount sh -c '{script}'"));
+    Process(command.current_dir(cluster.get_path("")).spawn().unwrap())
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_renumber_assigns_no_address_of_a_named_controller() {
+    enter_new_namespace();
+    run_script(&format!("ip address add {CONTROLLER_IP}/32 dev lo"));
+    for own_ip in [CONTROLLER_IP, "127.0.1.1"] {
+        let directory = tempfile::tempdir().unwrap();
+        let config = directory.path().join("config.toml");
+        let cluster = Cluster::attach(directory, &config);
+        let data_option = format!("--data-dir={}", cluster.get_path("one").display());
+        let options = "--range=10.10.0.0/16 --host=127.0.0.1 --node-address=one.example.com:7100";
+        let arguments = ["controller", "init", &data_option].into_iter().chain(options.split(' '));
+        cluster.run_ok(&Vec::from_iter(arguments));
+        let _controller = spawn_with_hosts_entry(&cluster, own_ip, "controller run --data-dir one");
+        let token = cluster.create_token("node");
+        let arguments = format!("agent --data-dir dock --name dock --token {token}");
+        let _agent = spawn_with_hosts_entry(&cluster, CONTROLLER_IP, &arguments);
+        wait_until(|| cluster.run_json(&["node", "list"]), |nodes| nodes[0]["state"] == "live");
+        wait_until(|| cluster.get_node("dock"), |node| node["endpoints"][0].is_string());
+
+        for option in ["--dry-run", "--wait=saved"] {
+            let output = cluster.run_command(&["renumber", "100.64.0.0/16", option]);
+            let error = String::from_utf8(output.stderr).unwrap();
+            assert_eq!(output.status.code(), Some(1), "own_ip={own_ip} error={error}");
+            assert!(error.contains("dock would get 100.64.0.1, the controller"), "error={error}");
+        }
+        cluster.submit_change(&["renumber", "100.64.0.0/16", "--node=dock=100.64.0.2"], "saved");
+    }
+}
