@@ -111,7 +111,7 @@ impl NodeHandle {
     /// Runs the checks of `ceview doctor`. `has_tun` adds those of the kernel interface.
     pub async fn run_checks(&self, has_tun: bool) -> Result<Vec<doctor::Check>, AgentError> {
         let subject = self.request(Command::GetDoctorSubject).await?;
-        Ok(doctor::run_checks(&subject, has_tun).await)
+        Ok(doctor::run_checks(self, &subject, has_tun).await)
     }
 
     /// Lets a node with [`crate::NodeConfig::waits_for_listeners`] forward.

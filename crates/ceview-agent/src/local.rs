@@ -13,6 +13,7 @@ use anyhow::Context;
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
@@ -27,7 +28,7 @@ const MAX_REQUEST_BYTES: u64 = 4096;
 const MAX_CLIENT_COUNT: usize = 256;
 /// The clients that may use the agent's reserved descriptors. Others count as applications.
 const RESERVED_CLIENT_COUNT: usize = 8;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// How `bind` fails on a full or read-only disk. The last is for a file that could not be removed.
 const UNWRITABLE_ERRORS: [io::ErrorKind; 4] = [
@@ -113,12 +114,29 @@ pub fn send_request<Reply: DeserializeOwned>(
     data_directory: &Path,
     request: &Request,
 ) -> anyhow::Result<Reply> {
-    let mut stream = use_socket_path(data_directory, std::os::unix::net::UnixStream::connect)
+    send_request_with_timeout(data_directory, request, REQUEST_TIMEOUT)
+}
+
+/// Like [`send_request`], but fails once the agent has been silent for `timeout`.
+pub fn send_request_with_timeout<Reply: DeserializeOwned>(
+    data_directory: &Path,
+    request: &Request,
+    timeout: Duration,
+) -> anyhow::Result<Reply> {
+    let mut socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    // A socket option of zero means no limit. The write timeout also limits `connect`.
+    let socket_timeout = Some(timeout.max(Duration::from_millis(1)));
+    socket.set_read_timeout(socket_timeout)?;
+    socket.set_write_timeout(socket_timeout)?;
+    use_socket_path(data_directory, |path| socket.connect(&SockAddr::unix(path)?))
         .with_context(|| format!("no agent answers in data_dir={data_directory:?}"))?;
-    stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-    stream.write_all(format!("{}\n", serde_json::to_string(request)?).as_bytes())?;
-    let reply: Result<Reply, String> = serde_json::from_reader(io::BufReader::new(stream))
-        .context("the agent sent no valid reply")?;
+    socket.write_all(format!("{}\n", serde_json::to_string(request)?).as_bytes())?;
+    let reply: Result<Reply, String> = match serde_json::from_reader(io::BufReader::new(socket)) {
+        Err(error) if error.io_error_kind() == Some(io::ErrorKind::WouldBlock) => anyhow::bail!(
+            "the agent in data_dir={data_directory:?} did not reply within timeout={timeout:?}"
+        ),
+        result => result.context("the agent sent no valid reply")?,
+    };
     reply.map_err(anyhow::Error::msg)
 }
 

@@ -117,6 +117,23 @@ fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
 }
 
 #[test]
+fn doctor_and_status_time_out_on_a_hung_agent() {
+    let cluster = Cluster::start(1);
+    let agent = cluster.start_agent("node", &[]);
+    send_signal(agent.get_pid(), Signal::STOP);
+    let data_directory = agent.data_directory.to_str().unwrap();
+    for (command, timeout) in [("doctor", "200ms"), ("status", "200ms"), ("status", "0ns")] {
+        let started_at = std::time::Instant::now();
+        let output =
+            cluster.run_command(&[command, "--data-dir", data_directory, "--timeout", timeout]);
+        assert!(started_at.elapsed() < ceview_agent::local::REQUEST_TIMEOUT / 2);
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "error={error}");
+        assert!(error.contains(&format!("within timeout={timeout}")), "error={error}");
+    }
+}
+
+#[test]
 fn restarted_node_restores_its_tunnels_without_traffic() {
     let mut pair = Pair::start(&[]);
     pair.client.restart();

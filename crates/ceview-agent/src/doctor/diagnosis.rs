@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use ceview_node::StopReason;
 use ceview_proto::HandshakeError;
 
+use super::firewall::FirewallResult;
 use super::probes::{Controller, Measurements, PROBED_MTUS, Path};
 use super::{Check, Verdict};
 use crate::ProxyReport;
@@ -65,6 +66,7 @@ pub(super) fn diagnose_node(measurements: &Measurements) -> Vec<Check> {
         ("address families", check_families(measurements)),
         ("nat", check_nat(measurements)),
         ("agent", check_agent(measurements)),
+        ("firewall", check_firewall(measurements)),
     ];
     let build_check = |(name, Outcome(verdict, finding, remedy)): (&str, _)| Check {
         name: name.into(),
@@ -305,6 +307,22 @@ fn check_agent(measurements: &Measurements) -> Outcome {
             Outcome::warning(format!("forwarding; {error}"), EARLIER_CHECKS)
         }
         (None, None, None) => Outcome::ok("forwarding"),
+    }
+}
+
+fn check_firewall(measurements: &Measurements) -> Outcome {
+    match measurements.firewall {
+        None => Outcome::skipped("no kernel interface forwards the mesh's range"),
+        Some(FirewallResult::Passed) => Outcome::ok("a flow passes through the kernel interface"),
+        // A list of allowed destinations has the same result, and passes their traffic.
+        Some(FirewallResult::RequestDropped) => Outcome::warning(
+            "this machine's firewall drops a new flow into the --tun interface",
+            "accept that interface in the output chain, unless the chain lists the allowed flows",
+        ),
+        Some(FirewallResult::ReplyDropped) => Outcome::failed(
+            "this machine's firewall drops packets from the --tun interface, even replies",
+            "accept that interface in the input chain",
+        ),
     }
 }
 

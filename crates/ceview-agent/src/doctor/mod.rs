@@ -3,6 +3,7 @@
 //! The probes run inside the agent, so that they meet the routes and firewall rules of its sockets.
 
 mod diagnosis;
+mod firewall;
 mod probes;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,8 +11,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::StatusReport;
 use crate::control::NodeDialer;
+use crate::{NodeHandle, StatusReport};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +42,10 @@ pub(crate) struct Subject {
 }
 
 /// Takes up to about 20 s, and sends a few kilobytes to each controller.
-pub(crate) async fn run_checks(subject: &Subject, has_tun: bool) -> Vec<Check> {
-    diagnosis::diagnose_node(&probes::measure_network(subject, has_tun).await)
+pub(crate) async fn run_checks(node: &NodeHandle, subject: &Subject, has_tun: bool) -> Vec<Check> {
+    let mut measurements = probes::measure_network(subject, has_tun).await;
+    if has_tun {
+        measurements.firewall = firewall::probe_firewall(node).await;
+    }
+    diagnosis::diagnose_node(&measurements)
 }

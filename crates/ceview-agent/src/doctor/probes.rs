@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::Subject;
+use super::firewall::FirewallResult;
 use crate::ProxyReport;
 use crate::control::{DialError, NodeDialer};
 use crate::platform::{DatagramSocket, ReceiveBuffer};
@@ -56,6 +57,7 @@ pub(super) struct Measurements {
     pub overlay_addresses: Vec<Ipv4Addr>,
     /// With `--tun`, the peers' addresses that the kernel does not route into the interface.
     pub unrouted_peers: Vec<Ipv4Addr>,
+    pub firewall: Option<FirewallResult>,
 }
 
 pub(super) struct Controller {
@@ -139,7 +141,7 @@ pub(super) async fn measure_network(subject: &Subject, has_tun: bool) -> Measure
 }
 
 /// Returns the source address that the kernel gives an application's packets. It sends nothing.
-fn find_application_source(destination: Ipv4Addr) -> Option<IpAddr> {
+pub(super) fn find_application_source(destination: Ipv4Addr) -> Option<IpAddr> {
     let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
     socket.connect((destination, 1)).and_then(|()| socket.local_addr()).ok().map(|it| it.ip())
 }

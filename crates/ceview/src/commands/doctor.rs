@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use ceview_agent::doctor::{Check, Verdict};
-use ceview_agent::local::{Request, send_request};
+use ceview_agent::local::{REQUEST_TIMEOUT, Request, send_request_with_timeout};
 
 use crate::exit::Failure;
 use crate::operator::format::format_table;
@@ -22,11 +22,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let request = Request::Doctor { name: arguments.name };
+    let timeout = options.timeout.unwrap_or(REQUEST_TIMEOUT);
     let checks: Vec<Check> =
-        send_request(&arguments.data_directory, &request).map_err(|error| {
-            Failure::failed(format!("{error:#}"))
-                .with_help("start the agent, and run this command as its user or as root")
-        })?;
+        send_request_with_timeout(&arguments.data_directory, &request, timeout).map_err(
+            |error| {
+                Failure::failed(format!("{error:#}"))
+                    .with_help("start the agent, and run this command as its user or as root")
+            },
+        )?;
     print_result(options.json, &checks, |checks| format_checks(checks))?;
     let Some(check) = checks.iter().find(|check| check.verdict == Verdict::Failed) else {
         return Ok(());

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use ceview_agent::local::{Request, send_request};
+use ceview_agent::local::{REQUEST_TIMEOUT, Request, send_request_with_timeout};
 use ceview_agent::{PeerReport, RelayReport, StatusReport};
 
 use crate::operator::format::{
@@ -27,7 +27,9 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let request = Request::Status { name: arguments.name };
-    let reports: Vec<StatusReport> = send_request(&arguments.data_directory, &request)?;
+    let timeout = options.timeout.unwrap_or(REQUEST_TIMEOUT);
+    let reports: Vec<StatusReport> =
+        send_request_with_timeout(&arguments.data_directory, &request, timeout)?;
     match reports.as_slice() {
         [report] => print_result(options.json, report, format_report),
         _ => print_result(options.json, &reports, |reports| format_summary(reports)),

@@ -92,3 +92,28 @@ fn thousands_of_subnets_in_the_range_stay_outside_the_tunnel() {
     assert!(!is_leaked(&client, "10.10.149.249"));
     connect_to_server(&client, &server);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn doctor_fails_only_for_a_host_firewall_that_drops_replies() {
+    let (testbed, client, server) = crate::start_pair();
+    assert_eq!(client.agent.run_check("firewall")["verdict"], "ok");
+    client.run_script(
+        "nft 'add table inet host
+              add chain inet host input { type filter hook input priority 0; policy drop; }
+              add rule inet host input iifname { lo, eth0 } accept'",
+    );
+    let directory = client.agent.data_directory.display();
+    let error = testbed.run_refused(&format!("doctor --data-dir {directory}"));
+    assert!(error.contains("firewall drops packets from the --tun interface"), "error={error}");
+
+    client.run_script("nft add rule inet host input ct state established accept");
+    crate::connect_to_server(&client, &server);
+    assert_eq!(client.agent.run_check("firewall")["verdict"], "ok");
+
+    client.run_script(
+        "nft 'add chain inet host output { type filter hook output priority 0; }
+              add rule inet host output oifname ceview0 meta l4proto udp drop'",
+    );
+    assert_eq!(client.agent.run_check("firewall")["verdict"], "warning");
+}

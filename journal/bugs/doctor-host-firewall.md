@@ -1,0 +1,14 @@
+# `doctor` passed although the host's firewall dropped all overlay traffic
+
+A model tester gave a `--tun` node an input chain that accepted only `lo` and `eth0`. No connection worked, and `doctor` exited
+with status 0, because it checked only the routes into the interface.
+
+The new check `firewall` sends a datagram to the network address of the mesh's range, and has the node write a reply to the
+interface. It needs no peer and no rule. A dropped reply fails the check. A dropped request only warns, because an output chain
+that lists the allowed flows has the same result. An unsolicited datagram would be simpler, but every stateful firewall drops
+that.
+
+Test: `doctor_fails_only_for_a_host_firewall_that_drops_replies`.
+
+Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. An input chain that accepts some ports
+and no replies also fails the check, although those ports work.
