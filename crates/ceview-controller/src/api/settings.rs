@@ -56,6 +56,9 @@ fn apply_patch(
         by_tag.extend(entries.map(|(tag, value)| (qualify_tag(&tag).into(), value)));
     }
     json_patch::merge(&mut document, &Value::Object(patch));
+    if document["offline_deadline_by_tag"].is_null() {
+        document["offline_deadline_by_tag"] = Map::new().into();
+    }
     let settings: Settings = serde_path_to_error::deserialize(document)
         .map_err(|error| Refusal::invalid(format!("invalid setting: {error}")))?;
     let by_tag = settings.offline_deadline_by_tag.iter();

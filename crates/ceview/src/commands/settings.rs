@@ -59,13 +59,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> 
         Arguments::Set { assignments, preview } => {
             let changed: Vec<_> =
                 assignments.iter().map(|(name, value)| format!("{name}={value}")).collect();
-            let operation = Operation::UpdateSettings(build_patch(&assignments));
+            let operation = Operation::UpdateSettings(build_patch(&assignments)?);
             submit_action(options, &operation, preview, format!("set {}", changed.join(" ")))
         }
     }
 }
 
-fn build_patch(assignments: &[(String, String)]) -> Value {
+fn build_patch(assignments: &[(String, String)]) -> Result<Value, Failure> {
     let mut patch = Value::Object(Map::new());
     for (path, text) in assignments {
         let (name, key) =
@@ -79,13 +79,17 @@ fn build_patch(assignments: &[(String, String)]) -> Value {
             "none" => Value::Null,
             _ => serde_json::from_str(text).unwrap_or_else(|_| text.as_str().into()),
         };
+        if key.is_some() && patch.get(&name) == Some(&Value::Null) {
+            let failure = Failure::usage(format!("{path} cannot follow {name}=none"));
+            return Err(failure.with_help("set them in two commands"));
+        }
         match (key, &mut patch[name]) {
             (None, entry) => *entry = value,
             (Some(key), Value::Object(entries)) => drop(entries.insert(key.into(), value)),
             (Some(key), entry) => *entry = serde_json::json!({ key: value }),
         }
     }
-    patch
+    Ok(patch)
 }
 
 fn format_value(value: &Value) -> String {

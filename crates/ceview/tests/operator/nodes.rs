@@ -95,6 +95,15 @@ fn every_setting_can_be_set_read_and_audited() {
 }
 
 #[test]
+fn none_clears_every_offline_deadline_by_tag() {
+    let (cluster, name) = (Cluster::start(1), "offline_deadline_by_tag");
+    cluster.succeed(&format!("settings set {name}.a=3h {name}.b=4h"));
+    cluster.succeed(&format!("settings set {name}=none"));
+    cluster.refuse(&format!("settings set {name}=none {name}.a=3h"), 2, "two commands");
+    assert_eq!(cluster.get_json(&format!("settings get {name}")), json!({}));
+}
+
+#[test]
 fn revoke_takes_many_nodes_and_names_their_tokens() {
     let cluster = Cluster::start(1);
     cluster.start_agent("first", "--tag a --reusable", "");
