@@ -96,3 +96,22 @@ fn every_thread_of_an_agent_without_tun_drops_the_capability_that_its_unit_grant
     drop(token_writer);
     assert!(masks.len() > 1 && masks.iter().all(|mask| mask & CAP_NET_ADMIN == 0), "{masks:x?}");
 }
+
+#[test]
+#[ignore = "needs root"]
+fn prerm_removes_only_the_interfaces_of_the_service() {
+    // Shell functions replace the commands that would change this machine.
+    let script = r#"
+        mount -t sysfs none /sys; mount -t tmpfs none /run; mkdir -p /run/systemd/system
+        systemctl() { :; }; id() { echo 990; }; ceview() { echo "$@"; }
+        . "$0"
+        ip tuntap add ceview0 mode tun
+        ip tuntap add mesh0 mode tun user 990
+        ip tuntap add vpn0 mode tun user 991
+        . "$0"
+    "#;
+    let prerm = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/prerm");
+    let arguments = ["--mount", "--net", "sh", "-ec", script, prerm, "remove"];
+    let output = run_program(Command::new("unshare").args(arguments));
+    assert_eq!(output, "remove-tun -- ceview0\nremove-tun -- mesh0\n");
+}
