@@ -1,0 +1,90 @@
+//! curl, which shares no TLS code with the controller, verifies each certificate of the API.
+
+mod support;
+
+use std::process::{Command, Output};
+
+use ceview_api::Config;
+use support::Cluster;
+
+const CURL_VERIFICATION_FAILED: Option<i32> = Some(60);
+
+/// Requests the settings under the name `host`, and trusts only the PEM text `anchors`.
+fn run_curl(cluster: &Cluster, host: &str, anchors: &str) -> Output {
+    let (config, path) = (load_config(cluster), cluster.get_path("anchors.pem"));
+    std::fs::write(&path, anchors).unwrap();
+    let mut command = Command::new("curl");
+    command.args(["-q", "-fsS", "--max-time", "60", "--noproxy", "*", "--cacert"]).arg(path);
+    command.args(["--connect-to", &format!("::{}", config.controllers[0])]);
+    command.args(["--oauth2-bearer", &config.token, &format!("https://{host}/v1/settings")]);
+    command.output().unwrap()
+}
+
+fn load_config(cluster: &Cluster) -> Config {
+    Config::load(&cluster.get_config_path()).unwrap()
+}
+
+#[track_caller]
+fn assert_verified(cluster: &Cluster, host: &str, anchors: &str) {
+    let output = run_curl(cluster, host, anchors);
+    assert!(output.status.success(), "host={host}: {output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("offline_deadline"));
+}
+
+#[track_caller]
+fn assert_untrusted(cluster: &Cluster, host: &str, anchors: &str) {
+    let output = run_curl(cluster, host, anchors);
+    assert_eq!(output.status.code(), CURL_VERIFICATION_FAILED, "host={host}: {output:?}");
+}
+
+#[test]
+#[ignore = "needs curl"]
+fn curl_verifies_the_api_with_an_imported_trust_anchor_across_rotations() {
+    let cluster = Cluster::start(1);
+    let first_anchors = load_config(&cluster).trust_anchors;
+    for command in ["refresh-config", "rotate-ca", "retire-ca", "rotate-ca"] {
+        cluster.run_ok(&["controller", command]);
+        cluster.run_ok(&["controller", "status", "--wait"]);
+        for anchors in [&first_anchors, &load_config(&cluster).trust_anchors] {
+            for host in ["controller.ceview.internal", "one.ceview.internal", "localhost"] {
+                assert_verified(&cluster, host, anchors);
+            }
+            assert_untrusted(&cluster, "mesh.example.com", anchors);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs curl and openssl"]
+fn curl_verifies_a_supplied_chain_with_each_supported_key_type() {
+    for key_type in ["rsa:2048", "ec -pkeyopt group:P-256", "ec -pkeyopt group:P-384", "ed25519"] {
+        let cluster = Cluster::start(1);
+        let script = format!(
+            r#"issue() {{
+                 name=$1; shift
+                 openssl req -x509 -nodes -newkey {key_type} -subj /CN=$name -keyout $name.key -out $name.pem "$@"
+               }}
+               issue root
+               issue intermediate -CA root.pem -CAkey root.key
+               issue leaf -CA intermediate.pem -CAkey intermediate.key \
+                 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:mesh.example.com
+               cat leaf.pem intermediate.pem > chain.pem
+               printf '\n[api_certificate]\nchain = "%s"\nkey = "%s"\n' "$PWD/chain.pem" "$PWD/leaf.key" \
+                 >> "$(find lab -name controller.toml)""#
+        );
+        let mut command = Command::new("sh");
+        let output =
+            command.args(["-ec", &script]).current_dir(cluster.get_path("")).output().unwrap();
+        assert!(output.status.success(), "key_type={key_type}: {output:?}");
+        let mut controller = cluster.restart_controller(0);
+        cluster.run_ok(&["controller", "status", "--wait"]);
+
+        let root = std::fs::read_to_string(cluster.get_path("root.pem")).unwrap();
+        let anchors = load_config(&cluster).trust_anchors;
+        assert_verified(&cluster, "mesh.example.com", &root);
+        assert_untrusted(&cluster, "other.example.com", &root);
+        assert_untrusted(&cluster, "mesh.example.com", &anchors);
+        assert_verified(&cluster, "controller.ceview.internal", &anchors);
+        controller.kill().and_then(|()| controller.wait()).unwrap();
+    }
+}
