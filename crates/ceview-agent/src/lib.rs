@@ -32,6 +32,7 @@ mod scheduler;
 mod status;
 mod store;
 mod task;
+mod token_trust;
 mod udp;
 mod wakers;
 
@@ -46,3 +47,4 @@ pub use packet_port::{PacketPort, PacketSender, SendError};
 pub use process::{AgentOptions, drop_unused_capabilities, run_agent};
 pub use routes::watch_routes;
 pub use status::{ControlCounters, PeerReport, ProxyReport, RelayReport, StatusReport};
+pub use store::FILE_NAME as STORE_FILE_NAME;

@@ -17,6 +17,7 @@ use crate::enrollment::{TokenFile, load_cluster_versions, select_stored_nodes};
 use crate::local::{Server, Services};
 use crate::readiness::{notify_ready, notify_when_bindable};
 use crate::restart_backoff::RestartBackoff;
+use crate::token_trust::trust_new_token;
 use crate::{AgentError, Host, NodeConfig, NodeHandle, StopReason};
 
 const NODES_PER_THREAD: usize = 250;
@@ -96,6 +97,11 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     let file_token = token_file.read_token()?;
     for config in options.nodes.iter_mut().filter(|config| config.token.is_none()) {
         config.token = file_token.clone();
+    }
+    if let Err(error) = trust_new_token(&host, &options.nodes).await {
+        tracing::warn!(
+            "cannot record tokens, so an enrolled node keeps its trust anchors: {error:#}"
+        );
     }
     let versions = match file_token {
         Some(_) => load_cluster_versions(&host, &options.nodes).await?,

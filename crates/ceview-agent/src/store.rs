@@ -15,7 +15,8 @@ use tokio::sync::oneshot;
 use self::database::Database;
 pub use self::database::Mutation;
 
-const FILE_NAME: &str = "nodes.redb";
+/// The database in an agent's data directory.
+pub const FILE_NAME: &str = "nodes.redb";
 
 /// While this many writes arrive in each interval, a change is still reaching the host's nodes.
 /// The commit then waits, so that it does not compete with the other nodes' enforcement.

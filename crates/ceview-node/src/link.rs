@@ -82,7 +82,7 @@ pub(crate) struct ControlLink {
     backoff: Backoff,
     open: Option<OpenConnection>,
     dial: Option<Dial>,
-    /// `None` once the node has stopped dialing for good.
+    /// `None` once the node has stopped dialing, until a restored controller prompts it.
     dials_at: Option<Instant>,
     /// The controller to which the open connection's has redirected the node.
     move_target: Option<String>,
@@ -397,7 +397,9 @@ impl ControlLink {
             });
         }
         self.controllers.prefer_controller(sender);
-        self.dials_at = self.dials_at.map(|time| time.min(now));
+        // Only members are prompted, so a restore has undone the revocation of a node that has stopped.
+        let is_restored = prompt.time.0 > client.view().map_or(0, |view| view.head.epoch);
+        self.dials_at = self.dials_at.map(|time| time.min(now)).or(is_restored.then_some(now));
     }
 
     /// Moves to `address` once a connection to it is open.

@@ -141,7 +141,13 @@ fn validate_backup_path(path: &Path) -> Result<()> {
         let result = File::open(path).and_then(|file| file.take(length).read_to_end(&mut prefix));
         result.with_context(|| format!("cannot read {path:?}"))?;
     }
-    if SavedState::BACKUP_PREFIX.starts_with(&prefix) {
+    // A snapshot has the format of a backup, and a lock or marker is as empty as a file of `mktemp`.
+    let is_data_file = path.is_file()
+        && (prefix.is_empty() || path.ends_with("snapshot"))
+        && [CONFIG_FILE_NAME, ceview_agent::STORE_FILE_NAME]
+            .iter()
+            .any(|name| path.with_file_name(name).exists());
+    if SavedState::BACKUP_PREFIX.starts_with(&prefix) && !is_data_file {
         return Ok(());
     }
     let failure = Failure::failed(format!("{path:?} exists, and is not a backup"));

@@ -11,14 +11,14 @@ use crate::cluster::{API_PORT, Cluster, PEER_PORT, SHORT_TIMEOUT, copy_directory
 pub struct Agent(pub Child);
 
 impl Agent {
-    fn spawn(cluster: &Cluster, options: &str) -> Self {
+    pub fn spawn(cluster: &Cluster, options: &str) -> Self {
         let listen = cluster.get_ip(7);
         let arguments =
             format!("agent --data-dir agent --name truck --listen {listen}:7200 {options}");
         Self(cluster.build_command(&arguments).stderr(Stdio::null()).spawn().unwrap())
     }
 
-    fn enroll(cluster: &Cluster) -> Self {
+    pub fn enroll(cluster: &Cluster) -> Self {
         let token = cluster.run("token create --tag tag:gateway");
         let agent = Self::spawn(cluster, &format!("--token {token}"));
         wait_for_agent(cluster);
@@ -33,7 +33,7 @@ impl Drop for Agent {
 }
 
 /// Waits until the node is live and has acknowledged a change that is saved now.
-fn wait_for_agent(cluster: &Cluster) {
+pub fn wait_for_agent(cluster: &Cluster) {
     let client = Client::new(&cluster.load_config()).unwrap();
     let id = cluster
         .try_save_policy(&client, crate::cluster::build_policy(rand::random_range(1000..60_000)))

@@ -139,3 +139,15 @@ fn a_backup_replaces_an_empty_file_and_an_earlier_backup() {
     cluster.run("controller backup backup");
     assert_ne!(std::fs::read(cluster.get_path("backup")).unwrap(), first);
 }
+
+#[test]
+fn a_backup_replaces_no_data_file_of_a_controller_or_an_agent() {
+    let cluster = Cluster::start(1);
+    let _agent = crate::administration::Agent::enroll(&cluster);
+    for name in ["data-0/snapshot", "agent/lock"] {
+        cluster.assert_fails(&format!("controller backup {name}"), 1, "is not a backup");
+    }
+    for _ in 0..2 {
+        cluster.run("controller backup data-0/daily.backup");
+    }
+}

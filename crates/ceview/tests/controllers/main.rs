@@ -12,5 +12,6 @@ mod nodes;
 mod old_disks;
 mod relay;
 mod releases;
+mod restores;
 #[path = "../support/mod.rs"]
 mod support;

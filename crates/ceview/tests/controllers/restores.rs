@@ -1,0 +1,60 @@
+//! Nodes return to a restored cluster whose lost history had excluded them.
+
+use serde_json::Value;
+
+use crate::administration::{Agent, wait_for_agent};
+use crate::cluster::{Cluster, wait_until};
+
+fn restore_backup(cluster: &mut Cluster) {
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
+    cluster.create(0, "restore backup --accept-loss");
+    cluster.grow_to(1);
+}
+
+#[track_caller]
+fn wait_for_json(cluster: &Cluster, command: &str, is_expected: impl Fn(&Value) -> bool) {
+    wait_until(&format!("`{command}` has the expected output"), || {
+        let output = cluster.build_command(command).arg("--json").output().unwrap();
+        serde_json::from_slice(&output.stdout).ok().filter(&is_expected)
+    });
+}
+
+#[test]
+fn only_a_new_token_makes_a_node_trust_a_retired_authority_again() {
+    let mut cluster = Cluster::start(1);
+    let old_option = format!("--token {}", cluster.run("token create --tag gateway"));
+    let agent = Agent::spawn(&cluster, &old_option);
+    wait_for_agent(&cluster);
+    for command in ["backup backup", "rotate-ca", "status --wait", "retire-ca", "status --wait"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    wait_for_json(&cluster, "events", |it| it.to_string().contains("announce 1 trust anchor"));
+    // A rotation makes the node write its header, which has the anchors.
+    cluster.run("key rotate --all --wait complete --wait-timeout 60s");
+    drop(agent);
+    restore_backup(&mut cluster);
+
+    let agent = Agent::spawn(&cluster, &old_option);
+    wait_for_json(&cluster, "status --data-dir agent", |status| {
+        status["error"].to_string().contains("not issued by this cluster's authority")
+    });
+    drop(agent);
+    let _agent = Agent::enroll(&cluster);
+}
+
+#[test]
+fn a_node_that_the_lost_history_revoked_returns_without_a_restart() {
+    let mut cluster = Cluster::start(1);
+    let _agent = Agent::enroll(&cluster);
+    wait_for_json(&cluster, "node show truck", |node| node["endpoints"][0].is_string());
+    cluster.run("controller backup backup");
+    cluster.run("node revoke truck --wait complete");
+    wait_for_json(&cluster, "status --data-dir agent", |it| it["stop_reason"] == "revoked");
+    restore_backup(&mut cluster);
+    wait_for_json(&cluster, "status --data-dir agent", |it| {
+        it["stop_reason"].is_null() && !it["relay"].is_null()
+    });
+    wait_for_agent(&cluster);
+}

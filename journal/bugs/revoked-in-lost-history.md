@@ -1,0 +1,10 @@
+# A node that a lost history had revoked returned only after a restart
+
+A model tester restored a backup from before a revocation. The node was a member again, but its agent had stopped dialing, and
+ignored the restored controller's prompts. A prompt from a later epoch than the node's view now makes it dial again. Controllers
+prompt only members, so a node that is still revoked stays silent.
+
+Test: `a_node_that_the_lost_history_revoked_returns_without_a_restart`. The fix has no cost.
+
+A prompt goes to the endpoints in the backup. A node that has moved since, or whose NAT mapping has expired, still needs a
+restart: only dialing could tell it of the restore, and a revoked agent does not dial.
