@@ -13,7 +13,8 @@ Operator files, nodes and peers carry a stamp of their newest membership. A clie
 ahead stops the controller, which then restarts with that peer's whole state, or exits if it has saved a request since its
 start. The file `origin` holds its own creation time, and a copied directory waits.
 
-**Test.** `crates/ceview/tests/controllers/old_disks.rs`. All four tests failed before the fix.
+**Test.** `crates/ceview/tests/controllers/old_disks.rs`. Each test failed before its fix, and the last one is expected to
+fail.
 
 **Cost.** Added fields in `Hello`, `ClusterInfo`, the greeting and the probe, one peer request, and a key in the operator
 file that 0.3.0 refuses. A cluster of one or two voters that is moved by copying waits until `origin` is deleted.
@@ -23,4 +24,5 @@ otherwise. But an earlier process can have forked that log, and a fork of ticks 
 format, because agents of 0.3.0 refuse any other; their list of controllers is the stamp. What stays impossible: an image of
 the whole disk that no later controller reaches has the inputs of a real single controller, so it confirms requests to a
 client that knows no later membership. Two cases are not handled: a fork that itself issues as many IDs at a later index, and
-a non-voting controller that followed a fork.
+a non-voting controller whose forked log ends before the newest real membership. A longer one is detected, because it has
+applied another entry at that index.

@@ -26,6 +26,9 @@ const POLL_DURATION: Duration = Duration::from_millis(500);
 /// A request that queries nodes gets this much longer before a second controller is sent a copy.
 const SURVEY_DURATION: Duration = Duration::from_millis(500);
 
+/// A controller waits this long for the status of a silent one. An isolated one must not overtake it.
+const STATUS_DURATION: Duration = Duration::from_millis(700);
+
 /// A body gets time to upload at this rate before a second controller is sent a copy.
 const UPLOAD_BYTES_PER_MS: u64 = 4000;
 
@@ -301,7 +304,16 @@ impl Client {
 
     /// Returns every controller as one of them sees it, which needs no majority.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus, ClientError> {
-        self.get("/v1/controllers", &()).await
+        parse_json(&self.get_bytes("/v1/controllers", &[], STATUS_DURATION).await?)
+    }
+
+    /// Like [`Self::get_cluster_status`], from a controller that has applied everything saved.
+    pub async fn get_current_cluster_status(&self) -> Result<ClusterStatus, ClientError> {
+        let client = self.clone().with_stale_reads(false);
+        // Release 0.3.0 ignores the parameter, and is usually current after this read.
+        client.get_settings().await?;
+        let query = ["stale=false".into()];
+        parse_json(&client.get_bytes("/v1/controllers", &query, STATUS_DURATION).await?)
     }
 
     /// Returns the ID of the new controller.
@@ -393,6 +405,7 @@ impl Client {
         let parts: Vec<_> = parts.chain(self.is_stale_allowed.then_some("stale=true")).collect();
         let path_and_query = format!("{path}?{}", parts.join("&"));
         let call = Call {
+            body_received_at: Arc::default(),
             method: Method::GET,
             path_and_query,
             body: Bytes::new(),
@@ -422,7 +435,9 @@ impl Client {
         }
         let hold_time = hold_time + Duration::from_millis(body.len() as u64 / UPLOAD_BYTES_PER_MS);
         let (method, body) = (Method::POST, body.into());
-        let call = Call { method, path_and_query, body, idempotency_key, hold_time };
+        let body_received_at = Arc::default();
+        let call =
+            Call { method, path_and_query, body, idempotency_key, hold_time, body_received_at };
         self.send(&call).await
     }
 

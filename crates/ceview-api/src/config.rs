@@ -1,7 +1,8 @@
 //! The operator's configuration file: where the controllers are, and the credential for them.
 
 use std::fmt;
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -100,10 +101,18 @@ impl Config {
         Ok(config)
     }
 
-    /// Replaces the file at `path` atomically. Its mode is 0600.
+    /// Replaces the file at `path` atomically. Its mode is 0600, and root keeps its owner.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let text = toml::to_string_pretty(self).map_err(io::Error::other)?;
-        ceview_proto::write_secret_file(path, text.as_bytes())
+        ceview_proto::replace_secret_file(path, |file| {
+            if let Ok(previous) = path.metadata()
+                && previous.uid() != 0
+                && file.metadata()?.uid() == 0
+            {
+                fchown(&*file, Some(previous.uid()), Some(previous.gid()))?;
+            }
+            file.write_all(text.as_bytes())
+        })
     }
 }
 

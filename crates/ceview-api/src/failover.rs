@@ -17,6 +17,9 @@ use crate::{Problem, ProblemCode};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
+/// A second download would share the link with the first, so it starts only after this pause.
+const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The pause before a controller that has just failed is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -157,7 +160,8 @@ impl Failover {
         timeout: Duration,
         send: impl Fn(usize, bool) -> Response,
     ) -> Result<Bytes, ClientError> {
-        let deadline = Instant::now() + timeout.min(MAX_TIMEOUT) + call.hold_time;
+        let timeout = timeout.min(MAX_TIMEOUT);
+        let deadline = Instant::now() + timeout + call.hold_time;
         let mut attempts = Attempts {
             candidates: vec![Candidate::default(); addresses.len()],
             next_index: self.preferred_index.load(Ordering::Relaxed),
@@ -181,8 +185,8 @@ impl Failover {
                     }
                     Err(failure) => attempts.record_failure(index, is_final, failure).map_or(Ok(()), Err)?,
                 },
-                () = sleep_until(deadline) => return Err(attempts.to_error(addresses)),
-                Some(index) = wait_for_turn(next) => {
+                () = wait_for_stall(call, deadline, timeout) => return Err(attempts.to_error(addresses)),
+                Some(index) = wait_for_turn(call, next) => {
                     let is_final = attempts.record_start(index, call.hold_time);
                     pending.push(send(index, is_final).map(move |result| (index, is_final, result)));
                 }
@@ -191,13 +195,19 @@ impl Failover {
     }
 }
 
-/// Returns at once if the time is past, which the timer would round up to its next millisecond.
-async fn wait_for_turn(next: Option<(usize, Instant)>) -> Option<usize> {
+async fn wait_for_turn(call: &Call, next: Option<(usize, Instant)>) -> Option<usize> {
     let (index, start_at) = next?;
-    if start_at > Instant::now() {
-        sleep_until(start_at).await;
-    }
+    wait_for_stall(call, start_at, BODY_STALL_TIMEOUT).await;
     Some(index)
+}
+
+/// Waits until `min_time`, and until no response to `call` has made progress for `limit`. Returns at
+/// once if that time is past, which the timer would round up to its next millisecond.
+async fn wait_for_stall(call: &Call, min_time: Instant, limit: Duration) {
+    let get_end = || call.body_received_at.lock().map_or(min_time, |it| min_time.max(it + limit));
+    while get_end() > Instant::now() {
+        sleep_until(get_end()).await;
+    }
 }
 
 #[cfg(test)]

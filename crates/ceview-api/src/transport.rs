@@ -1,6 +1,7 @@
 //! Sends one HTTPS request to one controller, over a pool of kept-alive connections.
 
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,8 @@ use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilde
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     ATTEMPT_REFUSAL_HEADER, Config, ConfigError, FINAL_ATTEMPT_HEADER, IDEMPOTENCY_KEY_HEADER,
@@ -32,6 +35,8 @@ pub(crate) struct Call {
     pub idempotency_key: Option<u128>,
     /// How much longer than usual the response may take, because of a long poll or an upload.
     pub hold_time: Duration,
+    /// When an attempt last received a part of a successful response.
+    pub body_received_at: Arc<Mutex<Option<Instant>>>,
 }
 
 #[derive(Debug)]
@@ -129,7 +134,13 @@ impl Transport {
         let status = response.status();
         let refusal_code = (response.headers().get(ATTEMPT_REFUSAL_HEADER))
             .and_then(|value| ProblemCode::from_http_status(value.to_str().ok()?.parse().ok()?));
-        let body = response.into_body().collect().await;
+        let body = response.into_body().map_frame(|frame| {
+            if status.is_success() {
+                *call.body_received_at.lock() = Some(Instant::now());
+            }
+            frame
+        });
+        let body = body.collect().await;
         let body = body.map_err(|error| Failure::InDoubt(describe_cause(&error)))?.to_bytes();
         if status.is_success() {
             return Ok(body);

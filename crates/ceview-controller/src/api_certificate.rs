@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ceview_proto::tls::{self, ReplaceableCertificate};
+use parking_lot::RwLock;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -44,12 +45,15 @@ fn parse_pem_file<T>(path: &Path, parse: impl Fn(&[u8]) -> Result<T, pem::Error>
     Ok(parse(text.as_bytes())?)
 }
 
+type SuppliedCertificate = RwLock<Option<Arc<CertifiedKey>>>;
+
 /// Clients that verify the cluster's authority ask for [`tls::CONTROLLER_NAME`], and get `issued`.
 /// All others get `supplied`.
 #[derive(Debug)]
 pub struct ApiCertificates {
     issued: Arc<ReplaceableCertificate>,
-    supplied: Arc<ReplaceableCertificate>,
+    /// `None` until the files have matched. Every client then gets `issued`.
+    supplied: Arc<SuppliedCertificate>,
 }
 
 impl ApiCertificates {
@@ -57,7 +61,16 @@ impl ApiCertificates {
         issued: Arc<ReplaceableCertificate>,
         files: CertificateFiles,
     ) -> Result<Arc<Self>> {
-        let supplied = ReplaceableCertificate::new(files.load_certificate()?);
+        let supplied = Arc::new(RwLock::new(match files.load_certificate() {
+            // An unfinished renewal of a certificate for browsers must not stop the controller.
+            Err(error)
+                if matches!(error.downcast_ref(), Some(rustls::Error::InconsistentKeys(_))) =>
+            {
+                tracing::warn!("the API uses the authority's certificate: {error:#}");
+                None
+            }
+            result => Some(Arc::new(result?)),
+        }));
         let target = Arc::downgrade(&supplied);
         std::thread::Builder::new()
             .name("certificate".into())
@@ -66,12 +79,12 @@ impl ApiCertificates {
     }
 }
 
-fn reload_periodically(files: &CertificateFiles, target: &Weak<ReplaceableCertificate>) {
+fn reload_periodically(files: &CertificateFiles, target: &Weak<SuppliedCertificate>) {
     loop {
         std::thread::sleep(RELOAD_INTERVAL);
         let Some(target) = target.upgrade() else { return };
         match files.load_certificate() {
-            Ok(certificate) => target.replace(certificate),
+            Ok(certificate) => *target.write() = Some(certificate.into()),
             Err(error) => tracing::warn!("the API keeps its previous certificate: {error:#}"),
         }
     }
@@ -81,7 +94,7 @@ impl ResolvesServerCert for ApiCertificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         match hello.server_name() {
             Some(tls::CONTROLLER_NAME) => self.issued.resolve(hello),
-            _ => self.supplied.resolve(hello),
+            _ => self.supplied.read().clone().or_else(|| self.issued.resolve(hello)),
         }
     }
 }

@@ -56,6 +56,14 @@ impl SavedState {
             let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
             return Self::decode(&bytes).with_context(|| format!("cannot restore {path:?}"));
         }
+        // `mv DIR DIR.old` moves DIR into the DIR.old of an earlier restore.
+        for entry in path.read_dir().with_context(|| format!("cannot read {path:?}"))? {
+            let nested = entry?.path();
+            ensure!(
+                !nested.join(LOG_FILE_NAME).exists(),
+                "{path:?} contains another data directory, which may be newer; restore {nested:?}, or move it away"
+            );
+        }
         let storage = Storage::open_for_restore(path)?;
         storage.apply_through(storage.log.entries.back().map(|entry| entry.log_id))?;
         let (cluster, mesh) = storage.machine.clone_state();

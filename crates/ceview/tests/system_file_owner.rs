@@ -7,7 +7,7 @@ const SERVICE_UID: u32 = 4711;
 
 #[test]
 #[ignore = "needs root"]
-fn files_that_root_creates_get_the_owner_of_the_data_directory() {
+fn root_takes_no_file_from_the_service_or_the_operator() {
     let directory = tempfile::tempdir().unwrap();
     let data_directory = directory.path().join("data");
     std::fs::create_dir(&data_directory).unwrap();
@@ -25,9 +25,12 @@ fn files_that_root_creates_get_the_owner_of_the_data_directory() {
     );
     assert!(build_command(&init).status().unwrap().success());
     let mut controller = build_command("run --data-dir data").spawn().unwrap();
-    let status = build_command("backup backup").status().unwrap();
+    let config_path = directory.path().join("operator.toml");
+    chown(&config_path, Some(SERVICE_UID + 1), None).unwrap();
+    let status = build_command("rotate-ca").status().unwrap();
     controller.kill().and_then(|()| controller.wait()).unwrap();
     assert!(status.success());
+    assert_eq!(config_path.metadata().unwrap().uid(), SERVICE_UID + 1);
     for name in ["controller.toml", "log.redb", "log.tail", "origin", "snapshot"] {
         assert_eq!(data_directory.join(name).metadata().unwrap().uid(), SERVICE_UID, "name={name}");
     }

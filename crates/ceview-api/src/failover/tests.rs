@@ -44,19 +44,24 @@ async fn respond(behavior: Behavior) -> Result<Bytes, Failure> {
     }
 }
 
+fn build_call(is_write: bool) -> Call {
+    Call {
+        method: Method::POST,
+        path_and_query: String::new(),
+        body: Bytes::new(),
+        idempotency_key: is_write.then_some(1),
+        hold_time: Duration::ZERO,
+        body_received_at: Default::default(),
+    }
+}
+
 /// Returns the outcome, the elapsed milliseconds, and the index and finality of each attempt.
 async fn run_call(
     failover: &Failover,
     behaviors: &[Behavior],
     is_write: bool,
 ) -> (&'static str, u128, Vec<(usize, bool)>) {
-    let call = Call {
-        method: Method::POST,
-        path_and_query: String::new(),
-        body: Bytes::new(),
-        idempotency_key: is_write.then_some(1),
-        hold_time: Duration::ZERO,
-    };
+    let call = build_call(is_write);
     let (started_at, attempts) = (Instant::now(), RefCell::new(Vec::new()));
     let send = |index, is_final| {
         attempts.borrow_mut().push((index, is_final));
@@ -120,4 +125,21 @@ async fn the_next_call_starts_with_the_controller_that_answered() {
         run_call(&failover, &[Paused, Down, Accept], false).await,
         ("accepted", 0, vec![(2, false)])
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_is_repeated_or_times_out_only_once_it_stalls() {
+    let (call, start) = (&build_call(false), Instant::now());
+    let send = |index, _| async move {
+        if index == 1 {
+            return Ok(Bytes::new());
+        }
+        for _ in 0..=10 {
+            *call.body_received_at.lock() = Some(Instant::now());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        respond(Paused).await
+    };
+    Failover::default().run(&["one", "two"], call, TIMEOUT, send).await.unwrap();
+    assert_eq!(start.elapsed(), Duration::from_secs(10) + BODY_STALL_TIMEOUT);
 }

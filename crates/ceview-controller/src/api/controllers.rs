@@ -13,7 +13,7 @@ use super::auth::Caller;
 use super::bodies::RequestBody;
 use super::context::{Api, JsonResult, Routes};
 use super::error::ApiError;
-use super::extract::Path;
+use super::extract::{Path, Query};
 use super::scan_permits::ScanKind;
 use crate::config::validate_addresses;
 use crate::raft::{AdminError, ControllerId, ProposeError};
@@ -94,10 +94,25 @@ impl From<AdminError> for ApiError {
     }
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct StatusQuery {
+    /// With `false`, the controller first confirms its state with a majority.
+    stale: Option<bool>,
+}
+
 /// Get the status of every controller. Needs no majority
-#[utoipa::path(get, path = "/v1/controllers", tag = "controllers", responses((status = OK, body = ClusterStatus)))]
-async fn get_status(_: Caller, State(api): State<Api>) -> Json<ClusterStatus> {
-    Json(api.replica.get_cluster_status().await)
+#[utoipa::path(get, path = "/v1/controllers", tag = "controllers", params(StatusQuery),
+    responses((status = OK, body = ClusterStatus)))]
+async fn get_status(
+    caller: Caller,
+    Query(query): Query<StatusQuery>,
+    State(api): State<Api>,
+) -> JsonResult<ClusterStatus> {
+    if query.stale == Some(false) {
+        caller.linearize(&api).await?;
+    }
+    Ok(Json(api.replica.get_cluster_status().await))
 }
 
 /// Add a controller under a new ID

@@ -166,12 +166,12 @@ pub fn describe_cluster_at(cluster: &ClusterState, version: FormatVersion) -> Cl
     ClusterInfo { membership: get_published_stamp(cluster, version), ..describe_cluster(cluster) }
 }
 
-/// Returns the stamp for nodes and operators. No disk predates the first membership, and earlier
-/// releases read no stamp.
+/// Returns the stamp for nodes and operators. A cluster that never had a second ID needs none, and
+/// earlier releases read none. A restore changes it, and with it the version of the description.
 pub fn get_published_stamp(
     cluster: &ClusterState,
     version: FormatVersion,
 ) -> Option<MembershipStamp> {
     Some(cluster.get_membership_stamp())
-        .filter(|it| it.log_index > 0 && version >= FormatVersion::V5)
+        .filter(|it| it.max_controller_id > 1 && version >= FormatVersion::V5)
 }

@@ -82,10 +82,15 @@ impl Replica {
         peer: ControllerId,
         report: &MembershipReport,
     ) -> Result<bool> {
+        // In this order, `own` reflects at least `applied_index`.
+        let applied_index = self.machine.read_cluster().last_applied.index();
         let own = self.report_membership();
         let max_controller_id = report.committed.max_controller_id.max(peer.0);
         let proof = MembershipStamp { max_controller_id, ..report.committed };
-        if own.upper_bound.is_some_and(|bound| proof.is_ahead_of(&bound)) {
+        // A controller that followed a fork without voting has applied another entry at that index.
+        let is_forked = report.committed.is_ahead_of(&own.committed)
+            && applied_index >= Some(report.committed.log_index);
+        if is_forked || own.upper_bound.is_some_and(|bound| proof.is_ahead_of(&bound)) {
             self.rollback_proof.set(proof).ok();
             self.stopping.cancel();
             bail!("controller {peer} has a membership that this disk predates");

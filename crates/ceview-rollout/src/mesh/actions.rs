@@ -77,7 +77,9 @@ impl Mesh {
                 (None, format!("initialize the mesh with range {range}"))
             }
             Action::SetCluster(cluster) => {
-                let message = if cluster.controllers == self.cluster.controllers {
+                let message = if cluster.controllers == self.cluster.controllers
+                    && cluster.membership == self.cluster.membership
+                {
                     let anchors = format_quantity(cluster.trust_anchors.len(), "trust anchor");
                     format!("announce {anchors} to the nodes")
                 } else {

@@ -75,3 +75,16 @@ fn a_removed_controller_exits_although_its_authority_is_retired() {
     assert_eq!(cluster.wait_for_exit(2), Some(1));
     assert!(cluster.read_log(2).contains("controller 3 was removed"));
 }
+
+#[test]
+fn a_controller_starts_with_a_mismatched_api_certificate() {
+    let mut cluster = Cluster::new();
+    cluster.create(0, "init --range 10.10.0.0/16");
+    cluster
+        .edit_config(0, |text| text + "[api_certificate]\nchain = 'chain.pem'\nkey = 'key.pem'\n");
+    write_certificate(&cluster);
+    let other_key = rcgen::KeyPair::generate().unwrap().serialize_pem();
+    std::fs::write(cluster.get_data_directory(0).join("key.pem"), other_key).unwrap();
+    cluster.grow_to(1);
+    assert!(cluster.read_log(0).contains("cannot use api_certificate.key"));
+}

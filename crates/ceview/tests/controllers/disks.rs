@@ -1,8 +1,8 @@
 //! Disks that hang, are slow or are full, and the files that survive them.
 
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+
+use ceview_controller::provision::SavedState;
 
 use crate::cluster::{Cluster, NODE_PORT, build_policy, wait_until};
 use crate::faults::stop_thread;
@@ -38,30 +38,39 @@ fn a_voter_whose_disk_hangs_is_reported_and_permits_no_removal_or_retirement() {
     cluster.run("controller retire-ca");
 }
 
+/// A library that makes each fsync of `log.tail`, which it recognizes by its size, take 2.1 s once
+/// the file `slow` exists.
+const SLOW_DISK_SOURCE: &str = r#"
+#include <sys/stat.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+    struct stat status = {0};
+    fstat(descriptor, &status);
+    return status.st_size == 256 << 10 && !access("slow", F_OK) ? usleep(2100000) : fsync(descriptor);
+}"#;
+
 #[test]
 fn two_voters_with_slow_disks_elect_a_leader() {
-    let mut cluster = Cluster::start(2);
-    cluster.kill(&[0, 1]);
-    for machine in 0..2 {
-        cluster.spawn(machine);
-        cluster.wait_for_status(machine, machine as u64 + 1, |_| true);
+    let mut cluster = Cluster::new();
+    std::fs::write(cluster.get_path("slow.c"), SLOW_DISK_SOURCE).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&cluster.directory);
+    assert!(compiler.status().unwrap().success());
+    let library = cluster.get_path("slow.so");
+    for (machine, subcommand) in ["init --range 10.10.0.0/16", "join", "join"].iter().enumerate() {
+        cluster.create(machine, subcommand);
+        cluster.spawn_with(machine, |command| {
+            command.env("LD_PRELOAD", &library);
+        });
     }
-    let (cluster, is_done) = (&cluster, &AtomicBool::new(false));
-    let result = std::thread::scope(|scope| {
-        for (machine, delay_ms) in [(0, 1300), (1, 1700)] {
-            scope.spawn(move || {
-                while !is_done.load(Ordering::Relaxed) {
-                    let delay = Duration::from_millis(delay_ms);
-                    run_with_hung_disk(cluster, machine, || std::thread::sleep(delay));
-                    std::thread::sleep(Duration::from_millis(20));
-                }
-            });
-        }
-        let result = cluster.try_save_policy(&cluster.connect(&[0, 1]), build_policy(1));
-        is_done.store(true, Ordering::Relaxed);
-        result
-    });
-    result.unwrap();
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 3");
+    let first_term = cluster.wait_for_status(0, 1, |it| it.leader == Some(3)).term;
+    std::fs::write(cluster.get_path("slow"), "").unwrap();
+    cluster.kill(&[2]);
+    cluster.wait_for_status(0, 1, |it| it.leader.is_some_and(|leader| leader != 3));
+    let election_count = cluster.wait_for_status(0, 1, |_| true).term - first_term;
+    assert!(election_count <= 4, "election_count={election_count}");
 }
 
 #[test]
@@ -153,4 +162,28 @@ fn a_node_that_starts_offline_keeps_a_new_token_until_it_has_the_new_addresses()
     cluster.spawn(0);
     let _agent = start_live_agent(&cluster, "truck", "");
     wait_until("the token is deleted", || (!path.exists()).then_some(()));
+}
+
+#[test]
+fn a_restore_refuses_a_forgotten_node_port_and_a_source_with_a_nested_directory() {
+    let cluster = Cluster::new();
+    cluster.run(
+        "controller init --range 10.10.0.0/16 --data-dir old --host one --node-listen [::]:443",
+    );
+    let restore =
+        "controller restore old --data-dir new --host one --accept-loss --config new.toml";
+    cluster.assert_fails(restore, 1, "nodes connect to one:443");
+    cluster.run(&format!("{restore} --node-listen [::]:443"));
+    std::fs::rename(cluster.get_path("new"), cluster.get_path("old/new")).unwrap();
+    cluster.assert_fails(restore, 1, "contains another data directory");
+}
+
+#[test]
+fn a_restore_raises_the_version_of_an_unchanged_list_of_controllers() {
+    let cluster = Cluster::new();
+    cluster.run("controller init --range 10.10.0.0/16 --data-dir old --host one");
+    cluster.run("controller restore old --data-dir new --host one --accept-loss --config new.toml");
+    let [old_version, new_version] = ["old", "new"]
+        .map(|name| SavedState::load(&cluster.get_path(name)).unwrap().mesh.cluster().version);
+    assert!(new_version > old_version);
 }

@@ -78,3 +78,12 @@ fn the_cluster_is_healthy_only_once_a_moved_controller_has_saved_its_addresses()
         assert!(status.controllers[2].addresses.node_address.ends_with(&suffix));
     }
 }
+
+#[test]
+fn only_a_majority_answers_a_request_for_the_current_status() {
+    let mut cluster = Cluster::start(2);
+    cluster.kill(&[1]);
+    let client = cluster.connect(&[0]).with_timeout(crate::cluster::SHORT_TIMEOUT);
+    cluster.runtime.block_on(client.download("/v1/controllers")).unwrap();
+    cluster.runtime.block_on(client.download("/v1/controllers?stale=false")).unwrap_err();
+}

@@ -169,3 +169,44 @@ fn copied_directories_of_one_or_two_voters_wait_for_the_operator() {
         cluster.assert_policy(&all, 1);
     }
 }
+
+#[test]
+fn a_non_voting_controller_that_followed_a_fork_rejoins_without_its_log() {
+    let mut cluster = Cluster::start(1);
+    cluster.create(1, "join --non-voting");
+    let old_config = cluster.load_config();
+    cluster.kill(&[0]);
+    for machine in 0..4 {
+        match machine {
+            0 | 1 => copy_directory(
+                &cluster.get_data_directory(machine),
+                &cluster.get_path(&format!("old-{machine}")),
+            ),
+            _ => drop(cluster.create(machine, "join")),
+        }
+        cluster.spawn(machine);
+    }
+    cluster.wait_until_healthy();
+    cluster.save_policy(&[0], 1);
+    let index = cluster.wait_for_status(0, 1, |_| true).applied_index;
+    cluster.kill(&[0, 1, 2, 3]);
+    (0..2).for_each(|machine| start_from_old_image(&mut cluster, machine));
+    let client = wait_for_fork(&cluster, &old_config);
+    wait_until("the fork's log is the longer one", || {
+        let mut status = cluster.runtime.block_on(client.get_cluster_status()).unwrap();
+        status.controllers.remove(1).status.filter(|it| it.applied_index > index)
+    });
+    (2..4).for_each(|machine| cluster.spawn(machine));
+    cluster.assert_policy(&[0, 1, 2, 3], 1);
+}
+
+/// A known issue: the controller has the files and the inputs of a real cluster of one.
+#[test]
+#[should_panic(expected = "a read lacks a saved change")]
+fn an_isolated_image_gives_no_stale_read_to_an_operator_file_from_before_the_growth() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    start_from_old_image(&mut cluster, 0);
+    let policy = cluster.runtime.block_on(Client::new(&old_config).unwrap().get_policy());
+    assert!(policy.ok().is_none_or(|it| it.text == build_policy(1)), "a read lacks a saved change");
+}

@@ -189,6 +189,8 @@ fn a_write_whose_result_cannot_be_printed_does_not_exit_as_refused() {
         assert_eq!(output.status.code(), Some(3), "line={line:?}");
         assert_contains(&String::from_utf8_lossy(&output.stderr), &["a write was saved"]);
     }
+    // The leader announces the new authority in a later audit entry.
+    cluster.get_json("controller status --wait");
     cluster.refuse("token create --operator b --write-config missing/b.toml", 1, "cannot write");
 }
 

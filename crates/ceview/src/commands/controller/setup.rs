@@ -22,6 +22,8 @@ use crate::operator::format::{format_timestamp, quote_path};
 use crate::options::{GlobalOptions, get_default_config_path};
 use crate::output::{note, print_result};
 
+const DEFAULT_NODE_LISTEN: &str = "[::]:7100";
+
 #[derive(clap::Args)]
 struct ControllerArguments {
     /// The new controller's data directory
@@ -31,7 +33,7 @@ struct ControllerArguments {
     #[arg(long)]
     host: Option<String>,
     /// Where to serve nodes (TCP) and relay their packets (UDP and TCP); [::] is IPv4 and IPv6
-    #[arg(long, default_value = "[::]:7100", value_name = "IP:PORT")]
+    #[arg(long, default_value = DEFAULT_NODE_LISTEN, value_name = "IP:PORT")]
     node_listen: SocketAddr,
     /// Where to serve other controllers
     #[arg(long, default_value = "[::]:7101", value_name = "IP:PORT")]
@@ -166,6 +168,11 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
     let config = arguments.controller.build_config()?;
     let saved = SavedState::load(&arguments.source)?;
     note(&describe_loss(&saved));
+    if arguments.controller.node_address.is_none()
+        && arguments.controller.node_listen.to_string() == DEFAULT_NODE_LISTEN
+    {
+        check_node_port(&config.get_addresses().node_address, &saved.mesh.cluster().controllers)?;
+    }
     if !arguments.accept_loss {
         return Err(Failure::failed("nothing was restored")
             .with_help("stop every old controller, and repeat the command with --accept-loss")
@@ -173,6 +180,20 @@ pub fn restore(arguments: RestoreArguments, options: &GlobalOptions) -> Result<(
     }
     let cluster = NewCluster::restore(config, saved, &describe_local_account())?;
     save_new_cluster(&cluster, &arguments.controller.data_dir, options)
+}
+
+/// Fails if the nodes know the host of `address`, but only with another port.
+fn check_node_port(address: &String, known_addresses: &[String]) -> Result<(), Failure> {
+    let host = address.trim_end_matches(char::is_numeric);
+    match known_addresses.iter().find(|known| known.starts_with(host)) {
+        Some(known) if !known_addresses.contains(address) => {
+            let message = format!("nodes connect to {known}, and would not find {address}");
+            Err(Failure::failed(message).with_help(
+                "pass that port in --node-listen, or confirm the new one with --node-address",
+            ))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Names the operator for the audit log. A restore has no cluster that could check a token.

@@ -73,9 +73,7 @@ pub async fn refresh_config(client: &Client, options: &GlobalOptions) -> Result<
     // Concurrent joins take turns, so that the last to write has seen every member.
     let directory = File::open(path.parent().unwrap_or(Path::new("/")))?;
     directory.lock()?;
-    // A linearizable read makes the controller that answers next a current one.
-    client.get_settings().await?;
-    let status = client.get_cluster_status().await?;
+    let status = client.get_current_cluster_status().await?;
     let anchors: Vec<_> = status
         .trust_anchors
         .iter()
