@@ -20,8 +20,8 @@ fn root_takes_no_file_from_the_service_or_the_operator() {
     };
     let ip = format!("127.{}.{}.1", rand::random_range(128..255), rand::random::<u8>());
     let init = format!(
-        "init --range 10.10.0.0/16 --data-dir data --node-listen {ip}:7100 \
-         --peer-listen {ip}:7101 --api-listen {ip}:7102"
+        "init --range 10.10.0.0/16 --data-dir data --node-listen {ip}:7400 \
+         --peer-listen {ip}:7401 --api-listen {ip}:7402"
     );
     assert!(build_command(&init).status().unwrap().success());
     let mut controller = build_command("run --data-dir data").spawn().unwrap();
