@@ -24,7 +24,7 @@ pub struct Config {
     /// The `host:port` of each controller's API.
     pub controllers: Vec<String>,
     /// The [`crate::controllers::ClusterStatus::membership`] of when the file was last refreshed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub membership: Option<String>,
     /// An operator token.
     pub token: String,
