@@ -12,7 +12,9 @@ choice. A command whose change is queued prints the pairs that hold it and the c
 
 With `overlap=false`, a restore made the second rule change wait for every node of the backup, a revoked one included: the queue
 required the recovery to be finished. From version 5 it waits only for known pairs that lack a removal. `complete` still waits for
-the recovery. Two nodes that peered only in the lost history, and that both stay away, therefore do not hold the queue.
+the recovery. Two nodes that peered only in the lost history, and that both stay away, therefore do not hold the queue. Nor does a
+grant that only the lost history has, because the cluster cannot know it. `restore.toml` has such a grant. It failed with the new
+default, for which the checker expects the first change to wait, and now sets `overlap`, as it had before.
 
 A rename still starts at once. It changes no verdict, so it adds no rule set.
 
