@@ -221,7 +221,7 @@ async fn stop_processes(processes: &[LabProcess]) -> Result<usize> {
                 .and_then(|()| process::send_signal(pid, Signal::CONT));
             let deadline = tokio::time::Instant::now() + STOP_TIMEOUT;
             while tokio::time::Instant::now() < deadline {
-                if !process.is_running_as(pid) {
+                if !process.is_running_as(pid) && !is_exiting(pid) {
                     return Ok(());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -237,6 +237,13 @@ async fn stop_processes(processes: &[LabProcess]) -> Result<usize> {
         Some((pid, processes.iter().find(|process| process.is_running_as(pid))?))
     });
     Ok(try_join_all(running.map(stop_process)).await?.len())
+}
+
+/// A process loses its argv before it has closed its files and become a zombie.
+fn is_exiting(pid: u32) -> bool {
+    let read_file = |name| std::fs::read_to_string(format!("/proc/{pid}/{name}"));
+    read_file("cmdline").is_ok_and(|argv| argv.is_empty())
+        && read_file("status").is_ok_and(|status| !status.contains("State:\tZ"))
 }
 
 impl LabProcess {
