@@ -34,7 +34,10 @@ impl CertificateFiles {
             format!("cannot read an unencrypted PEM key from api_certificate.key={key_path:?}")
         })?;
         CertifiedKey::from_der(chain, key, &tls::get_crypto_provider()).with_context(|| {
-            format!("cannot use api_certificate.key={key_path:?} with chain={chain_path:?}")
+            format!(
+                "cannot use api_certificate.key={key_path:?} with chain={chain_path:?}; expected \
+                 the matching RSA, P-256, P-384 or Ed25519 key"
+            )
         })
     }
 }
@@ -63,9 +66,8 @@ impl ApiCertificates {
     ) -> Result<Arc<Self>> {
         let supplied = Arc::new(RwLock::new(match files.load_certificate() {
             // An unfinished renewal of a certificate for browsers must not stop the controller.
-            Err(error)
-                if matches!(error.downcast_ref(), Some(rustls::Error::InconsistentKeys(_))) =>
-            {
+            // A path that cannot be read is an error in the configuration.
+            Err(error) if !error.is::<std::io::Error>() => {
                 tracing::warn!("the API uses the authority's certificate: {error:#}");
                 None
             }

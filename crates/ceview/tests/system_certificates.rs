@@ -2,10 +2,10 @@
 
 mod support;
 
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
 
 use ceview_api::Config;
-use support::Cluster;
+use support::{Cluster, wait_until};
 
 const CURL_VERIFICATION_FAILED: Option<i32> = Some(60);
 
@@ -54,31 +54,35 @@ fn curl_verifies_the_api_with_an_imported_trust_anchor_across_rotations() {
     }
 }
 
+/// Restarts the controller with a chain for `mesh.example.com`, whose anchor is in `root.pem`.
+fn supply_certificate(cluster: &Cluster, key_type: &str) -> Child {
+    let script = format!(
+        r#"issue() {{
+             name=$1; shift
+             openssl req -x509 -nodes -newkey {key_type} -subj /CN=$name -keyout $name.key -out $name.pem "$@"
+           }}
+           issue root
+           issue intermediate -CA root.pem -CAkey root.key
+           issue leaf -CA intermediate.pem -CAkey intermediate.key \
+             -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:mesh.example.com
+           cat leaf.pem intermediate.pem > chain.pem
+           printf '\n[api_certificate]\nchain = "%s"\nkey = "%s"\n' "$PWD/chain.pem" "$PWD/leaf.key" \
+             >> "$(find lab -name controller.toml)""#
+    );
+    let mut command = Command::new("sh");
+    let output = command.args(["-ec", &script]).current_dir(cluster.get_path("")).output().unwrap();
+    assert!(output.status.success(), "key_type={key_type}: {output:?}");
+    let controller = cluster.restart_controller(0);
+    cluster.run_ok(&["controller", "status", "--wait"]);
+    controller
+}
+
 #[test]
 #[ignore = "needs curl and openssl"]
 fn curl_verifies_a_supplied_chain_with_each_supported_key_type() {
     for key_type in ["rsa:2048", "ec -pkeyopt group:P-256", "ec -pkeyopt group:P-384", "ed25519"] {
         let cluster = Cluster::start(1);
-        let script = format!(
-            r#"issue() {{
-                 name=$1; shift
-                 openssl req -x509 -nodes -newkey {key_type} -subj /CN=$name -keyout $name.key -out $name.pem "$@"
-               }}
-               issue root
-               issue intermediate -CA root.pem -CAkey root.key
-               issue leaf -CA intermediate.pem -CAkey intermediate.key \
-                 -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:mesh.example.com
-               cat leaf.pem intermediate.pem > chain.pem
-               printf '\n[api_certificate]\nchain = "%s"\nkey = "%s"\n' "$PWD/chain.pem" "$PWD/leaf.key" \
-                 >> "$(find lab -name controller.toml)""#
-        );
-        let mut command = Command::new("sh");
-        let output =
-            command.args(["-ec", &script]).current_dir(cluster.get_path("")).output().unwrap();
-        assert!(output.status.success(), "key_type={key_type}: {output:?}");
-        let mut controller = cluster.restart_controller(0);
-        cluster.run_ok(&["controller", "status", "--wait"]);
-
+        let mut controller = supply_certificate(&cluster, key_type);
         let root = std::fs::read_to_string(cluster.get_path("root.pem")).unwrap();
         let anchors = load_config(&cluster).trust_anchors;
         assert_verified(&cluster, "mesh.example.com", &root);
@@ -87,4 +91,16 @@ fn curl_verifies_a_supplied_chain_with_each_supported_key_type() {
         assert_verified(&cluster, "controller.ceview.internal", &anchors);
         controller.kill().and_then(|()| controller.wait()).unwrap();
     }
+}
+
+#[test]
+#[ignore = "needs curl and openssl"]
+fn a_controller_with_an_unsupported_key_serves_the_issued_certificate() {
+    let cluster = Cluster::start(1);
+    let mut controller = supply_certificate(&cluster, "ec -pkeyopt group:P-521");
+    assert_verified(&cluster, "one.ceview.internal", &load_config(&cluster).trust_anchors);
+    let read_log =
+        || std::fs::read_to_string(cluster.get_path("restarted-controller-0.log")).unwrap();
+    wait_until(read_log, |log| log.contains("RSA, P-256, P-384 or Ed25519"));
+    controller.kill().and_then(|()| controller.wait()).unwrap();
 }
