@@ -47,4 +47,4 @@ Each datagram names its target, so the proxy cannot know whether a client means 
 | Always the next owner | A stream that never looks its peer up again (P3) |
 | The flow's peer only if the client sent while the address was retired | A stream that was silent for all of that time |
 
-The third was chosen: a client that dials a retired address is evidently not following names.
+Release 0.3.0 had the third, which delivered a paused stream to another node. The first is in use again, because R16 promises it.

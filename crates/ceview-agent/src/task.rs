@@ -112,6 +112,7 @@ pub struct NodeTask {
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
     lookups: Vec<Lookup>,
+    started_at: Instant,
     interface: Option<Box<Interface>>,
     /// Why the kernel interface differs from the view.
     interface_error: Option<SmolStr>,
@@ -156,6 +157,7 @@ impl NodeTask {
             timer_deadline: Some(now),
             write: None,
             lookups: Vec::new(),
+            started_at: now,
             interface: None,
             interface_error: None,
             handshake_jobs: HandshakeJobs::default(),

@@ -324,6 +324,9 @@ impl Node {
                 Event::PeeringNeeded(address) => {
                     self.client.request_peering(PeerTarget::Address(address))
                 }
+                Event::PeeringNeededByName(peer) => {
+                    self.client.request_peering(PeerTarget::Name(peer.name.clone()))
+                }
                 Event::KeysConfirmed(owners) => {
                     owners.into_iter().for_each(|owner| self.client.confirm_keys(owner))
                 }
@@ -390,6 +393,11 @@ impl Node {
                         .iter()
                         .for_each(|&peer_id| plane.handle_endpoints_change(context, peer_id));
                 })
+            }
+            ClientEvent::PeeringRefused { target: PeerTarget::Name(ref name), .. } => {
+                self.run_data_plane(now, output, |plane, context| {
+                    plane.handle_name_refusal(context, name)
+                });
             }
             ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
                 self.run_data_plane(now, output, |plane, context| {

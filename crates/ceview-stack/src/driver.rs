@@ -46,7 +46,12 @@ impl Driver {
         let mut state = self.stack.lock();
         match IpProtocol::from(flow.protocol) {
             IpProtocol::Tcp => state.tcp.handle_refusal(flow, error, is_permanent),
-            IpProtocol::Udp => state.udp.handle_refusal(flow, error),
+            IpProtocol::Udp => {
+                if is_permanent {
+                    state.udp.end_flow(flow, &error);
+                }
+                state.udp.handle_refusal(flow, error)
+            }
             IpProtocol::Icmp => state.echoes.handle_refusal(*flow.destination.ip(), &error),
             _ => {}
         }

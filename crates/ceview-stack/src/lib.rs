@@ -22,4 +22,4 @@ pub use error::SocketError;
 pub use flow::Flow;
 pub use stack::Stack;
 pub use tcp::{TcpListener, TcpStream};
-pub use udp::{Datagram, UdpSocket};
+pub use udp::{Datagram, UdpFlow, UdpSocket};

@@ -1,10 +1,11 @@
 //! What a data plane reports to its driver.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_model::control::{OldAddressUse, PeeringRefusal};
-use ceview_model::{Endpoints, NodeId, WireguardKey};
+use ceview_model::{Endpoints, Identity, NodeId, WireguardKey};
 use derive_more::Display;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +13,9 @@ pub enum Event {
     /// A packet waits for a peering with this address. Repeated every few seconds while packets
     /// for the address keep coming, so the driver can ignore it while it has no controller.
     PeeringNeeded(Ipv4Addr),
+    /// Suspended flows wait for a peering with this node, whose address has not led to it. A refusal
+    /// goes to [`DataPlane::handle_name_refusal`](crate::DataPlane::handle_name_refusal).
+    PeeringNeededByName(Arc<Identity>),
     /// The `owners` of a `NodeMessage::ConfirmKeys` for the generation of the current view.
     KeysConfirmed(Vec<NodeId>),
     /// These peers have just reached the idle timeout (`NodeMessage::ReportIdle`).

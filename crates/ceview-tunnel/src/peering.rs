@@ -34,6 +34,11 @@ impl PeeringRequests {
         self.requests.get_mut(&address).map(|(queue, _)| queue)
     }
 
+    /// Returns the queue for the `address` of a new peer, which the same view change releases.
+    pub fn get_granted_queue(&mut self, address: Ipv4Addr, now: Instant) -> &mut PacketQueue {
+        &mut self.requests.entry(address).or_insert_with(|| (PacketQueue::default(), now)).0
+    }
+
     /// Closes the request for `address`, and returns its packets.
     pub fn take_queue(&mut self, address: Ipv4Addr) -> Option<PacketQueue> {
         self.requests.remove(&address).map(|(queue, _)| queue)

@@ -5,7 +5,7 @@ mod support;
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use app_support::*;
 use rustix::process::Signal;
@@ -13,6 +13,7 @@ use support::{
     Agent, Cluster, allocate_address, exchange_echo, send_signal, start_echo_server, wait_until,
 };
 
+const SOCKS_GENERAL_FAILURE: u8 = 1;
 const SOCKS_NOT_ALLOWED: u8 = 2;
 const SOCKS_NETWORK_UNREACHABLE: u8 = 3;
 const SOCKS_HOST_UNREACHABLE: u8 = 4;
@@ -101,13 +102,6 @@ fn start_udp_echo_server() -> SocketAddr {
         }
     });
     address
-}
-
-fn connect_udp(address: impl Into<SocketAddr>) -> UdpSocket {
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.connect(address.into()).unwrap();
-    socket.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
-    socket
 }
 
 /// Does not retry, so a lost datagram fails the test.
@@ -222,42 +216,6 @@ fn two_names_of_a_udp_association_never_share_a_flow() {
 }
 
 #[test]
-fn udp_association_reaches_the_new_owner_of_an_address_unless_its_flow_went_on() {
-    let cluster = Cluster::start(1);
-    cluster.apply_policy(&build_policy(&["udp:7"]), "complete");
-    let token = cluster.run_ok(&["token", "create", "--tag", "tag:server", "--reusable"]);
-    let [former, next] = ["former", "next"].map(|name| {
-        let service = UdpSocket::bind("127.0.0.1:0").unwrap();
-        service.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
-        let expose = format!("--expose=udp:7={}", service.local_addr().unwrap());
-        let agent = cluster.spawn_agent(name, &[&expose, "--token", token.trim()]);
-        agent.wait_until_forwarding();
-        (service, agent)
-    });
-    let socks = allocate_address();
-    let _client = cluster.start_agent("client", &[&format!("--socks5={socks}")]);
-    let [paused, continuous] =
-        [(); 2].map(|()| request_socks(socks, SOCKS_UDP_ASSOCIATE, "0.0.0.0", 0).unwrap());
-    let [paused_socket, continuous_socket] = [paused.1, continuous.1].map(connect_udp);
-    let address = get_address(&cluster, "former").to_string();
-    let assert_reaches = |socket: &UdpSocket, host: &str, service: &UdpSocket| {
-        socket.send(&[&[0; 3][..], &encode_socks_address(host, 7), b"pallet"].concat()).unwrap();
-        let (_, source) = service.recv_from(&mut [0; 8]).unwrap();
-        service.send_to(b"reply", source).unwrap();
-        assert_eq!(socket.recv(&mut [0; 64]).unwrap(), 15, "host={host}");
-    };
-    assert_reaches(&paused_socket, "next", &next.0);
-    for socket in [&paused_socket, &continuous_socket] {
-        assert_reaches(socket, &address, &former.0);
-    }
-    cluster.submit_change(&["renumber", "--node", "former=10.10.9.9"], "complete");
-    assert_reaches(&continuous_socket, &address, &former.0);
-    cluster.submit_change(&["renumber", "--node", &format!("next={address}")], "complete");
-    assert_reaches(&continuous_socket, &address, &former.0);
-    assert_reaches(&paused_socket, &address, &next.0);
-}
-
-#[test]
 fn revoked_connection_stops_in_both_directions() {
     let mesh = Mesh::start(&["tcp:7", "tcp:80"]);
     let allowed = connect_through_socks(mesh.socks, "server", 7).unwrap();
@@ -307,6 +265,28 @@ fn refusals_name_their_reason() {
     mesh.client.wait_for_status(|status| status["peers"][0]["is_cut_off"] == true);
     assert_eq!(connect_through_socks(mesh.socks, "server", 7).err(), Some(SOCKS_HOST_UNREACHABLE));
     assert!(mesh.read_http_refusal("server:7").ends_with("peer cut off\n"));
+}
+
+#[test]
+fn refusals_wait_for_no_controller() {
+    let mut mesh = Mesh::start(&["tcp:7"]);
+    let old_address = get_address(&mesh.cluster, "server").to_string();
+    mesh.cluster.submit_change(&["renumber", "100.64.0.0/10"], "complete");
+    let assert_refused = |host: &str, expected_code| {
+        let started_at = Instant::now();
+        assert_eq!(connect_through_socks(mesh.socks, host, 7).err(), Some(expected_code));
+        assert!(started_at.elapsed() < 2 * MAX_GAP, "host={host}");
+    };
+    send_signal(mesh.cluster.get_controller_pid(0), Signal::KILL);
+    assert_refused(&old_address, SOCKS_NETWORK_UNREACHABLE);
+    // A clean shutdown gives the lease up.
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    mesh.client.wait_for_exit();
+    mesh.client.restart();
+    mesh.client.wait_for_status(|status| status["stop_reason"] == "no_lease");
+    // This request waits for the end of the agent's start.
+    assert_eq!(connect_through_socks(mesh.socks, "server", 7).err(), Some(SOCKS_GENERAL_FAILURE));
+    assert_refused("server", SOCKS_GENERAL_FAILURE);
 }
 
 #[test]
@@ -454,6 +434,28 @@ fn dns_and_ping_follow_the_switch_step() {
         String::from_utf8_lossy(&output.stderr),
         "error: cannot ping server: denied by policy\n"
     );
+}
+
+#[test]
+fn dns_names_the_new_address_of_a_node_that_is_no_peer_yet() {
+    let cluster = Cluster::start(1);
+    cluster.apply_policy(r#"{"grants": [{"src": ["*"], "dst": ["*"], "ip": ["*"]}]}"#, "complete");
+    let dns = allocate_address();
+    let _server = cluster.start_agent("server", &[]);
+    let _client = cluster.start_agent("client", &[&format!("--dns={dns}")]);
+    cluster
+        .submit_change(&["renumber", "100.64.0.0/10", "--node", "server=100.64.0.9"], "complete");
+    let header = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0";
+    let question = b"\x019\x010\x0264\x03100\x07in-addr\x04arpa\0\0\x0c\0\x01";
+    let response = exchange_datagram(&connect_udp(dns), &[&header[..], question].concat());
+    assert!(response.windows(7).any(|it| it == b"\x06server"), "response={response:?}");
+}
+
+#[test]
+fn dns_answers_a_malformed_query_with_a_format_error() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    let query = b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x04no";
+    assert_eq!(exchange_datagram(&connect_udp(mesh.dns), query)[..4], [0, 1, 0x81, 1]);
 }
 
 #[test]

@@ -24,6 +24,7 @@ use crate::{NodeHandle, Refusal};
 const TTL_SECONDS: u32 = 1;
 /// A query waits while its peering is set up. Further UDP queries are dropped, and clients retry.
 const MAX_PENDING_QUERY_COUNT: usize = 1024;
+const HEADER_LENGTH: usize = 12;
 
 /// Where answers come from.
 pub(super) trait Directory {
@@ -97,7 +98,12 @@ async fn serve_client(mut client: TcpStream, node: NodeHandle) -> io::Result<()>
 
 /// Returns the response to `bytes`, or `None` if they are not a query. It always fits 512 bytes.
 pub(super) async fn build_response(bytes: &[u8], directory: &impl Directory) -> Option<Vec<u8>> {
-    let request = Message::from_vec(bytes).ok()?;
+    // A malformed message counts as its ID and flags alone, which gives a format error.
+    let parse_header = || {
+        let header = bytes.first_chunk::<HEADER_LENGTH>()?;
+        Message::from_vec(&[&header[..4], &[0; HEADER_LENGTH - 4]].concat()).ok()
+    };
+    let request = Message::from_vec(bytes).ok().or_else(parse_header)?;
     if request.metadata.message_type != MessageType::Query {
         return None;
     }

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use ceview_model::NodeId;
 use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
 
 use super::target::parse_target;
@@ -91,16 +90,6 @@ impl Sockets {
     pub async fn ping(&self, host: &str) -> io::Result<Duration> {
         let address = self.resolve(host).await?;
         self.stack().ping(address, 0).await
-    }
-
-    /// Returns the node, among this one and its peers, that has `address` now.
-    pub(super) async fn find_owner(&self, address: Ipv4Addr) -> Option<NodeId> {
-        let find_owner = move |node: &ceview_node::Node| {
-            let local = &node.client().view()?.local;
-            let own_id = local.addresses.contains(address).then_some(local.id);
-            own_id.or_else(|| node.data_plane()?.find_peer(address))
-        };
-        self.node.read_node(find_owner).await?
     }
 
     fn update_address(&self) {

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ceview_proto::UdpListener;
+use ceview_stack::UdpFlow;
 use foldhash::HashMap;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use super::Sockets;
@@ -21,12 +22,20 @@ use super::target::HostPort;
 use crate::descriptors::{look_up_host, reserve_descriptor_for};
 use crate::quota::Quota;
 
-pub(super) const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Datagrams of further clients are dropped until a session ends.
 const MAX_SESSION_COUNT: usize = 16_384;
 const SESSION_QUEUE_LENGTH: usize = 512;
+/// The room in bytes for the queued datagrams of all sessions of the process.
+static QUEUE_BUDGET: Semaphore = Semaphore::const_new(32 << 20);
 
-pub(super) type Payloads = mpsc::Receiver<Vec<u8>>;
+/// A queued datagram, with its part of `QUEUE_BUDGET`.
+pub(super) struct Payload {
+    bytes: Vec<u8>,
+    _permit: SemaphorePermit<'static>,
+}
+
+pub(super) type Payloads = mpsc::Receiver<Payload>;
 
 /// Carries local datagrams to `target` in the mesh.
 pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target: HostPort) {
@@ -35,11 +44,15 @@ pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target
     let start_session = |client, payloads| {
         let (listener, sockets, target) = (listener.clone(), sockets.clone(), target.clone());
         async move {
-            let mesh = sockets.connect_udp(&target.host, target.port).await?;
+            let remote = SocketAddrV4::new(sockets.resolve(&target.host).await?, target.port);
+            let mesh = sockets.bind_udp(0)?;
+            mesh.connect(remote)?;
+            let flow = &mesh.open_flow(sockets.stack().get_address()?, remote);
             let (mesh, listener) = (&mesh, &listener);
             relay_datagrams(
+                flow,
                 payloads,
-                |payload| async move { mesh.send(&payload).await },
+                |payload| async move { flow.send(&payload).await },
                 || async move { Ok(mesh.recv_from().await?.payload) },
                 |reply| async move { listener.send_to(&reply, client).await },
             )
@@ -52,20 +65,24 @@ pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target
 /// Carries datagrams from the mesh to `target` outside it, until the node stops.
 pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostPort) {
     let listener = Arc::new(listener);
-    let receive =
-        || async { listener.recv_from().await.map(|datagram| (datagram.payload, datagram.source)) };
-    let get_peer = |client: &SocketAddrV4| Some(*client.ip());
-    let start_session = |client, payloads| {
+    // Two nodes can have one address in turn, and differ only in the local address that they use.
+    let receive = || async {
+        let datagram = listener.recv_from().await?;
+        Ok((datagram.payload, (datagram.destination, datagram.source)))
+    };
+    let get_peer = |(_, client): &(Ipv4Addr, SocketAddrV4)| Some(*client.ip());
+    let start_session = |(local, client), payloads| {
         let (listener, target) = (listener.clone(), target.clone());
         async move {
-            let _permit = reserve_descriptor_for(get_peer(&client))?;
-            let service = connect_service(&target).await?;
-            let (service, listener) = (&service, &listener);
+            let _permit = reserve_descriptor_for(get_peer(&(local, client)))?;
+            let flow = &listener.open_flow(local, client);
+            let (service, target) = (&connect_service(&target).await?, &target);
             relay_datagrams(
+                flow,
                 payloads,
-                |payload| async move { service.send(&payload).await.map(drop) },
+                |payload| async move { send_to_service(service, target, &payload).await },
                 || async move { Ok(receive_datagram(service).await?.0) },
-                |reply| async move { listener.send_to(&reply, client).await },
+                |reply| async move { flow.send(&reply).await },
             )
             .await
         }
@@ -73,10 +90,24 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
     run_sessions(&target, receive, get_peer, start_session).await;
 }
 
-async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
+async fn resolve_service(target: &HostPort) -> io::Result<SocketAddr> {
     let addresses = look_up_host(&target.host, target.port).await?.into_iter();
     // UDP cannot tell which address of `localhost` a service listens on, and IPv4 is the likelier.
-    let address = addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?;
+    Ok(addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::NotFound)?)
+}
+
+/// The kernel fails a send for the ICMP error of an earlier datagram. The service may be back since
+/// then, also at another address.
+async fn send_to_service(service: &UdpSocket, target: &HostPort, payload: &[u8]) -> io::Result<()> {
+    if service.send(payload).await.is_err() {
+        service.connect(resolve_service(target).await?).await?;
+        service.send(payload).await?;
+    }
+    Ok(())
+}
+
+async fn connect_service(target: &HostPort) -> io::Result<UdpSocket> {
+    let address = resolve_service(target).await?;
     let socket = crate::routes::bind_unspecified(address)?;
     socket.set_nonblocking(true)?;
     let socket = UdpSocket::from_std(socket)?;
@@ -96,7 +127,7 @@ pub(super) async fn run_sessions<Client, Receive, Session>(
     Receive: Future<Output = io::Result<(Vec<u8>, Client)>>,
     Session: Future<Output = io::Result<()>> + Send + 'static,
 {
-    let mut senders: HashMap<Client, mpsc::Sender<Vec<u8>>> = HashMap::default();
+    let mut senders: HashMap<Client, mpsc::Sender<Payload>> = HashMap::default();
     let mut sessions = JoinSet::new();
     let quota = Quota::new(MAX_SESSION_COUNT);
     loop {
@@ -126,27 +157,67 @@ pub(super) async fn run_sessions<Client, Receive, Session>(
             });
             senders.insert(client.clone(), sender);
         }
-        let _ = senders[&client].try_send(payload);
+        queue_payload(&senders[&client], payload);
     }
 }
 
-/// Relays until an error or the idle timeout.
-async fn relay_datagrams<SendRequest, ReceiveReply, SendReply>(
+/// Drops `bytes` if the queue is full, or would take more than is free in `QUEUE_BUDGET`, judged by
+/// this datagram's length. Sessions with a backlog thus leave room for the others.
+fn queue_payload(sender: &mpsc::Sender<Payload>, bytes: Vec<u8>) {
+    let (queued_count, size) =
+        (sender.max_capacity() - sender.capacity(), bytes.len() + size_of::<Payload>());
+    if queued_count * size <= QUEUE_BUDGET.available_permits()
+        && let Ok(_permit) = QUEUE_BUDGET.try_acquire_many(size as u32)
+    {
+        let _ = sender.try_send(Payload { bytes, _permit });
+    }
+}
+
+/// Relays until an error, the end of `flow` or the idle timeout. A closed port loses one datagram.
+pub(super) async fn relay_datagrams<Reply, SendRequest, ReceiveReply, SendReply>(
+    flow: &UdpFlow<'_>,
     mut payloads: Payloads,
     send_request: impl Fn(Vec<u8>) -> SendRequest,
     receive_reply: impl Fn() -> ReceiveReply,
-    send_reply: impl Fn(Vec<u8>) -> SendReply,
+    send_reply: impl Fn(Reply) -> SendReply,
 ) -> io::Result<()>
 where
     SendRequest: Future<Output = io::Result<()>>,
-    ReceiveReply: Future<Output = io::Result<Vec<u8>>>,
+    ReceiveReply: Future<Output = io::Result<Reply>>,
     SendReply: Future<Output = io::Result<()>>,
 {
-    loop {
-        tokio::select! {
-            Some(payload) = payloads.recv() => send_request(payload).await?,
-            reply = receive_reply() => send_reply(reply?).await?,
-            () = tokio::time::sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
+    let relay = async {
+        loop {
+            tokio::select! {
+                Some(payload) = payloads.recv() => send_request(payload.bytes).await?,
+                reply = receive_reply() => match reply {
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+                    reply => send_reply(reply?).await?,
+                },
+                () = tokio::time::sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
+            }
         }
+    };
+    tokio::select! {
+        biased;
+        error = flow.wait_for_refusal() => Err(error),
+        result = relay => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stalled_sessions_queue_a_bounded_amount_and_leave_room_for_another() {
+        let sessions = Vec::from_iter((0..65).map(|_| mpsc::channel(SESSION_QUEUE_LENGTH)));
+        for _ in 0..SESSION_QUEUE_LENGTH {
+            sessions[1..].iter().for_each(|(sender, _)| queue_payload(sender, vec![0; 65_000]));
+        }
+        let queued_count: usize = sessions.iter().map(|(_, receiver)| receiver.len()).sum();
+        assert!((256..=516).contains(&queued_count), "queued_count={queued_count}");
+        queue_payload(&sessions[0].0, vec![0; 65_000]);
+        assert_eq!(sessions[0].1.len(), 1);
     }
 }

@@ -16,6 +16,8 @@ use crate::wakers::Source;
 const MAX_PACKETS_PER_TURN: usize = 128;
 /// Longer than a failover from a silent leader.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a controller has to name a new owner of an address that the node knows as retired.
+const RETIRED_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOOKUP_COUNT: usize = 1 << 14;
 /// How long a clean shutdown waits for the release of the lease.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +27,7 @@ pub(super) struct Lookup {
     target: PeerTarget,
     reply: oneshot::Sender<Result<Ipv4Addr, Refusal>>,
     is_requested: bool,
+    is_retired: bool,
     pub deadline: Instant,
 }
 
@@ -59,9 +62,12 @@ impl NodeTask {
             }
             Command::OpenPort(port) => self.port = Some(port),
             Command::Resolve(target, reply) => {
-                let deadline = turn.now.instant + LOOKUP_TIMEOUT;
+                let is_retired =
+                    matches!(target, PeerTarget::Address(it) if self.node.is_retired(it));
+                let timeout = if is_retired { RETIRED_LOOKUP_TIMEOUT } else { LOOKUP_TIMEOUT };
+                let deadline = turn.now.instant + timeout;
                 self.answer_lookup(
-                    Lookup { target, reply, is_requested: false, deadline },
+                    Lookup { target, reply, is_requested: false, is_retired, deadline },
                     turn.now,
                 );
             }
@@ -109,6 +115,11 @@ impl NodeTask {
         }
     }
 
+    fn queue_lookup(&mut self, lookup: Lookup) {
+        let index = self.lookups.partition_point(|other| other.deadline <= lookup.deadline);
+        self.lookups.insert(index, lookup);
+    }
+
     fn answer_lookup(&mut self, mut lookup: Lookup, now: Now) {
         let can_wait = now.instant < lookup.deadline && self.lookups.len() < MAX_LOOKUP_COUNT;
         let result = match self.node.find_address(&lookup.target, now) {
@@ -117,14 +128,15 @@ impl NodeTask {
                 if !std::mem::replace(&mut lookup.is_requested, true) {
                     self.node.request_peering(lookup.target.clone());
                 }
-                return self.lookups.push(lookup);
+                return self.queue_lookup(lookup);
             }
+            Ok(None) if lookup.is_retired => Err(Refusal::AddressRetired),
             Ok(None) => Err(Refusal::PeeringTimeout),
             // The node is starting, which usually takes a few milliseconds.
             Err(Refusal::Stopped(StopReason::NoLease | StopReason::ListenersNotBound))
-                if can_wait =>
+                if can_wait && now.instant < self.started_at + LOOKUP_TIMEOUT =>
             {
-                return self.lookups.push(lookup);
+                return self.queue_lookup(lookup);
             }
             Err(refusal) => Err(refusal),
         };

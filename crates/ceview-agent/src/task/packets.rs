@@ -57,6 +57,7 @@ impl NodeTask {
                     }
                     Event::CutOffNotice(_) => self.handle_cut_off_notice(),
                     Event::PeeringNeeded(_)
+                    | Event::PeeringNeededByName(_)
                     | Event::KeysConfirmed(_)
                     | Event::PeersIdle(_)
                     | Event::EndpointsChanged(_)

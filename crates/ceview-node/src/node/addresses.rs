@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use ceview_model::{FlowSummary, InterfaceReport};
-use ceview_tunnel::OldFlowScan;
+use ceview_tunnel::{ConnectionOrigins, DataPlane, OldFlowScan};
 use smol_str::SmolStr;
 
 use super::Node;
@@ -43,6 +43,24 @@ impl Node {
             return Vec::new();
         };
         data_plane.remove_ambiguous_flows(view, flows)
+    }
+
+    /// See [`DataPlane::get_origins_mut`]. Returns `None` until the node has a view.
+    pub fn get_origins_mut(&mut self) -> Option<&mut ConnectionOrigins> {
+        self.data_plane.as_mut().map(DataPlane::get_origins_mut)
+    }
+
+    /// Returns whether `address` is retired, as far as this node knows. One that is no peer may have
+    /// got it since.
+    pub fn is_retired(&self, address: Ipv4Addr) -> bool {
+        let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) else {
+            return false;
+        };
+        // A node has an address in every range that is in use.
+        let mut ranges = self.client.get_ranges().iter().filter(|range| range.contains(&address));
+        data_plane.is_retired(address)
+            || ranges.clone().next().is_some()
+                && !ranges.any(|range| view.local.addresses.iter().any(|own| range.contains(&own)))
     }
 
     pub(super) fn update_address_report(&mut self, now: Instant) {

@@ -47,11 +47,11 @@ impl Mesh {
         }
     }
 
-    /// Gives the ranges to the nodes with a kernel interface. The others get them when they connect.
+    /// Gives the ranges to every node, for its kernel interface or its DNS server.
     pub(super) fn announce_ranges(&self, observer: &mut dyn Observer) {
         let ranges = self.list_ranges();
-        for (node_id, _) in self.address_reports.iter_kernel_nodes() {
-            observer.notify(node_id, Notice::Ranges(ranges.clone()));
+        for node in self.iter_nodes().filter(|node| node.is_member()) {
+            observer.notify(node.id(), Notice::Ranges(ranges.clone()));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::task::{Context, Poll, ready};
 
 use smoltcp::wire::{IpProtocol, UDP_HEADER_LEN, UdpPacket};
@@ -27,7 +27,7 @@ impl Stack {
 
 /// A UDP socket. Any number of tasks can send on it, and one at a time can receive.
 pub struct UdpSocket {
-    stack: Stack,
+    pub(super) stack: Stack,
     port: u16,
 }
 
@@ -50,14 +50,24 @@ impl UdpSocket {
 
     /// Queues a datagram, or fails with [`ErrorKind::WouldBlock`] if the link is behind.
     pub fn try_send_to(&self, payload: &[u8], destination: SocketAddrV4) -> io::Result<()> {
-        self.queue_datagram(&mut self.stack.lock(), payload, destination)
+        self.queue_datagram(&mut self.stack.lock(), payload, None, destination)
     }
 
     /// Queues a datagram, and waits while the link is behind.
     pub async fn send_to(&self, payload: &[u8], destination: SocketAddrV4) -> io::Result<()> {
+        self.send_from(payload, None, destination).await
+    }
+
+    /// Without a `source`, uses that of the connection or the address in use.
+    pub(super) async fn send_from(
+        &self,
+        payload: &[u8],
+        source: Option<Ipv4Addr>,
+        destination: SocketAddrV4,
+    ) -> io::Result<()> {
         coop::cooperative(poll_fn(|context| {
             let mut state = self.stack.lock();
-            match self.queue_datagram(&mut state, payload, destination) {
+            match self.queue_datagram(&mut state, payload, source, destination) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     state.outbox.register_sender(context.waker());
                     Poll::Pending
@@ -101,6 +111,7 @@ impl UdpSocket {
         &self,
         state: &mut State,
         payload: &[u8],
+        source: Option<Ipv4Addr>,
         remote: SocketAddrV4,
     ) -> io::Result<()> {
         if payload.len() > Self::MAX_PAYLOAD_LENGTH {
@@ -112,10 +123,10 @@ impl UdpSocket {
         if state.outbox.is_full() {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let source = match state.udp.get_binding(self.port).connection {
+        let source = source.unwrap_or(match state.udp.get_binding(self.port).connection {
             Some((local_address, connected)) if connected == remote => local_address,
             _ => current_address,
-        };
+        });
         let header = Header { source, destination: *remote.ip(), protocol: IpProtocol::Udp };
         let length = UDP_HEADER_LEN + payload.len();
         state.outbox.push_packet(header.build_packet(length, |bytes| {

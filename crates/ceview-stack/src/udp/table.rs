@@ -6,6 +6,7 @@ use std::task::Waker;
 
 use foldhash::HashMap;
 use smoltcp::wire::{Ipv4Packet, UdpPacket};
+use tokio::sync::watch;
 
 use crate::ip::{Outbox, PACKET_OVERHEAD, wake_task};
 use crate::ports::PortAllocator;
@@ -17,6 +18,8 @@ const MAX_RECEIVED_BYTE_COUNT: usize = 4 << 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
     pub source: SocketAddrV4,
+    /// The local address that the sender used, which can be retired.
+    pub destination: Ipv4Addr,
     pub payload: Vec<u8>,
 }
 
@@ -28,6 +31,8 @@ pub(super) struct Binding {
     pub byte_count: usize,
     pub error: Option<SocketError>,
     pub waker: Option<Waker>,
+    /// The open [`UdpFlow`](super::UdpFlow)s, by local address and remote end.
+    pub flows: HashMap<(Ipv4Addr, SocketAddrV4), watch::Sender<Option<SocketError>>>,
 }
 
 #[derive(Default)]
@@ -52,7 +57,11 @@ impl UdpTable {
         };
         if binding.byte_count < MAX_RECEIVED_BYTE_COUNT {
             binding.byte_count += datagram.payload().len() + PACKET_OVERHEAD;
-            binding.datagrams.push_back(Datagram { source, payload: datagram.payload().to_vec() });
+            binding.datagrams.push_back(Datagram {
+                source,
+                destination: packet.dst_addr(),
+                payload: datagram.payload().to_vec(),
+            });
             wake_task(&mut binding.waker);
         }
     }
@@ -65,6 +74,15 @@ impl UdpTable {
             // The link's reason arrives before the ICMP error that it generates for the same packet.
             binding.error.get_or_insert(error);
             wake_task(&mut binding.waker);
+        }
+    }
+
+    /// Ends the [`UdpFlow`](super::UdpFlow) that the link has refused for good.
+    pub fn end_flow(&mut self, flow: Flow, error: &SocketError) {
+        if let Some(binding) = self.bindings.get_mut(&flow.source.port())
+            && let Some(sender) = binding.flows.remove(&(*flow.source.ip(), flow.destination))
+        {
+            sender.send_replace(Some(error.clone()));
         }
     }
 

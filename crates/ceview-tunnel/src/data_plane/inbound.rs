@@ -184,8 +184,13 @@ impl DataPlane {
         let peer = view.peers.get(&peer_id).ok_or(DropReason::UnknownSession)?;
         let packet = Packet::parse(&output.get_staged_packet()[..length])
             .ok_or(DropReason::MalformedPacket)?;
-        let filter_context =
-            FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
+        let filter_context = FilterContext {
+            view,
+            peer: &peer.record,
+            rule_version: &self.rule_version,
+            origins: &self.origins,
+            now,
+        };
         let conflict = self.former_owners.get(&packet.source).map_or(Ok(()), |owners| {
             resolve_conflicts(&mut self.peers, owners, &filter_context, &mut output.events, &packet)
         });

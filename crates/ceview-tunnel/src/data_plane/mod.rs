@@ -3,6 +3,7 @@
 #[cfg(feature = "egress-bypass")]
 mod compromised;
 mod decryption;
+mod ended_flows;
 mod handshakes;
 mod inbound;
 mod old_flows;
@@ -23,7 +24,7 @@ use smallvec::SmallVec;
 
 use crate::confirmations::ConfirmationBatch;
 use crate::directory::Directory;
-use crate::filter::{Filter, RuleVersion};
+use crate::filter::{ConnectionOrigins, Filter, RuleVersion};
 use crate::idle::IdleTracker;
 use crate::packet_queue::{PacketQueue, QueueBudget};
 use crate::peering::PeeringRequests;
@@ -32,6 +33,7 @@ use crate::shared_state::SharedState;
 use crate::tunnel::{LocalChange, Tunnel, TunnelContext, get_replaced_key};
 use crate::{Config, Context, Counters, HashMap, PeerStatus, PrivateKey};
 pub use decryption::{DatagramBatch, DecryptedBatch};
+use ended_flows::EndedFlows;
 pub use old_flows::OldFlowScan;
 use refresh::RefreshSweep;
 use suspension::Suspensions;
@@ -58,6 +60,8 @@ pub struct DataPlane {
     timers: BTreeSet<(Instant, NodeId)>,
     /// The peers that had flows when they lost each address (R16).
     former_owners: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
+    ended_flows: EndedFlows,
+    origins: ConnectionOrigins,
     peerings: PeeringRequests,
     suspensions: Suspensions,
     usage: UsageArchive,
@@ -107,8 +111,11 @@ impl PeerState {
 
 impl DataPlane {
     pub fn new(config: Config, view: &NodeView, now: Instant) -> Self {
+        let shared = SharedState::new(&config, now);
         let mut data_plane = Self {
-            shared: SharedState::new(&config, now),
+            ended_flows: EndedFlows::new(shared.hasher.clone()),
+            origins: ConnectionOrigins::default(),
+            shared,
             directory: Directory::default(),
             peers: HashMap::default(),
             timers: BTreeSet::new(),
@@ -258,6 +265,16 @@ impl DataPlane {
     /// Returns the peer that owns `address` now.
     pub fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
         self.directory.find_by_address(address)
+    }
+
+    /// Returns whether this node has seen a renumber retire `address`, and knows no later owner.
+    pub fn is_retired(&self, address: Ipv4Addr) -> bool {
+        self.directory.is_retired(address)
+    }
+
+    /// A driver whose connections can outlive the data plane fills this before it forwards.
+    pub fn get_origins_mut(&mut self) -> &mut ConnectionOrigins {
+        &mut self.origins
     }
 
     /// Returns `None` for a peer without a session.

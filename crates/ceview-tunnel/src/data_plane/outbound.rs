@@ -53,7 +53,7 @@ impl DataPlane {
         refusal: PeeringRefusal,
     ) {
         self.peerings.insert_refusal(address, refusal.into(), context.now);
-        self.suspensions.reset_by_address(context, address);
+        self.suspensions.request_by_name(context, address);
         self.release_waiting_packets(context, address);
         self.poll_relays(context);
     }
@@ -94,9 +94,17 @@ impl DataPlane {
         bytes: &[u8],
         expires_at: Instant,
     ) -> Result<(), Failure> {
-        if let Some(address) = self.suspensions.find_request_address(context.now, packet) {
-            let queue = self.peerings.request(context, address);
-            return queue_for_peering(queue, &self.queue_budget, bytes, expires_at);
+        let is_owned = || self.directory.find_by_address(packet.destination).is_some();
+        if let Some(peer) = self.suspensions.find_peer(context.now, packet, is_owned) {
+            if !peer.is_requested_by_name {
+                self.peerings.request(context, peer.request_address);
+            }
+            return queue_for_peering(
+                Some(&mut peer.outbound),
+                &self.queue_budget,
+                bytes,
+                expires_at,
+            );
         }
         let local = &context.view.local;
         let former_owner = self.find_former_owner(context, packet);
@@ -107,15 +115,22 @@ impl DataPlane {
             context.output.append_packet(bytes);
             return Ok(());
         }
+        let peer_id = former_owner.or_else(|| self.directory.find_by_address(packet.destination));
+        if !self.can_forward(context.view)
+            && let Some(state) = peer_id.and_then(|peer_id| self.peers.get_mut(&peer_id))
+        {
+            state.filter.postpone_expiry(context.now, packet);
+        }
+        if self.is_flow_ended(context.now, peer_id, packet) {
+            return Err(Failure::Refused(RefusalReason::AddressRetired));
+        }
         if local.is_cut_off {
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
         if !self.is_forwarding {
             return Err(Failure::Dropped(DropReason::NotForwarding));
         }
-        let Some(peer_id) =
-            former_owner.or_else(|| self.directory.find_by_address(packet.destination))
-        else {
+        let Some(peer_id) = peer_id else {
             return self.wait_for_peering(context, packet, bytes, expires_at);
         };
         let result = self.send_to_peer(context, peer_id, packet, bytes, expires_at);
@@ -123,6 +138,12 @@ impl DataPlane {
             self.poll_peer(context, peer_id);
         }
         result
+    }
+
+    /// Returns whether `packet` continues a flow with a former peer, and none with `peer_id`.
+    fn is_flow_ended(&mut self, now: Instant, peer_id: Option<NodeId>, packet: &Packet) -> bool {
+        self.ended_flows.renew_flow(now, packet).is_some_and(|former| Some(former) != peer_id)
+            && peer_id.and_then(|id| self.peers.get(&id)?.filter.match_flow(now, packet)).is_none()
     }
 
     /// An existing flow keeps its peer even if its address now belongs to another node, or to this one.
@@ -172,14 +193,22 @@ impl DataPlane {
         let peer =
             view.peers.get(&peer_id).ok_or(Failure::Refused(RefusalReason::DeniedByPolicy))?;
         if peer.record.is_cut_off {
+            if let Some(state) = self.peers.get_mut(&peer_id) {
+                state.filter.postpone_expiry(now, packet);
+            }
             return Err(Failure::Refused(RefusalReason::PeerCutOff));
         }
         let state = self.peers.entry(peer_id).or_insert_with(|| PeerState::new(shared));
         if state.tunnel.is_refused(context) {
             return Err(Failure::Refused(RefusalReason::LocalCutOff));
         }
-        let filter_context =
-            FilterContext { view, peer: &peer.record, rule_version: &self.rule_version, now };
+        let filter_context = FilterContext {
+            view,
+            peer: &peer.record,
+            rule_version: &self.rule_version,
+            origins: &self.origins,
+            now,
+        };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
         let AddressPair { local: source, remote: destination } = match verdict {

@@ -3,34 +3,45 @@
 //! A flow can open after both ends have reported the peering idle, and before they apply its drop.
 //! A node cannot tell that drop from a revocation, so the controllers' answer decides. Nothing
 //! passes in the meantime.
+//!
+//! The node asks by address and then by name, because a restore can undo a renumber or a rename.
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::{NodeId, NodeRecord};
+use ceview_model::{Identity, NodeId, NodeRecord};
+use smallvec::SmallVec;
 
 use super::{Context, DataPlane, PeerState};
-use crate::HashMap;
-use crate::filter::Filter;
+use crate::filter::{Filter, FlowMatch};
 use crate::packet::Packet;
+use crate::packet_queue::PacketQueue;
+use crate::{DropReason, Event, HashMap};
 
 /// The connections are reset if no controller has answered within this time.
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct SuspendedPeer {
+pub(super) struct SuspendedPeer {
     filter: Filter,
-    /// The address by which the peering is requested.
-    request_address: Ipv4Addr,
-    /// Every address of the peer that a flow may use.
+    /// The packets of the suspended flows.
+    pub outbound: PacketQueue,
+    /// The address by which the peering is requested first.
+    pub request_address: Ipv4Addr,
+    pub is_requested_by_name: bool,
+    identity: Arc<Identity>,
+    /// Every address of the peer that a flow may use. The first `former_count` are retired.
     addresses: Vec<Ipv4Addr>,
+    former_count: usize,
     deadline: Instant,
 }
 
 #[derive(Default)]
 pub(super) struct Suspensions {
     peers: HashMap<NodeId, SuspendedPeer>,
-    by_address: HashMap<Ipv4Addr, NodeId>,
+    by_address: HashMap<Ipv4Addr, SmallVec<[NodeId; 2]>>,
+    by_name: HashMap<Box<str>, NodeId>,
     /// In ascending order. An entry is stale if `peers` has no equal deadline for the peer.
     deadlines: VecDeque<(Instant, NodeId)>,
 }
@@ -48,48 +59,77 @@ impl Suspensions {
         self.peers.get(&peer_id).map(|peer| &peer.filter)
     }
 
-    /// Returns the address whose peering the outbound `packet` waits for, if its flow is suspended.
-    pub fn find_request_address(&self, now: Instant, packet: &Packet) -> Option<Ipv4Addr> {
-        let peer = &self.peers[self.by_address.get(&packet.destination)?];
-        peer.filter.match_flow(now, packet).map(|_| peer.request_address)
+    /// Returns the peer that the outbound `packet` waits for, if its flow is suspended. `is_owned`
+    /// says whether a present peer has its destination.
+    pub fn find_peer(
+        &mut self,
+        now: Instant,
+        packet: &Packet,
+        is_owned: impl Fn() -> bool,
+    ) -> Option<&mut SuspendedPeer> {
+        let owners = self.by_address.get(&packet.destination)?.iter();
+        let matches =
+            owners.filter_map(|id| Some((self.peers[id].filter.match_flow(now, packet)?, *id)));
+        let ((quality, _), peer_id) = matches.max()?;
+        self.peers.get_mut(&peer_id).filter(|_| quality > FlowMatch::Ambiguous || !is_owned())
     }
 
-    /// Resets the connections that wait for a peering with `address`.
-    pub fn reset_by_address(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
-        if let Some(&peer_id) = self.by_address.get(&address)
-            && self.peers[&peer_id].request_address == address
-        {
-            self.reset_peer(context, peer_id);
-        }
-    }
-
-    pub fn reset_expired(&mut self, context: &mut Context<'_>) {
-        let now = context.now;
-        while let Some((deadline, peer_id)) = self.deadlines.pop_front_if(|(at, _)| *at <= now) {
-            if self.peers.get(&peer_id).is_some_and(|peer| peer.deadline == deadline) {
-                self.reset_peer(context, peer_id);
+    /// Requests the peers by name that `address` has not led to.
+    pub fn request_by_name(&mut self, context: &mut Context<'_>, address: Ipv4Addr) {
+        for &peer_id in self.by_address.get(&address).into_iter().flatten() {
+            if let Some(peer) = self.peers.get_mut(&peer_id)
+                && peer.request_address == address
+                && !std::mem::replace(&mut peer.is_requested_by_name, true)
+            {
+                context.output.events.push(Event::PeeringNeededByName(peer.identity.clone()));
             }
-        }
-    }
-
-    fn reset_peer(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
-        if let Some(peer) = self.take_peer(peer_id) {
-            peer.filter.reset_all(context.output);
         }
     }
 
     fn take_peer(&mut self, peer_id: NodeId) -> Option<SuspendedPeer> {
         let peer = self.peers.remove(&peer_id)?;
         for address in &peer.addresses {
-            if self.by_address.get(address) == Some(&peer_id) {
-                self.by_address.remove(address);
+            if let Some(mut owners) = self.by_address.remove(address) {
+                owners.retain(|owner| *owner != peer_id);
+                self.by_address.extend((!owners.is_empty()).then_some((*address, owners)));
             }
+        }
+        if self.by_name.get(peer.identity.name.as_str()) == Some(&peer_id) {
+            self.by_name.remove(peer.identity.name.as_str());
         }
         Some(peer)
     }
 }
 
 impl DataPlane {
+    /// Resets the connections that wait for a peering with the node `name`.
+    pub fn handle_name_refusal(&mut self, context: &mut Context<'_>, name: &str) {
+        if let Some(&peer_id) = self.suspensions.by_name.get(name)
+            && self.suspensions.peers[&peer_id].is_requested_by_name
+        {
+            self.reset_suspended_flows(context, peer_id);
+        }
+    }
+
+    pub(super) fn reset_expired_suspensions(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        while let Some((deadline, peer_id)) =
+            self.suspensions.deadlines.pop_front_if(|(at, _)| *at <= now)
+        {
+            if self.suspensions.peers.get(&peer_id).is_some_and(|peer| peer.deadline == deadline) {
+                self.reset_suspended_flows(context, peer_id);
+            }
+        }
+    }
+
+    fn reset_suspended_flows(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        let Some(mut peer) = self.suspensions.take_peer(peer_id) else { return };
+        let former_addresses = &peer.addresses[..peer.former_count];
+        self.ended_flows.end_flows(context, peer_id, &peer.filter, former_addresses);
+        let drop_count = peer.outbound.take_packets().len();
+        self.shared.counters.count_drops(DropReason::NoSession, drop_count);
+    }
+
     /// Returns whether flows wait for the return of the peering with `peer_id`.
     pub fn has_suspended_flows(&self, peer_id: NodeId) -> bool {
         self.suspensions.peers.contains_key(&peer_id)
@@ -101,41 +141,63 @@ impl DataPlane {
         let (view, request_address) = (context.view, record.addresses.target());
         let Some(state) = self.peers.get_mut(&record.id) else { return };
         if state.filter.count_flows() == 0
-            || self.directory.find_by_address(request_address).is_some()
             || !view.rules.relates(view.local.as_subject(), record.as_subject())
         {
             return;
         }
         self.usage.record_filter(record.id, &state.filter, context.now);
         let filter = std::mem::replace(&mut state.filter, Filter::new(self.shared.hasher.clone()));
-        let addresses =
-            Vec::from_iter(record.addresses.iter().chain(state.former_addresses.clone()));
+        let former_addresses =
+            state.former_addresses.iter().filter(|&&it| !record.addresses.contains(it));
+        let mut addresses = Vec::from_iter(former_addresses.copied());
+        let former_count = addresses.len();
+        addresses.extend(record.addresses.iter());
         let (suspensions, deadline) = (&mut self.suspensions, context.now + SUSPENSION_TIMEOUT);
-        suspensions.by_address.extend(addresses.iter().map(|&address| (address, record.id)));
+        for &address in &addresses {
+            suspensions.by_address.entry(address).or_default().push(record.id);
+        }
+        suspensions.by_name.insert(record.identity.name.as_str().into(), record.id);
         suspensions.deadlines.push_back((deadline, record.id));
-        let peer = SuspendedPeer { filter, request_address, addresses, deadline };
+        let peer = SuspendedPeer {
+            filter,
+            outbound: std::mem::take(&mut state.outbound),
+            request_address,
+            is_requested_by_name: false,
+            identity: record.identity.clone(),
+            addresses,
+            former_count,
+            deadline,
+        };
         suspensions.peers.insert(record.id, peer);
-        if let Some(queue) = self.peerings.request(context, request_address) {
-            for packet in state.outbound.take_packets() {
-                queue.push(&self.queue_budget, &packet.bytes, packet.expires_at);
-            }
+        match self.directory.find_by_address(request_address) {
+            Some(_) => suspensions.request_by_name(context, request_address),
+            None => drop(self.peerings.request(context, request_address)),
         }
     }
 
     /// Gives the new peer `record` its suspended flows, and returns whether it had any. They have to
-    /// be revalidated. Flows to an earlier owner of its addresses are reset.
+    /// be revalidated. Flows to an earlier node of its name are reset.
     pub(super) fn resume_flows(&mut self, context: &mut Context<'_>, record: &NodeRecord) -> bool {
         let suspended = self.suspensions.take_peer(record.id);
-        for address in record.addresses.iter() {
-            self.suspensions.reset_by_address(context, address);
+        if let Some(&replaced) = self.suspensions.by_name.get(record.identity.name.as_str()) {
+            self.reset_suspended_flows(context, replaced);
         }
-        let Some(SuspendedPeer { filter, mut addresses, .. }) = suspended else { return false };
+        for address in record.addresses.iter() {
+            self.suspensions.request_by_name(context, address);
+        }
+        let Some(SuspendedPeer { filter, mut outbound, mut addresses, .. }) = suspended else {
+            return false;
+        };
         addresses.retain(|&address| !record.addresses.contains(address));
         for &address in &addresses {
             self.former_owners.entry(address).or_default().push(record.id);
         }
         let mut state = PeerState::new(&self.shared);
         (state.filter, state.former_addresses) = (filter, addresses);
+        let queue = self.peerings.get_granted_queue(record.addresses.active(), context.now);
+        for packet in outbound.take_packets() {
+            queue.push(&self.queue_budget, &packet.bytes, packet.expires_at);
+        }
         self.peers.insert(record.id, state);
         true
     }

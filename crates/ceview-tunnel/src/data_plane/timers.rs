@@ -73,7 +73,7 @@ impl DataPlane {
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.scan_usage(now);
-        self.suspensions.reset_expired(context);
+        self.reset_expired_suspensions(context);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;
         counters.count_drops(DropReason::UnknownKey, shared.handshakes.remove_expired(now));
@@ -112,7 +112,7 @@ impl DataPlane {
         let can_forward = self.can_forward(view);
         let Some(state) = self.peers.get_mut(&peer_id) else { return };
         let Some(peer) = view.peers.get(&peer_id) else {
-            state.filter.reset_all(context.output);
+            self.ended_flows.end_flows(context, peer_id, &state.filter, &state.former_addresses);
             return self.remove_peer(context, peer_id);
         };
         let shared = &mut self.shared;
@@ -210,7 +210,8 @@ impl DataPlane {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
                 let (peer, rule_version) = (&peer.record, &self.rule_version);
-                let filter_context = FilterContext { view, peer, rule_version, now };
+                let filter_context =
+                    FilterContext { view, peer, rule_version, origins: &self.origins, now };
                 state.filter.reset_revoked(&filter_context, context.output);
             }
         }

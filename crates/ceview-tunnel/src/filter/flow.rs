@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
 
-use super::{Direction, FilterContext, FlowAddresses, ServiceKey};
+use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
 use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
 
@@ -16,7 +16,7 @@ const TCP_TRANSITORY_TIMEOUT: Duration = Duration::from_secs(120);
 const TCP_CLOSE_GRACE: Duration = Duration::from_secs(3);
 /// A revoked entry stays, so that its packets are not taken for those of another flow.
 const REVOKED_TIMEOUT: Duration = Duration::from_secs(600);
-const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
+pub(crate) const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(180);
 const ICMP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// With the peer and both addresses, this identifies a flow (R16).
@@ -31,6 +31,14 @@ impl FlowPorts {
     pub fn to_service_key(self, origin: Direction) -> ServiceKey {
         let port = self.get_service_port(origin);
         ServiceKey { is_inbound: origin == Direction::Inbound, protocol: self.protocol, port }
+    }
+
+    /// Returns the local and the remote end.
+    pub fn to_ends(self, addresses: AddressPair) -> (SocketAddrV4, SocketAddrV4) {
+        (
+            SocketAddrV4::new(addresses.local, self.local_port as u16),
+            SocketAddrV4::new(addresses.remote, self.remote_port as u16),
+        )
     }
 
     /// Returns the port by which rules select this flow if it was opened in direction `origin`.
@@ -159,6 +167,26 @@ impl Flow {
         is_allowed
     }
 
+    /// Returns whether the entry has only the peer's word that its TCP connection exists.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.tcp.initial_sequence.is_none()
+            && self.tcp.has_segment[Direction::Inbound as usize]
+            && !self.tcp.has_segment[Direction::Outbound as usize]
+    }
+
+    /// Corrects the direction in which the flow was opened, and revokes it if no rule allows that.
+    pub fn set_origin(&mut self, context: &FilterContext<'_>, ports: FlowPorts, origin: Direction) {
+        self.origin = origin;
+        if !context.allows(origin, ports) {
+            self.verdict = Verdict::Revoked { is_reported: false };
+        }
+    }
+
+    /// Keeps a datagram flow whose application sends, although the node passes nothing.
+    pub fn postpone_expiry(&mut self, now: Instant) {
+        self.expires_at = self.expires_at.max(now + DATAGRAM_TIMEOUT);
+    }
+
     /// Returns whether a reset has ended the connection, and it no longer holds its addresses.
     pub fn has_ended_by_reset(&self, now: Instant) -> bool {
         self.tcp.is_reset && !self.is_open(now)
@@ -188,12 +216,8 @@ impl Flow {
     }
 
     pub fn to_refusal(&self, ports: FlowPorts, reason: RefusalReason) -> FlowRefusal {
-        FlowRefusal {
-            protocol: ports.protocol,
-            local: SocketAddrV4::new(self.addresses.application.local, ports.local_port as u16),
-            remote: SocketAddrV4::new(self.addresses.application.remote, ports.remote_port as u16),
-            reason,
-        }
+        let (local, remote) = ports.to_ends(self.addresses.application);
+        FlowRefusal { protocol: ports.protocol, local, remote, reason }
     }
 
     /// Tells the local application that the flow has ended, unless it has closed the flow itself.

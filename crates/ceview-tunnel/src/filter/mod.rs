@@ -3,6 +3,7 @@
 mod flow;
 mod fragments;
 mod history;
+mod origins;
 mod table;
 mod translation;
 mod version;
@@ -13,16 +14,18 @@ use ceview_model::control::OldAddressUse;
 use ceview_model::{FlowSummary, NodeId, NodeRecord, NodeView, TCP, UDP};
 use foldhash::fast::FixedState;
 
+pub(crate) use flow::DATAGRAM_TIMEOUT;
 use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
 pub(crate) use history::{ServiceHistory, ServiceKey};
+pub use origins::ConnectionOrigins;
 use table::FlowTable;
 pub(crate) use translation::AddressPair;
 use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{Event, Output, RefusalReason};
+use crate::{Event, FlowRefusal, Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
@@ -66,6 +69,7 @@ pub(crate) struct FilterContext<'a> {
     /// The peer that the tunnel authenticates.
     pub peer: &'a NodeRecord,
     pub rule_version: &'a RuleVersion,
+    pub origins: &'a ConnectionOrigins,
     pub now: Instant,
 }
 
@@ -268,10 +272,31 @@ impl Filter {
         });
     }
 
-    /// Resets every TCP connection, because the peering has ended.
-    pub fn reset_all(&self, output: &mut Output) {
-        for (ports, flow) in self.flows.iter().filter(|(ports, _)| ports.protocol == TCP) {
+    /// Tells the application of every flow that it has ended with the peering, and passes each
+    /// datagram flow to `record_flow`.
+    pub fn reset_all(
+        &self,
+        now: Instant,
+        output: &mut Output,
+        mut record_flow: impl FnMut(FlowRefusal),
+    ) {
+        for (ports, flow) in self.flows.iter().filter(|(_, flow)| flow.expires_at > now) {
             flow.report_end(output, ports, RefusalReason::DeniedByPolicy);
+            if ports.protocol != TCP {
+                record_flow(flow.to_refusal(ports, RefusalReason::DeniedByPolicy));
+            }
+        }
+    }
+
+    /// Keeps the flow of the outbound datagram `packet`, which the node cannot send now.
+    pub fn postpone_expiry(&mut self, now: Instant, packet: &Packet) {
+        if let Payload::Segment(Segment { kind: SegmentKind::Datagram, .. }) = packet.payload
+            && let Some(ports) = self.find_ports(now, Direction::Outbound, packet)
+        {
+            let flows = self.flows.get_mut(ports).iter_mut().filter(|flow| {
+                flow.expires_at > now && flow.addresses.application.remote == packet.destination
+            });
+            flows.for_each(|flow| flow.postpone_expiry(now));
         }
     }
 
@@ -361,17 +386,24 @@ impl Filter {
         input: AddressPair,
     ) -> Result<FlowAddresses, Denial> {
         let addresses = self.select_addresses(context, direction, ports, input)?;
-        let origins: &[Direction] = match kind {
-            SegmentKind::EchoReply => &[],
-            // A local server may resume a connection whose entry was lost. The client's filter
-            // still has to know the connection, so no unsolicited segment is delivered.
-            SegmentKind::Tcp(tcp) if direction == Direction::Outbound && !tcp.is_opening() => {
-                &[Direction::Outbound, Direction::Inbound]
+        let ends = ports.to_ends(addresses.application);
+        let origin = match kind {
+            SegmentKind::EchoReply => return Err(Denial::NotAllowed),
+            // A connection whose entry was lost resumes if the local end is known to have it. Any
+            // other inbound segment needs a rule for its own direction.
+            SegmentKind::Tcp(tcp)
+                if !tcp.is_opening()
+                    && (direction == Direction::Outbound
+                        || context.origins.inherited.contains_key(&ends)) =>
+            {
+                context.origins.find_origin(ends)
             }
-            _ => &[direction],
+            _ => direction,
         };
-        let origin = origins.iter().find(|&&origin| context.allows(origin, ports));
-        let mut flow = Flow::new(context, *origin.ok_or(Denial::NotAllowed)?, addresses);
+        if !context.allows(origin, ports) {
+            return Err(Denial::NotAllowed);
+        }
+        let mut flow = Flow::new(context, origin, addresses);
         if direction == Direction::Inbound {
             self.reset_displaced_connection(context.now, output, ports, addresses)?;
         }
@@ -441,6 +473,12 @@ fn continue_flow(
     input: AddressPair,
     flow: &mut Flow,
 ) -> Result<FlowAddresses, Denial> {
+    if direction == Direction::Outbound
+        && flow.is_unconfirmed()
+        && matches!(kind, SegmentKind::Tcp(tcp) if !tcp.is_reset)
+    {
+        flow.set_origin(context, ports, context.origins.find_origin(ports.to_ends(input)));
+    }
     let is_allowed = match kind {
         SegmentKind::Datagram => flow.admit_datagram(context, ports, direction),
         _ => flow.revalidate(context, ports),

@@ -308,6 +308,29 @@ fn connection_survives_the_loss_of_either_entry() {
 }
 
 #[test]
+fn resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let segments = [build_client_segment(), build_server_segment()];
+    for case in 0..8 {
+        let [restarted, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2];
+        let mut network = create_network(&rules);
+        open_connection(&mut network);
+        network.restart(restarted);
+        // The first segment to the restarted node only renews the session.
+        network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
+        for sender in [first_sender, 1 - first_sender] {
+            assert_passes(&mut network, sender, &segments[sender]);
+        }
+        network.set_rules(&[restarted], &rules[kept_rule..=kept_rule]);
+        for _ in 0..2 {
+            let received = network.transfer(restarted, 1 - restarted, &segments[restarted]);
+            assert_eq!(received.contains(&segments[restarted]), kept_rule == 0, "case={case}");
+            network.restart(restarted);
+        }
+    }
+}
+
+#[test]
 fn peer_that_opens_many_flows_evicts_no_connection() {
     let mut network = Network::new_star(1, 3);
     network.add_peer(1, 2);

@@ -88,6 +88,10 @@ fn removed_peer_is_refused_and_its_connections_are_reset() {
             network.call(1, |data_plane, context| {
                 let refusal = PeeringRefusal::DeniedByPolicy;
                 data_plane.handle_peering_refusal(context, get_old_address(0), refusal);
+                let Some(Event::PeeringNeededByName(peer)) = context.output.events.pop() else {
+                    panic!("no request by name follows the refusal")
+                };
+                data_plane.handle_name_refusal(context, &peer.name);
             })
         },
         |network| network.run_for(seconds(31)),
@@ -148,6 +152,24 @@ fn suspended_connection_keeps_its_retired_address() {
     network.run_for(millis(200));
     assert_eq!(network[0].take_packets(), [build_server_segment()]);
     assert!(network[1].inbox.is_empty());
+}
+
+/// A restore can lose the peering, and the renumber that gave the peer its address.
+#[test]
+fn suspended_connection_outlives_the_refusal_of_its_peers_address() {
+    let mut network = drop_peering_in_use();
+    network.send(1, &build_server_segment());
+    network.call(1, |data_plane, context| {
+        data_plane.handle_peering_refusal(
+            context,
+            get_old_address(0),
+            PeeringRefusal::DeniedByPolicy,
+        )
+    });
+    network.add_peer(1, 0);
+    network.run_for(millis(200));
+    assert!(network[1].inbox.is_empty());
+    assert_eq!(network[0].take_packets(), [build_server_segment()]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use ceview_model::{Addresses, NodeId, Operation, TCP, UDP};
+use ceview_tunnel::RefusalReason;
 
 use crate::support::packets::{Socket, build_tcp, build_udp, parse_reset};
 use crate::support::{Network, build_rule, get_new_address, get_old_address, millis, seconds};
@@ -120,4 +121,52 @@ fn server_that_replies_from_the_dialed_address_serves_both_owners_without_loss()
     for (client_index, server) in [(1, old), (2, new), (1, old)] {
         assert_exchange(&mut network, client_index, server);
     }
+}
+
+#[test]
+fn flow_whose_peering_has_ended_does_not_reach_the_next_owner() {
+    let mut network = create_star();
+    let client = (get_old_address(0), 22);
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [1]);
+    reassign_address(&mut network);
+    network.set_rules(&[0], &[build_rule(0, 2, UDP, None)]);
+    network.apply(0, vec![Operation::RemovePeer(NodeId(1))]);
+    assert_eq!(network[0].take_refusals(), [RefusalReason::DeniedByPolicy]);
+    for _ in 0..3 {
+        assert!(list_receivers(&mut network, 0, client, get_reused_socket()).is_empty());
+        assert_eq!(network[0].take_refusals(), [RefusalReason::AddressRetired]);
+        network.run_for(seconds(100));
+    }
+    assert_eq!(list_receivers(&mut network, 0, (client.0, 23), get_reused_socket()), [2]);
+    network.run_for(seconds(100));
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [2]);
+}
+
+#[test]
+fn flow_that_sends_while_its_node_has_no_lease_keeps_its_peer() {
+    let mut network = create_star();
+    let client = (get_old_address(0), 22);
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [1]);
+    network.call(0, |data_plane, context| data_plane.set_forwarding(context, false));
+    for _ in 0..10 {
+        network.run_for(seconds(60));
+        assert!(list_receivers(&mut network, 0, client, get_reused_socket()).is_empty());
+    }
+    reassign_address(&mut network);
+    network.call(0, |data_plane, context| data_plane.set_forwarding(context, true));
+    assert_eq!(list_receivers(&mut network, 0, client, get_reused_socket()), [1]);
+}
+
+#[test]
+fn two_suspended_owners_of_an_address_each_keep_their_flows() {
+    let mut network = create_star();
+    let clients = [22, 23].map(|port| (get_old_address(0), port));
+    assert_eq!(list_receivers(&mut network, 0, clients[0], get_reused_socket()), [1]);
+    reassign_address(&mut network);
+    assert_eq!(list_receivers(&mut network, 0, clients[1], get_reused_socket()), [2]);
+    network.apply(0, [1, 2].map(|id| Operation::RemovePeer(NodeId(id))).into());
+    assert!(list_receivers(&mut network, 0, clients[0], get_reused_socket()).is_empty());
+    [2, 1].into_iter().for_each(|index| network.add_peer(0, index));
+    network.run_for(millis(200));
+    assert_eq!([1, 2].map(|index| network[index].inbox.len()), [1, 0]);
 }

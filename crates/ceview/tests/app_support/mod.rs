@@ -2,7 +2,7 @@
 #![allow(dead_code, reason = "each test file uses a part of this module")]
 
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -87,6 +87,13 @@ pub fn connect_tcp(address: impl Into<SocketAddr>) -> TcpStream {
     stream.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
     stream.set_nodelay(true).unwrap();
     stream
+}
+
+pub fn connect_udp(address: impl Into<SocketAddr>) -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.connect(address.into()).unwrap();
+    socket.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
+    socket
 }
 
 pub fn read_array<const N: usize>(mut stream: &TcpStream) -> io::Result<[u8; N]> {

@@ -69,6 +69,30 @@ fn a_connection_that_was_revoked_meanwhile_fails_after_a_restart() {
     assert_failed(&subscriptions);
 }
 
+/// The ports suggest that the server has opened the connections.
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_accepted_connection_keeps_its_direction_after_a_restart() {
+    for has_listener in [true, false] {
+        let (testbed, client, mut server) = start_pair();
+        if !has_listener {
+            // Its NAT makes the kernel track connections.
+            add_container(&server);
+        }
+        let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:65000")).unwrap();
+        let stream = client.namespace.run(|| connect_tcp(([10, 10, 0, 2], 65000)));
+        let mut accepted = listener.accept().unwrap().0;
+        let _listener = has_listener.then_some(listener);
+        server.namespace.run(|| server.agent.restart());
+        for policy in [ONE_WAY_POLICY, &ONE_WAY_POLICY.replace('*', "tcp:7")] {
+            accepted.write_all(b"1").unwrap();
+            assert_eq!(read_array(&stream).unwrap(), *b"1", "has_listener={has_listener}");
+            testbed.cluster.apply_policy(policy, "complete");
+        }
+        assert_failed(&[(stream, accepted)]);
+    }
+}
+
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn a_connection_on_retired_addresses_fails_after_a_restart() {

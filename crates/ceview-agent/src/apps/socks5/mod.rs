@@ -4,14 +4,13 @@ pub(super) mod wire;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, OnceLock};
 
-use ceview_model::NodeId;
-use foldhash::HashMap;
-use futures::future::OptionFuture;
+use ceview_stack::Datagram;
+use foldhash::HashSet;
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::time::sleep;
 
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
@@ -19,7 +18,7 @@ use super::credentials::Credentials;
 use super::server::{limit_request_time, receive_datagram};
 use super::splice::{connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
-use super::udp_forward::{Payloads, SESSION_IDLE_TIMEOUT, run_sessions};
+use super::udp_forward::{Payloads, relay_datagrams, run_sessions};
 use crate::descriptors::reserve_descriptor;
 
 pub(super) async fn serve_client(
@@ -71,7 +70,7 @@ async fn serve_association(
     let association = Arc::new(Association {
         relay,
         mesh,
-        first_owners: Mutex::default(),
+        resolved_addresses: Mutex::default(),
         sockets,
         expected_client,
         client: OnceLock::new(),
@@ -87,8 +86,8 @@ struct Association {
     relay: UdpSocket,
     /// For the targets that are addresses.
     mesh: ceview_stack::UdpSocket,
-    /// The node that had each of those addresses when `mesh` first sent to it.
-    first_owners: Mutex<HashMap<Ipv4Addr, NodeId>>,
+    /// Those of the addresses that have had a peering.
+    resolved_addresses: Mutex<HashSet<Ipv4Addr>>,
     sockets: Sockets,
     /// Only the authenticated host may use the relay. Port 0 stands for any port.
     expected_client: SocketAddr,
@@ -124,90 +123,54 @@ impl Association {
 
     async fn relay_replies(&self) -> io::Result<()> {
         loop {
-            self.relay_reply(&self.mesh).await?;
+            self.relay_reply(self.mesh.recv_from().await?).await;
         }
     }
 
-    /// Cancellation loses a datagram only if the send buffer of `relay` is full.
-    async fn relay_reply(&self, mesh: &ceview_stack::UdpSocket) -> io::Result<()> {
-        let reply = mesh.recv_from().await?;
+    async fn relay_reply(&self, reply: Datagram) {
         if let Some(client) = self.client.get() {
             // The header can make a datagram too long, which loses only that datagram.
             let datagram = wire::encode_datagram(reply.source.into(), &reply.payload);
             let _ = self.relay.send_to(&datagram, client).await;
         }
-        Ok(())
     }
 
-    /// Relays until the idle timeout, or until `target` fails to resolve, which drops its queue.
-    async fn run_session(
-        self: Arc<Self>,
-        target: HostPort,
-        mut payloads: Payloads,
-    ) -> io::Result<()> {
-        if let Ok(address) = target.host.parse() {
-            return self
-                .run_address_session(SocketAddrV4::new(address, target.port), payloads)
-                .await;
-        }
-        // A name has its own source port. On a shared one, it would join the flow of an earlier
-        // owner of its address, and a flow keeps its peer (R24).
-        let mesh = self.sockets.bind_udp(0)?;
-        loop {
-            tokio::select! {
-                Some(payload) = payloads.recv() => {
-                    let address = self.sockets.resolve(&target.host).await?;
-                    send_datagram(&mesh, &payload, SocketAddrV4::new(address, target.port)).await;
-                }
-                result = self.relay_reply(&mesh) => result?,
-                () = sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
+    /// Relays one flow, which keeps its addresses and its peer (R16). A `target` that fails to
+    /// resolve drops its queue.
+    async fn run_session(self: Arc<Self>, target: HostPort, payloads: Payloads) -> io::Result<()> {
+        let (address, own_socket) = match target.host.parse() {
+            Ok(address) => {
+                self.wait_for_peering(address).await;
+                (address, None)
             }
-        }
-    }
-
-    /// Datagrams that go on while their address is retired are a flow, which keeps its peer (R16).
-    /// Those that paused until it had another owner get a new source port, and so reach that node.
-    async fn run_address_session(
-        &self,
-        target: SocketAddrV4,
-        mut payloads: Payloads,
-    ) -> io::Result<()> {
-        let address = *target.ip();
-        let mut previous_owner = self.lock_first_owners().get(&address).copied();
-        if previous_owner.is_none() {
-            // The owner is known only after the peering. The data plane reports a refusal itself.
-            let _ = self.sockets.resolve(&address.to_string()).await;
-        }
-        let mut own_socket = None;
-        loop {
-            let reply = OptionFuture::from(own_socket.as_ref().map(|it| self.relay_reply(it)));
-            let payload = tokio::select! {
-                Some(payload) = payloads.recv() => payload,
-                Some(result) = reply => {
-                    result?;
-                    continue;
-                }
-                () = sleep(SESSION_IDLE_TIMEOUT) => return Ok(()),
-            };
-            let owner = self.sockets.find_owner(address).await;
-            if let Some(owner) = owner {
-                self.lock_first_owners().entry(address).or_insert(owner);
-                if previous_owner.is_some_and(|it| it != owner) {
-                    own_socket = Some(self.sockets.bind_udp(0)?);
-                }
+            // A name has its own source port. On a shared one, it would join the flow of an earlier
+            // owner of its address.
+            Err(_) => (self.sockets.resolve(&target.host).await?, Some(self.sockets.bind_udp(0)?)),
+        };
+        let (own_socket, association) = (own_socket.as_ref(), &self);
+        let (local, remote) =
+            (self.sockets.stack().get_address()?, SocketAddrV4::new(address, target.port));
+        let flow = &own_socket.unwrap_or(&self.mesh).open_flow(local, remote);
+        let receive_reply = || async move {
+            match own_socket {
+                Some(socket) => socket.recv_from().await,
+                None => std::future::pending().await,
             }
-            previous_owner = owner;
-            send_datagram(own_socket.as_ref().unwrap_or(&self.mesh), &payload, target).await;
+        };
+        let send_reply = |reply| async move {
+            association.relay_reply(reply).await;
+            Ok(())
+        };
+        let send_request = |payload: Vec<u8>| async move { flow.send(&payload).await };
+        relay_datagrams(flow, payloads, send_request, receive_reply, send_reply).await
+    }
+
+    /// The data plane reports a refusal itself. An address that has had a peering may have an open
+    /// flow, which must not wait for a controller.
+    async fn wait_for_peering(&self, address: Ipv4Addr) {
+        let is_known = self.resolved_addresses.lock().contains(&address);
+        if !is_known && self.sockets.resolve(&address.to_string()).await.is_ok() {
+            self.resolved_addresses.lock().insert(address);
         }
-    }
-
-    fn lock_first_owners(&self) -> MutexGuard<'_, HashMap<Ipv4Addr, NodeId>> {
-        self.first_owners.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-async fn send_datagram(mesh: &ceview_stack::UdpSocket, payload: &[u8], target: SocketAddrV4) {
-    if let Err(error) = mesh.send_to(payload, target).await {
-        tracing::debug!(%target, reason = %error, "datagram refused");
     }
 }

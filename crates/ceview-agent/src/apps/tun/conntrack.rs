@@ -16,6 +16,7 @@ use super::netlink::dump_objects;
 use super::sockets::Connection;
 
 const CTA_STATUS_MASK: u16 = 26;
+const IP_CT_TCP_FLAG_BE_LIBERAL: u8 = 8;
 
 /// `ESTABLISHED`, and `FIN_WAIT` and `CLOSE_WAIT`, in which one direction is still open.
 const RECEIVING_STATES: [u8; 3] = [3, 4, 5];
@@ -26,6 +27,8 @@ struct Entry {
     inbound: Connection,
     /// The same, if this machine or one of its containers did.
     outbound: Connection,
+    /// False if the kernel began to track the connection later, and took any segment for its first.
+    has_handshake: bool,
 }
 
 /// Lists the connections that containers have opened.
@@ -36,6 +39,12 @@ pub fn list_masqueraded_connections() -> impl Iterator<Item = Connection> {
 /// Lists the connections that containers have accepted on a published port.
 pub fn list_published_connections() -> impl Iterator<Item = Connection> {
     list_entries(Status::DstNat).map(|entry| entry.inbound)
+}
+
+/// Lists each tracked connection as either end sees it, and whether that end accepted it.
+pub fn list_connection_origins() -> impl Iterator<Item = (Connection, bool)> {
+    let entries = list_entries(Status::Confirmed).filter(|entry| entry.has_handshake);
+    entries.flat_map(|entry| [(entry.inbound, true), (entry.outbound, false)])
 }
 
 /// Lists the entries that have `status`. A kernel without conntrack has none.
@@ -56,16 +65,26 @@ fn parse_entry(entry: &[ConntrackAttribute]) -> Option<Entry> {
         matches!(info, ProtoInfo::TCP(fields)
             if RECEIVING_STATES.iter().any(|&it| fields.contains(&ProtoInfoTCP::State(it))))
     };
-    let (mut inbound, mut outbound, mut is_open) = (None, None, false);
+    let is_liberal = |info: &ProtoInfo| {
+        matches!(info, ProtoInfo::TCP(fields) if fields.iter().any(|field| {
+            matches!(field, ProtoInfoTCP::OriginalFlags(it) if it.flags & IP_CT_TCP_FLAG_BE_LIBERAL != 0)
+        }))
+    };
+    let (mut inbound, mut outbound, mut infos) = (None, None, &[][..]);
     for attribute in entry {
         match attribute {
             ConntrackAttribute::CtaTupleOrig(tuple) => inbound = parse_tuple(tuple),
             ConntrackAttribute::CtaTupleReply(tuple) => outbound = parse_tuple(tuple),
-            ConntrackAttribute::CtaProtoInfo(infos) => is_open = infos.iter().any(is_receiving),
+            ConntrackAttribute::CtaProtoInfo(list) => infos = list,
             _ => {}
         }
     }
-    is_open.then_some(Entry { inbound: inbound?, outbound: outbound? })
+    let has_handshake = !infos.iter().any(is_liberal);
+    infos.iter().any(is_receiving).then_some(Entry {
+        inbound: inbound?,
+        outbound: outbound?,
+        has_handshake,
+    })
 }
 
 /// Returns the connection whose remote end sends the packets that `tuple` describes.

@@ -9,14 +9,16 @@ use std::time::Instant;
 
 use anyhow::Context;
 use ceview_model::control::PeerTarget;
-use ceview_model::{Dependency, DependencyKind, FlowSummary, InterfaceReport};
+use ceview_model::{Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, TCP};
 use ceview_node::Node;
-use ceview_tunnel::OldFlowScan;
+use ceview_tunnel::{ConnectionOrigins, OldFlowScan};
 use ipnet::Ipv4Net;
 use tokio_util::sync::CancellationToken;
 
 use super::collisions::Collisions;
-use super::conntrack::list_masqueraded_connections;
+use super::conntrack::{
+    list_connection_origins, list_masqueraded_connections, list_published_connections,
+};
 use super::firewall::Firewall;
 use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
@@ -25,7 +27,7 @@ use super::plan::Configuration;
 use super::resolvers::{MeshResolvers, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
-use super::sockets::{abort_connections, list_bindings};
+use super::sockets::{abort_connections, list_bindings, list_receiving_connections};
 use super::sysctl::is_forwarding_from;
 use crate::log_limit::log_limited;
 
@@ -55,6 +57,8 @@ pub struct Interface {
     /// `is_probed`, because deleting it would leave those connections without a reset.
     masqueraded_addresses: BTreeSet<Ipv4Addr>,
     is_probed: CancellationToken,
+    /// The data plane has been told of the connections of an earlier run.
+    has_listed_connections: bool,
 }
 
 impl Interface {
@@ -82,9 +86,11 @@ impl Interface {
             scan: None,
             resolvers: MeshResolvers::default(),
             masqueraded_addresses: list_masqueraded_connections()
+                .chain(list_published_connections())
                 .map(|it| *it.local.ip())
                 .collect(),
             is_probed,
+            has_listed_connections: false,
         };
         // An agent on a kernel without policy routing or nftables fails here, and not later.
         interface.inherited_ranges = interface.read_kernel_state()?.fallbacks;
@@ -128,9 +134,13 @@ impl Interface {
         self.old_flows = node.list_old_flows(self.scan.take(), now);
         let Some(view) = node.client().view() else { return Ok(()) };
         let addresses = view.local.addresses;
-        self.update_routes(node)?;
+        let routes_result = self.update_routes(node);
         let bindings = list_bindings().inspect_err(|_| self.installed = None);
         let bindings = bindings.context("cannot list sockets with sock_diag")?;
+        if let Some(origins) = node.get_origins_mut() {
+            self.update_origins(origins, &bindings).context("cannot list the TCP connections")?;
+        }
+        routes_result?;
         let dependencies = self.dependencies.iter().copied().collect();
         let report = InterfaceReport::new(addresses, &bindings, dependencies);
         node.set_interface_report(report, now);
@@ -204,6 +214,28 @@ impl Interface {
             });
         }
         self.installed = Some(expected);
+        Ok(())
+    }
+
+    /// Tells the filter which end opened the connections that it has no entry for.
+    fn update_origins(
+        &mut self,
+        origins: &mut ConnectionOrigins,
+        bindings: &BTreeSet<Binding>,
+    ) -> std::io::Result<()> {
+        let listeners =
+            bindings.iter().filter(|it| it.listener.protocol == TCP && !it.address.is_loopback());
+        origins.listening_ports = listeners.map(|it| it.listener.port).collect();
+        if !self.has_listed_connections {
+            let addresses = self.routing.read_state()?.installed.addresses;
+            let sockets = list_receiving_connections()?.into_iter().map(|it| (it, None));
+            let tracked = list_connection_origins().map(|(it, is_inbound)| (it, Some(is_inbound)));
+            let own = sockets.chain(tracked).filter(|(it, _)| addresses.contains(it.local.ip()));
+            origins
+                .inherited
+                .extend(own.map(|(it, is_inbound)| ((it.local, it.remote), is_inbound)));
+            self.has_listed_connections = true;
+        }
         Ok(())
     }
 

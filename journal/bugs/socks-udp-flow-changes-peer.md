@@ -1,0 +1,18 @@
+# A SOCKS5 UDP flow changed its peer or its source
+
+**Found by** a model tester.
+
+**Symptom.** A flow that was idle while its address was retired reached the next owner. Every flow changed its source in a
+renumber, which a service with a connected socket does not accept.
+
+**Cause.** The proxy chose both addresses for each datagram. It took a pause as a sign that the client had looked up the next
+owner.
+
+**Fix.** Each target is one flow with fixed addresses. A name is resolved again only when its flow has ended.
+
+**Tests.** `socks_flow_keeps_its_peer_and_a_new_one_reaches_the_next_owner` and
+`flows_keep_their_source_and_their_replies_when_the_server_takes_the_clients_address`, which failed without the fix. The first
+replaces a test that expected the paused flow to change its peer.
+
+**Cost.** A client that means the next owner needs a name, a new association, or a pause of 3 minutes. Replies to a name keep its
+old address in their header.
