@@ -1,0 +1,14 @@
+# `events --follow` skipped events after a restore
+
+**Found by** a model tester.
+
+**Symptom.** A follower never printed a revocation that was made after a restore.
+
+**Cause.** The restored cluster continued from the last sequence number of the backup, which the follower had passed.
+
+**Fix.** A restore skips 1,000,000 numbers, and 10 for each millisecond since the newest event, before it logs anything. The
+log is searched by number, and the last events are counted instead of computed from the newest number.
+
+**Tests.** `a_position_in_a_lost_history_precedes_every_event_after_the_restore` in `ceview-rollout`.
+
+**Cost.** Sequence numbers have a gap at a restore, of which the follower warns.

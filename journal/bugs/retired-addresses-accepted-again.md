@@ -1,0 +1,17 @@
+# A policy could name a retired range again after 16 moves
+
+**Found by** a model tester.
+
+**Symptom.** Such a policy was saved, and selected no node. After a move and a renumber, the refusal suggested an address
+that the node did not have.
+
+**Cause.** Only 16 plans were retained, whatever their size, and the lookup tried the newest plan first.
+
+**Fix.** The list of retired ranges, which evicts nothing, refuses the literal even without a plan. The lookup starts at the
+plan that moved the address, and follows the later ones in order. From state version 5, plans are retained by their size: up
+to 1,024 small ones.
+
+**Tests.** `a_retired_address_is_refused_with_the_address_that_its_node_has_now` in `ceview-rollout`.
+
+**Cost.** Up to 131,072 retained moves where 16 plans have fewer. An address that a move within the range retired is still
+forgotten with its plan.
