@@ -36,6 +36,7 @@ async def restore_backup(cluster: Cluster, workload: Workload) -> None:
 
     await cluster.wait_until("the nodes to rejoin the restored cluster", have_others_rejoined)
     rejoined = get_time()
+    await cluster.require_call("node", "confirm-down", "nodes~lost")
     await cluster.require_call("policy", "get")
     change_id = await workload.submit_policy([], {}, [])
     await asyncio.sleep(ABSENCE_SECONDS)

@@ -23,7 +23,7 @@ use crate::budget::CryptoBudget;
 use crate::clock::{read_clocks, read_now};
 use crate::control::Dialer;
 use crate::host_state::HostState;
-use crate::instance::compute_instance_id;
+use crate::instance::{compute_instance_id, compute_lock_id};
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
@@ -76,6 +76,8 @@ impl Host {
             Store::open(data_directory).map_err(|error| to_storage_error(format!("{error:#}")))?;
         let instance = compute_instance_id(data_directory)
             .map_err(|error| to_storage_error(error.to_string()))?;
+        let lock_id = compute_lock_id(&locked_files[0], read_clocks().boot_id)
+            .map_err(|error| to_storage_error(error.to_string()))?;
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Self(Arc::new(HostState {
             store,
@@ -86,6 +88,7 @@ impl Host {
                 Scheduler::start(runtime.metrics().num_workers())
             }),
             is_parallel: worker_count > 1 || job_runtime.is_some(),
+            lock_id,
             instance,
             data_directory: path,
             stored_names: Mutex::new(names.into_iter().collect()),
@@ -202,6 +205,7 @@ impl Host {
                     config.name
                 ))
             })?;
+        client.set_lock_id(self.0.lock_id);
         client.set_has_listeners(!config.waits_for_listeners);
         // An enrolled node has a newer description of the cluster than its token.
         if let Some(EnrollmentToken { controllers, trust_anchors, .. }) =

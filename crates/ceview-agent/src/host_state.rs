@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ceview_model::InstanceId;
+use ceview_model::{InstanceId, LockId};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 
@@ -28,6 +28,7 @@ pub(crate) struct HostState {
     pub dialer: Arc<Dialer>,
     pub data_directory: PathBuf,
     pub instance: InstanceId,
+    pub lock_id: LockId,
     /// The names that may have state in `store`. Other nodes start without waiting for it.
     pub stored_names: Mutex<HashSet<SmolStr>>,
     pub running_names: Mutex<HashSet<SmolStr>>,

@@ -1,14 +1,15 @@
 //! Identifies one data directory on one machine, by facts that a copy of the disk lacks (R28).
 //!
-//! The directory's lock admits one process at a time, so an agent with the same ID as an earlier
-//! one proves that the earlier one has ended.
+//! The directory's lock admits one process at a time. An exact copy of a machine has the same ID,
+//! so only the same lock in the same boot proves that an earlier agent has ended (R33).
 
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use ceview_model::InstanceId;
+use ceview_model::{InstanceId, LockId};
 
 /// The value of `addr_assign_type` for an address that the hardware itself stores.
 const PERMANENT_ADDRESS: &str = "0";
@@ -27,15 +28,27 @@ fn compute_instance_id_under(
     credentials: Option<&Path>,
     data_directory: &Path,
 ) -> io::Result<InstanceId> {
-    let directory = data_directory.metadata()?;
+    let machine = identify_machine(root, credentials);
+    Ok(InstanceId(hash_inode(&data_directory.metadata()?, machine.as_bytes())))
+}
+
+pub fn compute_lock_id(lock_file: &File, boot_id: u128) -> io::Result<LockId> {
+    let metadata = lock_file.metadata()?;
+    // A copy of the file system that is mounted in the same boot has another device number.
+    let scope = [boot_id, metadata.dev().into()].map(u128::to_le_bytes);
+    Ok(LockId(hash_inode(&metadata, scope.as_flattened())))
+}
+
+/// Returns a nonzero digest of the inode of `file`, which is unique within `scope`.
+fn hash_inode(file: &Metadata, scope: &[u8]) -> u64 {
     // Unlike the device number, the inode and its creation time are the same after a reboot.
-    let created_at = directory.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let created_at = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     let mut hasher = blake3::Hasher::new_derive_key("ceview instance v1");
-    hasher.update(&directory.ino().to_le_bytes());
+    hasher.update(&file.ino().to_le_bytes());
     hasher.update(&created_at.unwrap_or_default().as_nanos().to_le_bytes());
-    hasher.update(identify_machine(root, credentials).as_bytes());
+    hasher.update(scope);
     let digest = *hasher.finalize().as_bytes().first_chunk().expect("a digest has 32 bytes");
-    Ok(InstanceId(u64::from_le_bytes(digest).max(1)))
+    u64::from_le_bytes(digest).max(1)
 }
 
 /// `/etc/machine-id` is of no use, because it is on the disk. A machine without any hardware
@@ -106,6 +119,17 @@ mod tests {
         assert_ne!(compute_instance_id_under(root, None, &root.join("sys")).unwrap(), original);
         write_value(root, "sys/class/net/eth0/address", "another machine");
         assert_ne!(boot("4"), original);
+    }
+
+    #[test]
+    fn lock_id_survives_only_a_restart_of_the_process() {
+        let [lock, copy] = [0; 2].map(|_| tempfile::NamedTempFile::new().unwrap());
+        let compute_id = |file: &tempfile::NamedTempFile, boot_id| {
+            compute_lock_id(&file.reopen().unwrap(), boot_id).unwrap()
+        };
+        assert_eq!(compute_id(&lock, 1), compute_id(&lock, 1));
+        assert_ne!(compute_id(&lock, 1), compute_id(&lock, 2));
+        assert_ne!(compute_id(&lock, 1), compute_id(&copy, 1));
     }
 
     #[test]

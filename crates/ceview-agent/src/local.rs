@@ -174,11 +174,15 @@ async fn list_statuses(
     nodes: &[NodeHandle],
     name: Option<String>,
 ) -> Result<Vec<StatusReport>, String> {
-    let mut reports = Vec::new();
+    let (mut reports, mut last_error) = (Vec::new(), None);
     for node in select_nodes(nodes, name)? {
-        reports.push(node.get_status().await.map_err(|error| error.to_string())?);
+        match node.get_status().await {
+            Ok(report) => reports.push(report),
+            // A node that a restored cluster lacks stops while the others run.
+            Err(error) => last_error = Some(error.to_string()),
+        }
     }
-    Ok(reports)
+    last_error.filter(|_| reports.is_empty()).map_or(Ok(reports), Err)
 }
 
 async fn run_checks(services: &Services, name: Option<String>) -> Result<Vec<Check>, String> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use ceview_model::control::Rejection;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -132,12 +133,10 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         _ => notify_ready(),
     }
     let services = Arc::new(Services { nodes, apps });
-    let mut exits: FuturesUnordered<_> =
-        services.nodes.iter().map(NodeHandle::wait_until_stopped).collect();
     let exit: Option<Result<(), AgentError>> = tokio::select! {
         _ = interrupt.recv() => None,
         _ = terminate.recv() => None,
-        exit = exits.next() => exit,
+        exit = wait_for_exit(&services.nodes) => exit,
         () = server.serve(services.clone()) => None,
         () = log_progress(&services.nodes) => None,
         () = watch_routes(&services.nodes) => None,
@@ -152,6 +151,22 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
         backoff.record_refusal(SystemTime::now());
     }
     exit.unwrap_or(Ok(())).context("the agent cannot continue")
+}
+
+/// Returns the result of the first node that stops. One that a restored cluster lacks counts only
+/// if it is the last, because the others still have to resync (R21).
+async fn wait_for_exit(nodes: &[NodeHandle]) -> Option<Result<(), AgentError>> {
+    let mut exits = FuturesUnordered::from_iter(nodes.iter().map(NodeHandle::wait_until_stopped));
+    loop {
+        match exits.next().await? {
+            Err(error @ AgentError::Rejected { rejection: Rejection::LostEnrollment, .. })
+                if !exits.is_empty() =>
+            {
+                tracing::error!("{error}")
+            }
+            exit => return Some(exit),
+        }
+    }
 }
 
 /// Lets a single node react at once to a new address of the machine. Never returns.

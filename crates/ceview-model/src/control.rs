@@ -21,9 +21,9 @@ use smol_str::SmolStr;
 
 use crate::encoding::Encoding;
 use crate::{
-    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, MembershipStamp,
-    NodeId, NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery, UsageReport,
-    WireguardKey,
+    AddressReport, Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId,
+    MembershipStamp, NodeId, NodeView, ProxyListener, ProxyOffer, Release, Update, UsageQuery,
+    UsageReport, WireguardKey,
 };
 
 /// A node that owes an `Ack` and has reported no error is offline after this much silence, whatever
@@ -85,6 +85,8 @@ pub enum NodeMessage {
     },
     /// From a node that is a proxy, once on each connection.
     ProxyListener(Box<ProxyListener>),
+    /// Answers `RequestKeyChain`.
+    KeyChain(KeyChain),
 }
 
 /// A local application opened a flow to the old address of `peer`, which is already switched.
@@ -119,6 +121,9 @@ pub enum ControllerMessage {
         /// The recovery epoch of `key_request`.
         #[serde(with = "crate::encoding::added")]
         epoch: Option<u64>,
+        /// The identity keys that the controller has for the node, which must not erase them.
+        #[serde(with = "crate::encoding::added")]
+        committed_keys: Vec<IdentityKey>,
     },
     /// Replaces the node's view. A node refuses one from an earlier epoch, or from an earlier
     /// generation of its own epoch.
@@ -171,6 +176,10 @@ pub enum ControllerMessage {
     },
     /// Ranges that a node may have kept from before a restore, and drops at the next `Ranges` (R27).
     ReleasedRanges(Arc<[Ipv4Net]>),
+    /// Answers a `Hello` after a restore: asks for the links of its key chain before the index `end`.
+    RequestKeyChain {
+        end: u32,
+    },
 }
 
 impl ControllerMessage {
@@ -229,6 +238,8 @@ pub struct Hello {
     /// The node's [`ClusterInfo::membership`].
     #[serde(with = "crate::encoding::added")]
     pub membership: Option<MembershipStamp>,
+    #[serde(with = "crate::encoding::added")]
+    pub lock_id: LockId,
 }
 
 impl Hello {
@@ -250,8 +261,11 @@ pub struct EnrollmentRequest {
 pub struct KeySuccession {
     /// Paired with the TLS client key.
     pub wireguard_key: WireguardKey,
-    /// The predecessors of the TLS client key.
+    /// The newest predecessors of the TLS client key.
     pub chain: KeyChain,
+    /// How many links precede `chain`. See [`ControllerMessage::RequestKeyChain`].
+    #[serde(with = "crate::encoding::added")]
+    pub earlier_link_count: u32,
 }
 
 /// A signature by `key` that binds it to this TLS connection.

@@ -56,6 +56,12 @@ define_integer_id! {
     InstanceId(u64)
 }
 
+define_integer_id! {
+    /// Identifies the lock of a data directory in one boot of one machine, or none if it is zero. A
+    /// process that holds it shows that every earlier holder has ended (R33).
+    LockId(u64)
+}
+
 impl InstanceId {
     /// That of an agent that reports none.
     pub const UNKNOWN: Self = Self(0);

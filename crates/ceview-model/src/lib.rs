@@ -21,7 +21,7 @@ pub use address_report::{
     AddressReport, Binding, Dependency, DependencyKind, FlowSummary, InterfaceReport, Listener,
 };
 pub use ids::{
-    ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, NodeId, WireguardKey,
+    ChangeId, Generation, Head, HistoryHash, IdentityKey, InstanceId, LockId, NodeId, WireguardKey,
 };
 pub use membership_stamp::MembershipStamp;
 pub use prompt::{Prompt, PromptCause};

@@ -23,19 +23,34 @@ struct Link {
 pub struct KeyChain(Vec<Link>);
 
 impl KeyChain {
-    /// A node that has rotated more often since a backup needs a replacement token.
+    /// The most links in a `Hello`. A controller that needs earlier ones asks for them.
     pub const MAX_LENGTH: usize = 16;
+    /// The most links in one answer to that request, which has to fit the frame limit of 12 KiB.
+    pub const MAX_PAGE_LENGTH: usize = 96;
 
     /// Returns the chain of `successor`. `self` is the chain of the key that `seed` expands to.
     pub fn sign_successor(&self, seed: &[u8; 32], successor: IdentityKey) -> Self {
         let signer = expand_seed(seed);
         let signature = signer.sign(&build_message(successor)).as_ref().to_vec();
-        let retained = &self.0[self.0.len().saturating_sub(Self::MAX_LENGTH - 1)..];
-        Self([retained, &[Link { key: get_public_key(&signer), signature }]].concat())
+        Self([&self.0[..], &[Link { key: get_public_key(&signer), signature }]].concat())
     }
 
+    pub fn count_links(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns up to `max_length` links that end before the index `end`.
+    pub fn copy_page(&self, end: usize, max_length: usize) -> Self {
+        Self(self.0.get(end.saturating_sub(max_length)..end).unwrap_or_default().to_vec())
+    }
+
+    pub fn get_oldest_key(&self) -> Option<IdentityKey> {
+        self.0.first().map(|link| link.key)
+    }
+
+    /// Iterates over the newest [`Self::MAX_LENGTH`] predecessors.
     pub fn iter_keys(&self) -> impl Iterator<Item = IdentityKey> {
-        self.0.iter().map(|link| link.key)
+        self.0.iter().rev().take(Self::MAX_LENGTH).map(|link| link.key)
     }
 
     /// Returns the newest predecessor that `is_known` accepts, if `key` descends from it.
@@ -91,11 +106,11 @@ mod tests {
     }
 
     #[test]
-    fn chain_proves_only_the_newest_predecessors() {
+    fn chain_proves_exactly_the_predecessors() {
         let chain = build_chain(20);
         for known in 0..=21 {
             let found = chain.find_predecessor(get_key(20), |key| *key == get_key(known));
-            assert_eq!(found, (4..20).contains(&known).then(|| get_key(known)), "known={known}");
+            assert_eq!(found, (0..20).contains(&known).then(|| get_key(known)), "known={known}");
         }
     }
 

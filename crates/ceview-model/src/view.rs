@@ -78,12 +78,19 @@ pub struct ViewChange {
     /// The record from before the update of each node that was edited, the local one included.
     /// `None` marks a node that was not a peer.
     pub previous_records: BTreeMap<NodeId, Option<NodeRecord>>,
+    /// The view is the first after a restore, which can give the ID of a lost node to another (R21).
+    pub has_new_epoch: bool,
 }
 
 impl ViewChange {
     /// Describes a snapshot, which can replace every rule.
     pub fn for_snapshot(previous_records: BTreeMap<NodeId, Option<NodeRecord>>) -> Self {
-        Self { has_rule_changes: true, edited_services: EditedServices::Any, previous_records }
+        Self {
+            has_rule_changes: true,
+            edited_services: EditedServices::Any,
+            previous_records,
+            has_new_epoch: false,
+        }
     }
 
     /// Returns whether the change, which led to `view`, took a node through a step of a renumber or
@@ -175,7 +182,8 @@ impl NodeView {
         previous_records
             .extend(previous.peers.into_iter().map(|(id, peer)| (id, Some(peer.record))));
         previous_records.insert(previous.local.id, Some(previous.local));
-        ViewChange::for_snapshot(previous_records)
+        let has_new_epoch = previous.head.epoch != self.head.epoch;
+        ViewChange { has_new_epoch, ..ViewChange::for_snapshot(previous_records) }
     }
 
     /// Stores `endpoints` if `node_id` is a peer and they are newer. Returns whether it did.

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
-    Endpoints, Generation, Head, InstanceId, NodeId, NodeView, Release, UpdateError,
+    Endpoints, Generation, Head, IdentityKey, InstanceId, KeyChain, LockId, NodeId, NodeView,
+    Release, UpdateError,
 };
 use ceview_tunnel::relay::NetworkFault;
 use ipnet::Ipv4Net;
@@ -52,7 +53,13 @@ enum Phase {
     /// `Resync` is due once the keys for `key_request` are on disk.
     PreparingResync {
         key_request: Option<KeyRequest>,
+        /// The identity keys by which the controller knows the node.
+        committed_keys: Vec<IdentityKey>,
+        /// The controller also takes a `Resync` without keys, from a node that cannot store any.
+        are_keys_optional: bool,
     },
+    /// These links of the key chain are due.
+    SendingKeyChain(KeyChain),
     /// Welcomed, and waiting for the backlog or a snapshot.
     AwaitingView,
     Established(Sent),
@@ -89,6 +96,8 @@ pub struct ControlClient {
     lost_ranges: BTreeSet<Ipv4Net>,
     node_resolvers: BTreeSet<Ipv4Addr>,
     has_interface: bool,
+    min_epoch: u64,
+    lock_id: LockId,
     key_ring: KeyRing,
     lease: LeaseState,
     persistence: Persistence,
@@ -133,6 +142,8 @@ impl ControlClient {
             state: stored.checkpoint,
             cluster: stored.header.cluster,
             ranges: stored.header.ranges,
+            min_epoch: stored.header.min_epoch,
+            lock_id: LockId::default(),
             lost_ranges: stored.header.lost_ranges,
             node_resolvers: stored.header.node_resolvers,
             has_interface: false,
@@ -253,7 +264,7 @@ impl ControlClient {
 
     fn find_unanswered_key_request(&self) -> Option<KeyRequest> {
         let request = match (&self.phase, self.view()) {
-            (Phase::PreparingResync { key_request }, _) => *key_request,
+            (Phase::PreparingResync { key_request, .. }, _) => *key_request,
             (_, Some(view)) => KeyRequest::from_view(view),
             (_, None) => self.key_ring.get_all().is_empty().then_some(KeyRequest::ENROLLMENT),
         };
@@ -266,9 +277,18 @@ impl ControlClient {
             && request.generation == pair.request
         {
             let view = self.state.as_ref().map(|state| &state.view);
-            self.key_ring.add_pair(pair, request.epoch, view);
+            let committed_keys = match &self.phase {
+                Phase::PreparingResync { committed_keys, .. } => committed_keys.as_slice(),
+                _ => &[],
+            };
+            self.key_ring.add_pair(pair, request.epoch, view, committed_keys);
             self.persistence.mark_header_dirty();
         }
+    }
+
+    /// Returns whether a restart would find the keys, the lease and the epoch that the node has now.
+    pub(crate) fn is_header_stored(&self) -> bool {
+        self.persistence.error.is_none() && !self.persistence.expects_header_write()
     }
 
     pub fn is_write_due(&self, now: Millis) -> bool {
@@ -284,6 +304,7 @@ impl ControlClient {
             keys: self.key_ring.get_all().to_vec(),
             cluster: self.cluster.clone(),
             ranges: self.ranges.clone(),
+            min_epoch: self.min_epoch,
             lost_ranges: self.lost_ranges.clone(),
             node_resolvers: self.node_resolvers.clone(),
             lease: self.lease.to_stored(self.config.instance, now),
@@ -316,6 +337,11 @@ impl ControlClient {
             self.cluster = cluster;
             self.persistence.mark_header_dirty();
         }
+    }
+
+    /// Names the lock that keeps other processes out of the data directory.
+    pub fn set_lock_id(&mut self, lock_id: LockId) {
+        self.lock_id = lock_id;
     }
 
     pub fn set_listen_port(&mut self, listen_port: u16) {

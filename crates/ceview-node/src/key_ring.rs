@@ -127,8 +127,15 @@ impl KeyRing {
     }
 
     /// Adds `pair` as the successor of the newest one. A full ring, which takes several interrupted
-    /// resyncs, drops the oldest pair that `view` does not name.
-    pub fn add_pair(&mut self, mut pair: KeyPair, epoch: u64, view: Option<&NodeView>) {
+    /// resyncs, drops the oldest pair that neither `view` nor `committed_keys` names. The answer to
+    /// a committed resync can be lost, so `view` alone does not show which key admits the node.
+    pub fn add_pair(
+        &mut self,
+        mut pair: KeyPair,
+        epoch: u64,
+        view: Option<&NodeView>,
+        committed_keys: &[IdentityKey],
+    ) {
         pair.epoch = Some(epoch);
         // A backup can have a key that this node offered and never saw in a view.
         if let Some(newest) = self.pairs.last() {
@@ -137,6 +144,7 @@ impl KeyRing {
         if self.pairs.len() >= Self::MAX_PAIR_COUNT {
             let is_named = |pair: &KeyPair| {
                 view.is_some_and(|view| view.local.keys.contains(pair.wireguard_key))
+                    || committed_keys.contains(&pair.identity_key)
             };
             let oldest = self.pairs.iter().find(|pair| !is_named(pair));
             let evicted_key = oldest.map(|pair| pair.wireguard_key);

@@ -32,6 +32,9 @@ pub struct Header {
     pub listen_port: u16,
     #[serde(with = "ceview_model::encoding::added")]
     pub ranges: Arc<[Ipv4Net]>,
+    /// The node has reached a restored cluster, and refuses the epochs before this one (R21).
+    #[serde(with = "ceview_model::encoding::added")]
+    pub min_epoch: u64,
     /// Those of `ranges` that no controller of the current recovery epoch has named.
     #[serde(with = "ceview_model::encoding::added")]
     pub lost_ranges: BTreeSet<Ipv4Net>,

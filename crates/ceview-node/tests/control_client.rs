@@ -442,6 +442,7 @@ fn resync_keys_survive_a_lost_connection_and_a_lagging_replica() {
     let mut harness = Harness::start(true);
     harness.connect();
     harness.receive(ControllerMessage::ResyncRequired {
+        committed_keys: Vec::new(),
         reason: ResyncReason::CutOff,
         epoch: Some(0),
         key_request: Some(Generation(8)),
@@ -618,7 +619,12 @@ fn key_chain_includes_an_offered_key_that_no_view_named() {
     for request in [5, 6] {
         harness.connect();
         let (reason, key_request) = (ResyncReason::CutOff, Some(Generation(request)));
-        harness.receive(ControllerMessage::ResyncRequired { reason, key_request, epoch: Some(0) });
+        harness.receive(ControllerMessage::ResyncRequired {
+            reason,
+            key_request,
+            epoch: Some(0),
+            committed_keys: Vec::new(),
+        });
         harness.persist();
     }
     let [earlier @ .., newest] = harness.client.keys() else { panic!() };
@@ -669,4 +675,57 @@ fn the_range_of_a_lost_renumber_is_kept_until_it_is_released() {
     harness.receive(ControllerMessage::ReleasedRanges(lost));
     harness.receive(ControllerMessage::Ranges(restored.clone()));
     assert_eq!(harness.client.get_ranges(), &*restored);
+}
+
+#[test]
+fn node_that_has_reached_a_restored_cluster_refuses_the_earlier_epoch_after_a_restart() {
+    let resync = ControllerMessage::ResyncRequired {
+        reason: ResyncReason::CutOff,
+        key_request: None,
+        epoch: Some(5),
+        committed_keys: Vec::new(),
+    };
+    let update = Update { from: build_head(1), to: build_head(1), deltas: Vec::new() };
+    for answer in [ControllerMessage::Reject(Rejection::LostEnrollment), resync] {
+        let mut harness = Harness::start(false);
+        harness.connect();
+        _ = harness.client.handle_message(answer);
+        harness.persist();
+        harness.restart();
+        for view in
+            [ControllerMessage::Update(update.clone()), build_snapshot(2, Keys::Single(FIRST_KEY))]
+        {
+            harness.connect();
+            harness.send_welcome();
+            assert_eq!(
+                harness.client.handle_message(view),
+                Err(ClientError::ReplacedController { epoch: 0 })
+            );
+        }
+    }
+}
+
+#[test]
+fn interrupted_resyncs_never_erase_the_committed_key() {
+    let mut harness = Harness::start(false);
+    let mut committed_key = harness.client.keys()[0].identity_key;
+    for request in 2..20 {
+        let proofs = harness.connect().proofs;
+        assert!(
+            request == 2 || proofs.iter().any(|it| it.key == committed_key),
+            "request={request}"
+        );
+        harness.receive(ControllerMessage::ResyncRequired {
+            reason: ResyncReason::CutOff,
+            key_request: Some(Generation(request)),
+            epoch: Some(0),
+            committed_keys: vec![committed_key],
+        });
+        harness.persist();
+        // The controllers commit only the first offer, and the node never gets a snapshot.
+        if request == 2 {
+            committed_key = harness.client.keys()[1].identity_key;
+        }
+        harness.restart();
+    }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ceview_model::control::{ClusterInfo, NodeStatus, OldAddressUse, PeerTarget};
 use ceview_model::{
     AddressReport, ChangeId, ControlPath, Endpoints, Generation, Identity, IdentityKey, InstanceId,
-    NodeId, ProxyListener, Release, RuleDelta, RuleSet, WireguardKey,
+    LockId, NodeId, ProxyListener, Release, RuleDelta, RuleSet, WireguardKey,
 };
 use ceview_policy::TextPatch;
 use ipnet::Ipv4Net;
@@ -107,6 +107,8 @@ pub enum Report {
     /// Follows each `Online`.
     Path(ControlPath),
     ProxyListener(Arc<ProxyListener>),
+    /// From a session whose `Hello` has another lock than the state. It precedes `Online` (R33).
+    Lock(LockId),
 }
 
 impl Report {

@@ -44,6 +44,8 @@ pub enum Hold {
     CutOffApproval,
     /// This many nodes may still run a history that a restore lost (R21).
     LostHistory { node_count: u64 },
+    /// Nodes that a restore lost may forward until `lease_end` (R33).
+    LostNodes { lease_end: ClusterTime },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Display)]

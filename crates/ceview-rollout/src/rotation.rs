@@ -6,12 +6,13 @@ mod keys;
 mod old_keys;
 mod progress;
 mod resync;
+mod takeover;
 mod waves;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ceview_model::{ChangeId, Generation, NodeId, Operation};
+use ceview_model::{ChangeId, Generation, IdentityKey, NodeId, Operation};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,9 @@ pub(crate) struct Rotations {
     resynced: RoaringBitmap,
     #[serde(with = "ceview_model::encoding::added")]
     old_key_owners: OldKeyOwners,
+    /// The identity keys of the instances that takeovers have displaced, oldest first (R28).
+    #[serde(with = "ceview_model::encoding::added")]
+    displaced_keys: imbl::OrdMap<NodeId, Vec<IdentityKey>>,
 }
 
 impl Rotations {
@@ -151,6 +155,7 @@ impl Rotations {
 
     pub fn delete_node(&mut self, node_id: NodeId) {
         self.resynced.remove(node_id.0);
+        self.displaced_keys.remove(&node_id);
         self.keys.replace(node_id, None);
     }
 
@@ -253,8 +258,15 @@ impl Rotations {
 
     /// Stops waiting for one end of a tunnel whose other end has confirmed. No session on the old
     /// key can carry traffic then, but an end keeps its half for long while its peer is silent.
-    pub fn accept_one_sided_confirmations(&mut self, id: ChangeId, common: &Common) {
-        for owner in iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)) {
+    pub fn accept_one_sided_confirmations(
+        &mut self,
+        id: ChangeId,
+        common: &Common,
+        is_included: impl Fn(&NodeId) -> bool,
+    ) {
+        for owner in
+            iter_ids(&(&self.open[&id].switched | &self.open[&id].queued)).filter(is_included)
+        {
             let Some(KeySwitch { generation, unconfirmed, .. }) =
                 self.keys.get_phase(owner).get_switch()
             else {
@@ -265,7 +277,7 @@ impl Rotations {
             }
             let has_switched = |&node_id: &NodeId| {
                 common.members[node_id].acked >= *generation
-                    && !common.members.may_enforce_older(node_id, *generation, common.now())
+                    && !common.members.has_lagging_instance(node_id, *generation, common.now())
             };
             for node_id in Vec::from_iter(iter_ids(unconfirmed).filter(has_switched)) {
                 self.remove_pending_confirmation(owner, node_id);
@@ -327,6 +339,11 @@ impl Rotations {
             KeyPhase::Resynced { .. } => self.resynced.insert(node_id.0),
             _ => self.resynced.remove(node_id.0),
         };
+        if self.displaced_keys.contains_key(&node_id)
+            && self.get_node_keys(node_id).keys != keys.keys
+        {
+            self.displaced_keys.remove(&node_id);
+        }
         self.keys.replace(node_id, Some(keys));
     }
 

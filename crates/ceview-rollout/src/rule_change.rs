@@ -88,6 +88,28 @@ impl RuleChanges {
         self.iter().take_while(is_closed).count()
     }
 
+    /// Like [`Self::count_closed`], but a flow that needs a suspected instance counts as closed (R33).
+    pub fn count_known_closed(&self, common: &Common) -> usize {
+        let closed_count = self.count_closed();
+        if common.version.precedes_version_5() {
+            return closed_count;
+        }
+        let remaining = &self.open[closed_count..];
+        let searched_count =
+            remaining.iter().take_while(|it| it.get_previous_identities().is_none()).count();
+        let is_closed =
+            |it: &RuleChange| !self.silent_pairs.has_lagging_pair(it.generation, common);
+        closed_count + remaining[..searched_count].partition_point(is_closed)
+    }
+
+    /// Returns whether [`Self::count_known_closed`] counts every change, with one pass over the pairs.
+    pub fn are_known_flows_closed(&self, common: &Common) -> bool {
+        self.count_closed() == self.open.len()
+            || !common.version.precedes_version_5()
+                && self.iter().all(|it| it.get_previous_identities().is_none())
+                && !self.silent_pairs.has_lagging_pair(common.generations.head().generation, common)
+    }
+
     /// Opens the change that replaces `previous_rules` with `rules`, and returns its generation.
     /// The flag says whether it relates or separates nodes, so that peerings have to follow.
     pub fn draft_start(

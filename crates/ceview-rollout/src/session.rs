@@ -252,6 +252,9 @@ impl Session {
             // The caller reports a listener, together with the node's source address.
             NodeMessage::ProxyListener(_) => None,
             NodeMessage::Pong => None,
+            NodeMessage::KeyChain(_) => {
+                return Err(SessionEnd::ProtocolViolation("KeyChain after Welcome".into()));
+            }
             NodeMessage::Hello(_) | NodeMessage::Resync(_) => {
                 return Err(SessionEnd::ProtocolViolation("Hello or Resync after Welcome".into()));
             }

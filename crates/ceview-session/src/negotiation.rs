@@ -77,8 +77,12 @@ impl Negotiation {
     }
 
     pub fn handle_admission(&mut self, admission: Admission, now: Instant) -> NegotiationStep {
-        self.round_count += 1;
+        // Each page of a key chain is progress, of which the node's `Hello` gives the total.
+        if !matches!(admission, Admission::RequestKeyChain(_)) {
+            self.round_count += 1;
+        }
         match admission {
+            Admission::RequestKeyChain(message) => NegotiationStep::Request(message),
             Admission::Accept(session, output) => {
                 let options = std::mem::take(&mut self.options);
                 let connection = Connection::new(session, output, options, self.route, now);
@@ -116,6 +120,12 @@ impl Negotiation {
         message: NodeMessage,
         verify: impl Fn(&IdentityProof) -> bool,
     ) -> Result<NegotiationStep, CloseReason> {
+        if self.resync.is_none()
+            && let NodeMessage::KeyChain(page) = message
+        {
+            self.request.handle_key_chain(page).ok_or(CloseReason::InvalidProof)?;
+            return Ok(NegotiationStep::Admit);
+        }
         let (NodeMessage::Resync(offer), Some((node_id, resync))) = (message, self.resync.take())
         else {
             return Err(CloseReason::UnexpectedMessage { expected: "Resync" });

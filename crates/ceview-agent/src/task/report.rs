@@ -32,7 +32,10 @@ impl NodeTask {
             public_keys: local.map(list_public_keys).unwrap_or_default(),
             generation: view.map(|view| view.head.generation).unwrap_or_default(),
             persisted_generation: client.persisted_head().unwrap_or_default().generation,
-            stop_reason: client.check_forwarding(now.boot_ms).err(),
+            stop_reason: client
+                .check_forwarding(now.boot_ms)
+                .err()
+                .or(self.has_cut_off_notice.then_some(crate::StopReason::CutOff)),
             lease_remaining_ms: client
                 .get_lease_expiry(now.boot_ms)
                 .map(|expiry| expiry - now.boot_ms),

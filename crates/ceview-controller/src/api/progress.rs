@@ -115,6 +115,14 @@ pub fn describe_hold(mesh: &Mesh, id: ChangeId, hold: rollout::Hold) -> Hold {
             &format!("nodes that may still run the history that a restore lost: {node_count}"),
             None,
         ),
+        rollout::Hold::LostNodes { lease_end } => Hold {
+            until_unix_ms: Some(mesh.to_unix_ms(lease_end)),
+            ..build(
+                HoldKind::LostHistory,
+                "nodes that enrolled after the restored backup may still run",
+                Some(format!("ceview node confirm-down {}", rollout::Node::LOST_NODES_NAME)),
+            )
+        },
         rollout::Hold::RetireApproval => build(
             HoldKind::RetireApproval,
             "an operator has to approve retiring the old addresses",

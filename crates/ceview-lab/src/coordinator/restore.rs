@@ -1,7 +1,7 @@
 //! Takes a backup, and later replaces the cluster with it as the runbook says.
 
 use anyhow::{Context, Result, ensure};
-use ceview_api::{ChangeFilter, ChangeState};
+use ceview_api::{ChangeFilter, ChangeState, Operation};
 use ceview_checker::Event;
 use futures::future::try_join_all;
 
@@ -46,6 +46,9 @@ impl Coordinator {
         self.operate_controller(0, ControllerOperation::RestoreBackup).await?;
         self.operate_controller(0, ControllerOperation::Start).await?;
         try_join_all(controllers.skip(1).map(|index| self.add_controller(index, None))).await?;
+        // Every node enrolls before the backup is taken.
+        let confirmation = Operation::ConfirmDown("nodes~lost".into());
+        self.get_client().submit(&confirmation).await?;
         *self.mesh.lock().await = backup.mesh;
         Ok(())
     }

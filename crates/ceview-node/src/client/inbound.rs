@@ -7,7 +7,7 @@ use ceview_model::control::{
     ControllerMessage, LeaseGrant, PeerTarget, PeeringRefusal, Rejection, ResyncReason,
 };
 use ceview_model::{
-    Capabilities, Endpoints, Head, NodeId, NodeView, Update, UpdateError, ViewChange,
+    Capabilities, Endpoints, Head, KeyChain, NodeId, NodeView, Update, UpdateError, ViewChange,
 };
 use smol_str::{SmolStr, ToSmolStr};
 
@@ -51,6 +51,8 @@ pub enum ClientError {
          the controllers first"
     )]
     ObsoleteController(SmolStr),
+    #[error("refused a controller at epoch={epoch}, because a restored cluster has replaced it")]
+    ReplacedController { epoch: u64 },
 }
 
 impl ControlClient {
@@ -77,7 +79,10 @@ impl ControlClient {
             (_, Message::Reject(rejection)) => {
                 match rejection {
                     Rejection::Revoked => self.discard_lease(StopReason::Revoked),
-                    Rejection::LostEnrollment => self.discard_lease(StopReason::NoLease),
+                    Rejection::LostEnrollment => {
+                        self.discard_lease(StopReason::NoLease);
+                        self.raise_min_epoch(self.view().map_or(0, |view| view.head.epoch + 1));
+                    }
                     Rejection::Duplicate => self.discard_lease(StopReason::Duplicate),
                     _ => {}
                 }
@@ -105,7 +110,13 @@ impl ControlClient {
                 }
                 ClientEvent::Welcomed { incarnation, peering_idle_timeout }
             }
-            (Phase::AwaitingWelcome, Message::ResyncRequired { reason, key_request, epoch }) => {
+            (
+                Phase::AwaitingWelcome,
+                Message::ResyncRequired { reason, key_request, epoch, committed_keys },
+            ) => {
+                let epoch = epoch.or(self.view().map(|it| it.head.epoch)).unwrap_or_default();
+                self.validate_epoch(epoch)?;
+                self.raise_min_epoch(epoch);
                 match reason {
                     ResyncReason::CutOff => self.discard_lease(StopReason::CutOff),
                     // A node that resumed offline now knows that its rules are obsolete.
@@ -113,15 +124,25 @@ impl ControlClient {
                     ResyncReason::NewInstance => self.discard_lease(StopReason::NoLease),
                     ResyncReason::NewEpoch => {}
                 }
-                let epoch = epoch.or(self.view().map(|view| view.head.epoch)).unwrap_or_default();
                 let key_request = key_request.map(|generation| KeyRequest { epoch, generation });
-                self.phase = Phase::PreparingResync { key_request };
+                let are_keys_optional = reason == ResyncReason::NewInstance;
+                self.phase =
+                    Phase::PreparingResync { key_request, committed_keys, are_keys_optional };
                 ClientEvent::ResyncRequired(reason)
             }
+            (Phase::AwaitingWelcome, Message::RequestKeyChain { end }) => {
+                let chain = &self.get_tls_keys().ok_or(ClientError::UnexpectedMessage)?.chain;
+                self.phase = Phase::SendingKeyChain(
+                    chain.copy_page(end as usize, KeyChain::MAX_PAGE_LENGTH),
+                );
+                return Ok(None);
+            }
             (Phase::AwaitingView | Phase::Established(_), Message::Snapshot(snapshot)) => {
+                self.validate_epoch(snapshot.head.epoch)?;
                 ClientEvent::SnapshotApplied(self.apply_snapshot(*snapshot)?)
             }
             (Phase::AwaitingView | Phase::Established(_), Message::Update(update)) => {
+                self.validate_epoch(update.to.epoch)?;
                 self.apply_update(update)?
             }
             (Phase::Established(_), Message::Endpoints { version, peers }) => {
@@ -172,6 +193,21 @@ impl ControlClient {
             _ => return Err(ClientError::UnexpectedMessage),
         };
         Ok(Some(event))
+    }
+
+    /// Covers a restored cluster whose snapshot the node has not loaded. The view covers the others.
+    fn validate_epoch(&self, epoch: u64) -> Result<(), ClientError> {
+        if epoch < self.min_epoch {
+            return Err(ClientError::ReplacedController { epoch });
+        }
+        Ok(())
+    }
+
+    fn raise_min_epoch(&mut self, epoch: u64) {
+        if epoch > self.min_epoch {
+            self.min_epoch = epoch;
+            self.persistence.mark_header_dirty();
+        }
     }
 
     fn validate_node_id(&self, announced: NodeId) -> Result<(), ClientError> {

@@ -45,8 +45,12 @@ impl ControlClient {
             cluster_version: self.cluster.version,
             release: Release::CURRENT,
             instance: self.config.instance,
+            lock_id: self.lock_id,
             succession: tls_pair.filter(|pair| pair.chain != KeyChain::default()).map(|pair| {
-                KeySuccession { wireguard_key: pair.wireguard_key, chain: pair.chain.clone() }
+                let link_count = pair.chain.count_links();
+                let chain = pair.chain.copy_page(link_count, KeyChain::MAX_LENGTH);
+                let earlier_link_count = (link_count - chain.count_links()) as u32;
+                KeySuccession { wireguard_key: pair.wireguard_key, chain, earlier_link_count }
             }),
             held_chunks: Vec::new(),
             lan_addresses: Vec::new(),
@@ -82,13 +86,19 @@ impl ControlClient {
         prove: impl FnMut(&KeyPair) -> IdentityProof,
     ) -> Option<NodeMessage> {
         match &mut self.phase {
-            &mut Phase::PreparingResync { key_request } => {
-                let offer = match key_request {
+            &mut Phase::PreparingResync { key_request, are_keys_optional, .. } => {
+                let omits_keys = are_keys_optional && self.persistence.error.is_some();
+                let offer = match key_request.filter(|_| !omits_keys) {
                     Some(request) => Some(build_offer(&self.key_ring, request, prove)?),
                     None => None,
                 };
                 self.phase = Phase::AwaitingWelcome;
                 Some(NodeMessage::Resync(offer))
+            }
+            Phase::SendingKeyChain(page) => {
+                let message = NodeMessage::KeyChain(std::mem::take(page));
+                self.phase = Phase::AwaitingWelcome;
+                Some(message)
             }
             Phase::Established(sent) => {
                 let mut sent = std::mem::take(sent);

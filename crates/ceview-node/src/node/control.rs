@@ -19,7 +19,13 @@ use crate::{ClientError, ClientEvent, ConnectionInfo, DialFailure, KeyPair, Link
 impl Node {
     /// Returns the next I/O to perform. The caller drains these after each input.
     pub fn poll_link_action(&mut self) -> Option<LinkAction> {
-        self.link.actions.pop_front()
+        // After an exit before the write, a restarted node could rejoin the replaced controllers (R21).
+        let must_wait = |action: &LinkAction| {
+            matches!(action, LinkAction::Exit(LinkExit::Rejected(Rejection::LostEnrollment)))
+                && !self.client.is_header_stored()
+        };
+        let index = self.link.actions.iter().position(|action| !must_wait(action))?;
+        self.link.actions.remove(index)
     }
 
     /// Returns why the last connection or dial failed, until a controller serves the node.
@@ -353,7 +359,11 @@ impl Node {
         self.link.close_connection(&mut self.client, kind, &error.to_string(), now.instant);
         let ClientError::Rejected(rejection) = error else { return };
         let is_fatal = match rejection {
-            Rejection::Enrollment(_) | Rejection::LostEnrollment => true,
+            Rejection::Enrollment(_) => true,
+            Rejection::LostEnrollment => {
+                self.link.stop_dialing();
+                true
+            }
             // A node that has a lease keeps using it: the controllers may be the ones at fault.
             Rejection::UnknownKey => self.client.get_lease_expiry(now.boot_ms).is_none(),
             // The node stays up, so that its status and its connection errors say why.

@@ -1,9 +1,10 @@
 //! The processes that may forward under a view that no acknowledgement describes: the earlier
 //! instances of a node (R28), and the nodes that may run a history that a restore lost (R21).
 
+mod suspicions;
 mod transitions;
 
-use ceview_model::{Generation, InstanceId};
+use ceview_model::{Generation, InstanceId, LockId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,12 @@ pub(crate) struct Instances {
     /// The instances that another one replaced while they were leased, oldest first.
     earlier: Vec<EarlierInstance>,
     next_duplicate_event_at: ClusterTime,
+    /// The instances that nothing has shown and nothing rules out, oldest first.
+    #[serde(with = "ceview_model::encoding::added")]
+    suspected: Vec<EarlierInstance>,
+    /// The lock of the process that connected last.
+    #[serde(with = "ceview_model::encoding::added")]
+    lock_id: LockId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,6 +34,10 @@ struct EarlierInstance {
 impl Instances {
     pub fn current(&self) -> InstanceId {
         self.current
+    }
+
+    pub fn lock_id(&self) -> LockId {
+        self.lock_id
     }
 
     /// Returns whether `instance` can connect without replacing another.
@@ -44,8 +55,43 @@ impl Instances {
         generation: Generation,
         now: ClusterTime,
     ) -> Option<ClusterTime> {
-        let lagging = self.earlier.iter().filter(|earlier| earlier.acked < generation);
-        lagging.map(|earlier| earlier.lease_expires_at).max().filter(|&end| now < end)
+        self.get_replaced_lease_end(generation, now).max(find_lease_end(
+            &self.suspected,
+            generation,
+            now,
+        ))
+    }
+
+    /// Like [`Self::get_earlier_lease_end`], without the instances that are only suspected.
+    pub fn get_replaced_lease_end(
+        &self,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> Option<ClusterTime> {
+        find_lease_end(&self.earlier, generation, now)
+    }
+}
+
+fn find_lease_end(
+    instances: &[EarlierInstance],
+    generation: Generation,
+    now: ClusterTime,
+) -> Option<ClusterTime> {
+    let lagging = instances.iter().filter(|earlier| earlier.acked < generation);
+    lagging.map(|earlier| earlier.lease_expires_at).max().filter(|&end| now < end)
+}
+
+impl EarlierInstance {
+    /// Appends `self` to those of `instances` that are leased. At `max_count` it merges with the newest.
+    fn append_to(mut self, instances: &mut Vec<Self>, max_count: usize, now: ClusterTime) {
+        instances.retain(|earlier| now < earlier.lease_expires_at);
+        if instances.len() == max_count
+            && let Some(newest) = instances.pop()
+        {
+            self.acked = self.acked.min(newest.acked);
+            self.lease_expires_at = self.lease_expires_at.max(newest.lease_expires_at);
+        }
+        instances.push(self);
     }
 }
 
@@ -56,6 +102,9 @@ pub(crate) struct Recovery {
     first_generation: Generation,
     /// The nodes that may forward under an earlier generation, and so under a lost one.
     awaited: RoaringBitmap,
+    /// Until then, a node that enrolled in the lost history may forward.
+    #[serde(with = "ceview_model::encoding::added")]
+    lost_lease_end: ClusterTime,
 }
 
 impl Recovery {
@@ -65,6 +114,12 @@ impl Recovery {
 
     pub fn awaited(&self) -> &RoaringBitmap {
         &self.awaited
+    }
+
+    /// Returns until when a node that the restored state lacks may forward. No rule change or
+    /// revocation reaches it, so none completes before.
+    pub fn get_lost_lease_end(&self, now: ClusterTime) -> Option<ClusterTime> {
+        (now < self.lost_lease_end).then_some(self.lost_lease_end)
     }
 
     /// Returns whether changes may complete. The rules, peerings, keys and addresses of the lost

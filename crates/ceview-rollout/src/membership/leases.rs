@@ -105,9 +105,22 @@ impl Members {
         generation: Generation,
         now: ClusterTime,
     ) -> bool {
+        self.has_lagging_instance(node_id, generation, now)
+            || self
+                .get(node_id)
+                .is_some_and(|node| node.instances.get_earlier_lease_end(generation, now).is_some())
+    }
+
+    /// Like [`Self::may_enforce_older`], without the instances that are only suspected (R33).
+    pub fn has_lagging_instance(
+        &self,
+        node_id: NodeId,
+        generation: Generation,
+        now: ClusterTime,
+    ) -> bool {
         self.get(node_id).is_some_and(|node| {
             (node.acked < generation && node.is_leased(now))
-                || node.instances.get_earlier_lease_end(generation, now).is_some()
+                || node.instances.get_replaced_lease_end(generation, now).is_some()
         })
     }
 }

@@ -104,6 +104,10 @@ pub struct Node {
 impl Node {
     /// Follows the unique name of a node to name its earlier instances (R28).
     pub const EARLIER_INSTANCE_SUFFIX: &str = "~earlier";
+    /// Names all nodes that a restored state lacks (R33).
+    pub const LOST_NODES_NAME: &str = "nodes~lost";
+    /// Names the suspected instances of all nodes (R33).
+    pub const SUSPECTED_INSTANCES_NAME: &str = "nodes~suspected";
 
     pub(crate) fn new_reserved(record: NodeRecord) -> Self {
         Self {

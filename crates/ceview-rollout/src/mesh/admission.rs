@@ -1,7 +1,7 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Capability, Head, IdentityKey, MembershipStamp, NodeId, Release};
+use ceview_model::{Capability, Head, IdentityKey, KeyChain, MembershipStamp, NodeId, Release};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
@@ -14,6 +14,9 @@ pub struct AdmissionRequest {
     hello: Hello,
     /// The TLS client key first.
     proven_keys: Vec<IdentityKey>,
+    /// The key that the last link in `hello.succession` signs: the TLS client key, or a verified
+    /// predecessor of it.
+    chain_end: IdentityKey,
 }
 
 #[derive(Debug)]
@@ -25,6 +28,8 @@ pub enum Admission {
     /// Send `message`, commit what [`AdmissionRequest::handle_resync`] makes of the answer, then
     /// ask again.
     Resync { node_id: NodeId, resync: Box<Resync>, message: ControllerMessage },
+    /// Send the message, pass the answer to [`AdmissionRequest::handle_key_chain`], then ask again.
+    RequestKeyChain(ControllerMessage),
     /// Final only if this replica is up to date. Otherwise catch up, then ask again (R4).
     Reject(Rejection),
 }
@@ -33,7 +38,11 @@ impl AdmissionRequest {
     /// The caller has verified `tls_key` and the signature of every proof in `hello`.
     pub fn new(hello: Hello, tls_key: IdentityKey) -> Self {
         let proofs = hello.proofs.iter().take(Hello::MAX_PROOF_COUNT).map(|proof| proof.key);
-        Self { proven_keys: std::iter::once(tls_key).chain(proofs).collect(), hello }
+        Self {
+            proven_keys: std::iter::once(tls_key).chain(proofs).collect(),
+            hello,
+            chain_end: tls_key,
+        }
     }
 
     /// Returns the newest membership of the controllers that the node knows.
@@ -50,7 +59,9 @@ impl AdmissionRequest {
             return Admission::Reject(Rejection::DifferentHistory(head.generation));
         }
         let keys = mesh.rotations.keys();
-        let owner = self.proven_keys.iter().find_map(|key| keys.find_owner(key));
+        let current_owner = self.proven_keys.iter().find_map(|key| keys.find_owner(key));
+        let owner =
+            current_owner.or_else(|| mesh.rotations.find_displaced_owner(&self.proven_keys));
         let succession = if owner.is_none() { self.verify_succession(mesh) } else { None };
         let Some(node_id) = owner.or_else(|| keys.find_owner(&succession?.0)) else {
             return self.admit_unknown_key(mesh);
@@ -89,10 +100,14 @@ impl AdmissionRequest {
             (true, Some(_), None) => (ResyncReason::NewEpoch, None),
             (true, ..) => (ResyncReason::OldDisk, None),
         };
+        let is_displaced = current_owner.is_none() && owner.is_some();
+        let needs_keys = is_displaced || succession.is_none() && mesh.is_takeover(node, instance);
+        let key_request = key_request.or(needs_keys.then_some(mesh.head().generation));
         let message = ControllerMessage::ResyncRequired {
             reason,
             key_request,
             epoch: Some(mesh.head().epoch),
+            committed_keys: keys.iter_identity_keys(node_id).collect(),
         };
         let resync =
             Resync { incarnation: node.incarnation, instance, succession, ..Resync::default() };
@@ -107,18 +122,34 @@ impl AdmissionRequest {
         Report::Resync(resync)
     }
 
+    /// Verifies the links that the request has, and replaces them with the `page` that precedes
+    /// them. Returns `None` if they are invalid, or if `page` makes no progress.
+    pub fn handle_key_chain(&mut self, page: KeyChain) -> Option<()> {
+        let succession = self.hello.succession.as_mut()?;
+        let link_count = u32::try_from(page.count_links()).ok().filter(|&count| count > 0)?;
+        succession.earlier_link_count = succession.earlier_link_count.checked_sub(link_count)?;
+        let oldest = succession.chain.get_oldest_key()?;
+        self.chain_end = succession.chain.find_predecessor(self.chain_end, |key| *key == oldest)?;
+        succession.chain = page;
+        Some(())
+    }
+
     /// Returns a key of the restored state from which the TLS client key descends, and the pair of
     /// the TLS client key.
     fn verify_succession(&self, mesh: &Mesh) -> Option<(IdentityKey, PublicKeys)> {
         let (succession, identity) = (self.hello.succession.as_ref()?, self.proven_keys[0]);
         let is_known = |key: &IdentityKey| mesh.find_restored_owner(key).is_some();
-        let predecessor = succession.chain.find_predecessor(identity, is_known)?;
+        let predecessor = succession.chain.find_predecessor(self.chain_end, is_known)?;
         Some((predecessor, PublicKeys { wireguard: succession.wireguard_key, identity }))
     }
 
     fn admit_unknown_key(&self, mesh: &Mesh) -> Admission {
         // No change can reach a node that runs a lost history and cannot resync, so it has to stop.
         if self.hello.head.is_some_and(|head| head.epoch < mesh.head().epoch) {
+            if let Some(end @ 1..) = self.hello.succession.as_ref().map(|it| it.earlier_link_count)
+            {
+                return Admission::RequestKeyChain(ControllerMessage::RequestKeyChain { end });
+            }
             let capabilities = self.hello.release.capabilities;
             return Admission::Reject(match capabilities.contains(Capability::LostEnrollments) {
                 true => Rejection::LostEnrollment,
@@ -149,6 +180,11 @@ impl AdmissionRequest {
         let (instance, release) = (self.hello.instance, &self.hello.release);
         if (instance, release) != (node.instances.current(), &node.release) {
             output.reports.push(Report::Identify { instance, release: Box::new(release.clone()) });
+        }
+        if self.hello.lock_id != node.instances.lock_id()
+            && !mesh.common.version.precedes_version_5()
+        {
+            output.reports.push(Report::Lock(self.hello.lock_id));
         }
         output.reports.push(Report::Online);
         let takes_early_acks = !mesh.common.version.lacks_early_acks();

@@ -78,6 +78,10 @@ impl Mesh {
     pub(super) fn mark_started(&mut self, id: ChangeId, generation: Generation) {
         self.changes.mark_started(id, generation, &self.common);
         self.enforcements.insert(id, &self.common);
+        // No node could acknowledge a change while it was queued. An explicit deadline covers the queue.
+        if !self.common.version.precedes_version_5() && !self.deadlines.is_explicit(id) {
+            self.restart_deadline(id);
+        }
         self.log_change_state(id);
     }
 

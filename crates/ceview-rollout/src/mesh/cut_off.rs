@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 
 use crate::generations::Draft;
 use crate::membership::Membership;
-use crate::rotation::Readmission;
+use crate::rotation::{KeyPhase, Readmission};
 use crate::{CutOffReason, EventKind, Gate, Mesh, Node, NodeState, Observer, Refusal, Resync};
 
 impl Mesh {
@@ -28,6 +28,9 @@ impl Mesh {
 
     /// Ends the lease of `name`. Returns the node if the caller has to cut it off.
     fn confirm_down(&mut self, name: &str) -> Result<Option<NodeId>, Refusal> {
+        if self.confirm_group_down(name) {
+            return Ok(None);
+        }
         if let Some(name) = name.strip_suffix(Node::EARLIER_INSTANCE_SUFFIX) {
             return self.confirm_earlier_instances_down(name).map(|()| None);
         }
@@ -111,12 +114,26 @@ impl Mesh {
         }
         let (is_active, held_keys, offer) =
             (node.is_active(), &resync.held_keys, resync.offer.as_ref());
+        let is_takeover = resync.succession.is_none() && self.is_takeover(node, resync.instance);
         if let Some(succession) = resync.succession {
             self.adopt_successor_keys(draft, node_id, succession);
         }
         let is_held = |key| held_keys.contains(&key);
-        if !self.rotations.keys().iter_identity_keys(node_id).any(is_held) {
+        let has_keys = |mesh: &Self| mesh.iter_identity_keys(node_id).any(is_held);
+        let is_displaced =
+            !has_keys(self) && self.rotations.find_displaced_owner(held_keys) == Some(node_id);
+        if !has_keys(self) && !is_displaced {
             return;
+        }
+        // The readmission of a node that has missed a rotation takes the offer itself.
+        if !matches!(self.rotations.keys().get_phase(node_id), KeyPhase::Missed(_)) {
+            let is_refused = offer.filter(|_| is_takeover || is_displaced).is_some_and(|it| {
+                !self.rotations.draft_takeover(draft, node_id, held_keys, it.1, &self.common)
+            });
+            if !has_keys(self) {
+                return;
+            }
+            owed_rotations.extend(is_refused.then_some(node_id));
         }
         if is_active {
             self.rotations.discard_lost_keys(draft, node_id, held_keys, &self.common);
@@ -165,6 +182,9 @@ impl Mesh {
             common.members.await_lost_enrollments(now, &common.settings);
             let first_unix_ms = self.events.iter_audit().next().map_or(0, |event| event.unix_ms);
             self.changes.skip_lost_ids(first_unix_ms, common.clock.unix_ms());
+        }
+        if !common.version.precedes_version_5() {
+            common.members.suspect_lost_nodes(now, &common.settings);
         }
         self.rotations.start_recovery_epoch(generation);
         self.released_ranges = Arc::default();

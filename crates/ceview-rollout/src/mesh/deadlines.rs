@@ -155,7 +155,7 @@ impl Mesh {
             };
             self.cut_off_late_nodes(id, &late_nodes, unresponsive_count, observer);
             if self.changes.get(id).kind == ChangeKind::KeyRotation {
-                self.rotations.accept_one_sided_confirmations(id, &self.common);
+                self.rotations.accept_one_sided_confirmations(id, &self.common, |_| true);
                 self.probe_unconfirmed_nodes(id, observer);
             }
         }

@@ -23,6 +23,14 @@ impl Mesh {
         !Gate::FirstInstance.is_open(node.instances.accepts(instance) || !is_connected)
     }
 
+    /// Returns whether `instance` needs keys of its own, because the one that it replaces may still
+    /// run. Peers could not tell the two apart.
+    pub(super) fn is_takeover(&self, node: &Node, instance: InstanceId) -> bool {
+        !self.common.version.precedes_version_5()
+            && !node.instances.accepts(instance)
+            && node.is_leased(self.now())
+    }
+
     pub(super) fn log_duplicate(&mut self, node_id: NodeId) {
         if self.common.members[node_id].instances.is_duplicate_event_due(self.now()) {
             self.common.members.record_duplicate_event(node_id, self.now());
@@ -74,7 +82,34 @@ impl Mesh {
             return Err(Refusal::not_found(format!("{name} has no earlier instance with a lease")));
         }
         self.common.members.end_earlier_instances(node_id);
+        self.end_suspected_instances(node_id);
         Ok(())
+    }
+
+    /// Handles a `name` that stands for many machines (R33), and returns whether it is one.
+    pub(super) fn confirm_group_down(&mut self, name: &str) -> bool {
+        match name {
+            _ if self.common.version.precedes_version_5() => return false,
+            Node::LOST_NODES_NAME => self.common.members.end_lost_nodes(),
+            Node::SUSPECTED_INSTANCES_NAME => {
+                for node_id in Vec::from_iter(self.common.members.iter_all().map(Node::id)) {
+                    self.end_suspected_instances(node_id);
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn end_suspected_instances(&mut self, node_id: NodeId) {
+        let now = self.now();
+        self.common.members.end_suspected_instances(node_id, now, &self.common.settings);
+    }
+
+    /// Returns whether no machine, known or not, can run a history that a restore lost (R21).
+    pub(super) fn has_lost_history_ended(&self) -> bool {
+        let recovery = self.common.members.recovery();
+        recovery.is_finished() && recovery.get_lost_lease_end(self.now()).is_none()
     }
 
     /// If change `id` waits for `node` only because of an earlier instance, returns until when.
@@ -88,6 +123,14 @@ impl Mesh {
             ChangeKind::Renumber | ChangeKind::KeyRotation => recovery,
         };
         let is_current_awaited = node.acked < generation && node.is_leased(self.now());
-        node.instances.get_earlier_lease_end(generation, self.now()).filter(|_| !is_current_awaited)
+        let lease_end = match change.kind {
+            ChangeKind::Policy | ChangeKind::Revocation => {
+                node.instances.get_earlier_lease_end(generation, self.now())
+            }
+            ChangeKind::Renumber | ChangeKind::KeyRotation => {
+                node.instances.get_replaced_lease_end(generation, self.now())
+            }
+        };
+        lease_end.filter(|_| !is_current_awaited)
     }
 }

@@ -37,7 +37,8 @@ impl Mesh {
             ChangeKind::Policy => {
                 progress.steps = enforce_step();
                 let is_queued = change.state == ChangeState::Queued;
-                let index = if is_queued { self.rule_changes.count_closed() } else { 0 };
+                let index =
+                    if is_queued { self.rule_changes.count_known_closed(&self.common) } else { 0 };
                 let cause = self.rule_changes.iter().nth(index).filter(|it| it.id < id);
                 progress.hold = cause.map(|it| Hold::EarlierChange(it.id));
             }
@@ -65,6 +66,12 @@ impl Mesh {
                 since: self.now(),
                 late_since: None,
             }));
+        }
+        if let Some(lease_end) = self.common.members.recovery().get_lost_lease_end(self.now())
+            && matches!(change.kind, ChangeKind::Policy | ChangeKind::Revocation)
+            && change.state != ChangeState::Queued
+        {
+            progress.hold.get_or_insert(Hold::LostNodes { lease_end });
         }
         if change.is_cut_off_held && !change.is_cut_off_approved {
             progress.hold = Some(Hold::CutOffApproval);

@@ -54,6 +54,7 @@ impl Mesh {
                     }
                     self.common.members.set_status(node_id, status.clone())
                 }
+                &Report::Lock(lock_id) => self.common.members.record_lock(node_id, lock_id, now),
                 Report::Path(path) => self.common.members.set_path(node_id, *path),
                 Report::ProxyListener(listener) => {
                     self.common.members.set_proxy_listener(node_id, listener.clone())
@@ -73,7 +74,15 @@ impl Mesh {
                         now,
                         settings,
                         observer,
-                    )
+                    );
+                    if !self.common.version.precedes_version_5() {
+                        self.common.members.suspect_stored_lease(
+                            node_id,
+                            head.generation,
+                            now,
+                            settings,
+                        );
+                    }
                 }
                 Report::ReleaseLease { epoch } => {
                     self.common.members.release_lease(node_id, *epoch, observer)

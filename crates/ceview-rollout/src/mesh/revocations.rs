@@ -103,7 +103,7 @@ impl Mesh {
             {
                 self.mark_enforced(id);
             }
-            if self.common.members.recovery().is_finished()
+            if self.has_lost_history_ended()
                 && self.revocations.remove_if_finished(id, &self.common)
             {
                 self.mark_ended(id);

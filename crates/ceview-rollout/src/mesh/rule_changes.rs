@@ -150,7 +150,7 @@ impl Mesh {
             let awaits_recovery = self.common.version.precedes_version_5()
                 && open_count > 0
                 && !self.common.members.recovery().is_finished();
-            self.rule_changes.count_closed() == open_count && !awaits_recovery
+            self.rule_changes.are_known_flows_closed(&self.common) && !awaits_recovery
         };
         !self.policies.queue().is_empty()
             && (self.may_overlap() || Gate::PreviousRuleChange.is_open(are_flows_closed()))
@@ -168,7 +168,7 @@ impl Mesh {
     fn settle_rule_changes(&mut self) {
         self.rule_changes.forget_closed_flows(&self.common);
         let mut is_enforced = true;
-        let mut may_complete = self.common.members.recovery().is_finished();
+        let mut may_complete = self.has_lost_history_ended();
         let closed_count = self.rule_changes.count_closed();
         let changes = Vec::from_iter(self.rule_changes.iter().map(|it| (it.id, it.started_at)));
         for (index, (id, started_at)) in changes.into_iter().enumerate() {

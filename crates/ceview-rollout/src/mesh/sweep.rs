@@ -27,6 +27,7 @@ impl Mesh {
             scan = self.scan_active_nodes();
         }
         self.rotate_expired_keys(observer);
+        self.rotations.disregard_earlier_instances(&self.common);
         self.rotations.forget_refused_keys(&self.common);
         let oldest = scan.oldest_generation.unwrap_or(self.head().generation);
         self.common.generations.forget_hashes_before(oldest);

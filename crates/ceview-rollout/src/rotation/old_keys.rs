@@ -92,7 +92,7 @@ fn find_unaware_peer(owner: NodeId, common: &Common) -> Option<NodeId> {
     let peerings = common.peerings.get(owner).iter();
     let mut peerings = peerings.filter(|(_, peering)| { peering.created } < dropped_in);
     let (&peer, _) = peerings.find(|&(&peer, peering)| {
-        members.may_enforce_older(peer, dropped_in, common.now())
+        members.has_lagging_instance(peer, dropped_in, common.now())
             && (!peering.is_dropped
                 || common.peerings.may_use_dropped(peer, owner, members, common.now()))
     })?;

@@ -99,6 +99,25 @@ impl SilentPairs {
         self.groups.iter().map(|group| group.removals[0].generation).min()
     }
 
+    /// Returns whether a pair is behind a removal up to `last` without any suspected instance (R33).
+    pub fn has_lagging_pair(&self, last: Generation, common: &Common) -> bool {
+        let is_lagging =
+            |end, generation| common.members.has_lagging_instance(end, generation, common.now());
+        self.groups.iter().any(|PairGroup { removals, pairs, .. }| {
+            let Some(newest) = removals.iter().map(|it| it.generation).rfind(|&it| it <= last)
+            else {
+                return false;
+            };
+            pairs.iter().any(|&pair @ [first, second]| {
+                let dropped_in =
+                    || common.peerings.dropped().get(&(first.min(second), first.max(second)));
+                pair.iter().all(|&end| is_lagging(end, newest))
+                    && is_pair_behind(pair, newest, common)
+                    && dropped_in().is_none_or(|&it| pair.iter().any(|&end| is_lagging(end, it)))
+            })
+        })
+    }
+
     /// Records that `generation`, which is newer than every stored one, removed `flows`.
     pub fn insert(&mut self, generation: Generation, flows: &[OpenFlow], common: &Common) {
         if flows.is_empty() {

@@ -1,5 +1,7 @@
 //! Copies of a node's disk (R28), and restores (R21).
 
+mod copies;
+
 use std::time::Duration;
 
 use ceview_model::control::{Hello, KeySuccession, LeaseTerms, Rejection};
@@ -51,7 +53,11 @@ fn connect_server(fleet: &mut Fleet, instance: u64, rotation_count: u8) -> Resul
         head: fleet.views.get(&fleet.get_id("server")).map(|view| view.head),
         release: Release::CURRENT,
         instance: InstanceId(instance),
-        succession: Some(KeySuccession { wireguard_key: keys.wireguard, chain }),
+        succession: Some(KeySuccession {
+            wireguard_key: keys.wireguard,
+            chain,
+            earlier_link_count: 0,
+        }),
         ..Hello::default()
     };
     let mut request = AdmissionRequest::new(hello, keys.identity);
@@ -59,6 +65,10 @@ fn connect_server(fleet: &mut Fleet, instance: u64, rotation_count: u8) -> Resul
         fleet.freeze("server");
         fleet.report("server", request.handle_resync(resync, None));
     }
+    finish_admission(fleet, &request)
+}
+
+fn finish_admission(fleet: &mut Fleet, request: &AdmissionRequest) -> Result<(), Rejection> {
     let admission = request.admit(&fleet.mesh, REPLICA);
     match admission {
         Admission::Accept(_, output) => {
@@ -96,11 +106,12 @@ fn outlast_leases(fleet: &mut Fleet) {
     }
 }
 
-/// Starts an epoch that only the scanner follows.
+/// Starts an epoch that only the scanner follows, from a backup that lacks no name.
 fn restore(fleet: &mut Fleet) {
     ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
     fleet.operate(Action::StartRecoveryEpoch).unwrap();
     fleet.load_snapshot("scanner");
+    confirm_down(fleet, "nodes~lost");
 }
 
 #[test]
@@ -353,5 +364,70 @@ fn no_restore_reuses_the_id_of_a_lost_change() {
         let unseen = fleet.mesh.find_unseen_changes("other", Some(lost_id), &[]).unwrap();
         assert_eq!(unseen.descriptions.len(), 1);
         lost_id = id;
+    }
+}
+
+/// Asserts that change `id` stays open, and holds neither `enforced`, the queue nor a rotation.
+#[track_caller]
+fn assert_only_completion_waits(fleet: &mut Fleet, id: ChangeId) {
+    fleet.enroll("printer").unwrap();
+    let request = fleet.make_policy_request(&[("tag:printer", "tag:other", "*")]);
+    let later = fleet.submit(Action::ApplyPolicy(PolicyRequest { is_serial: true, ..request }));
+    let selection = NodeSelection::Node("printer".into());
+    let rotation = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    assert!(is_complete_after(fleet, rotation, SETTLE_TIME));
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+    assert!(fleet.get_state(later) >= ChangeState::Enforced);
+}
+
+const REMOVALS: [fn(&mut Fleet) -> ChangeId; 2] = [
+    |fleet| fleet.apply_grants(&KEEP_HTTPS),
+    |fleet| fleet.submit(Action::Revoke("scanner".into())),
+];
+
+#[test]
+fn removal_after_a_restore_waits_for_the_nodes_that_the_backup_may_lack() {
+    let remedies: [fn(&mut Fleet); 2] = [|fleet| confirm_down(fleet, "nodes~lost"), outlast_leases];
+    for (remove_access, remedy) in
+        REMOVALS.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        let mut fleet = build_site();
+        ["scanner", "server"].iter().for_each(|name| fleet.freeze(name));
+        fleet.operate(Action::StartRecoveryEpoch).unwrap();
+        ["scanner", "server"].iter().for_each(|name| fleet.load_snapshot(name));
+        let id = remove_access(&mut fleet);
+        assert_only_completion_waits(&mut fleet, id);
+        assert!(fleet.mesh.get_progress(id).hold.is_some());
+        remedy(&mut fleet);
+        assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    }
+}
+
+#[test]
+fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down() {
+    let remedies: [fn(&mut Fleet); 3] = [
+        |fleet| confirm_down(fleet, "server~earlier"),
+        |fleet| confirm_down(fleet, "nodes~suspected"),
+        outlast_leases,
+    ];
+    for (remove_access, remedy) in
+        REMOVALS.iter().flat_map(|it| remedies.map(|remedy| (it, remedy)))
+    {
+        for is_server_down in [false, true] {
+            let mut fleet = build_site();
+            fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+            fleet.bring_online("server");
+            fleet.take_offline("scanner");
+            if is_server_down {
+                fleet.take_offline("server");
+                confirm_down(&mut fleet, "server");
+            }
+            let id = remove_access(&mut fleet);
+            assert_only_completion_waits(&mut fleet, id);
+            let server = fleet.mesh.find_node("server").unwrap();
+            assert!(fleet.mesh.find_earlier_instance_hold(id, server).is_some());
+            remedy(&mut fleet);
+            assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+        }
     }
 }

@@ -172,6 +172,7 @@ impl State {
                     );
                     return agent.receive(ControllerMessage::Reject(rejection));
                 }
+                Admission::RequestKeyChain(_) => bail!("slot={slot} has over 16 rotations"),
                 Admission::Enroll(enrollment) => {
                     drop(self.commit(Command::Enroll(vec![enrollment]), None)?)
                 }

@@ -203,6 +203,9 @@ impl State {
         let Controller { mesh, oracle } = self.controller.get_mut();
         oracle.record_restore(mesh);
         self.operate(configuration, &Operation::Other(Action::StartRecoveryEpoch), u128::MAX)?;
+        // Every node is in the backup.
+        let confirmation = Action::ConfirmDown(ceview_rollout::Node::LOST_NODES_NAME.into());
+        self.operate(configuration, &Operation::Other(confirmation), u128::MAX - 1)?;
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use ceview_model::InstanceId;
-use ceview_rollout::{Action, Node};
+use ceview_rollout::{Action, Hold, Node};
 
 use super::cluster::Proposal;
 use super::{Machine, Simulation};
@@ -69,6 +69,15 @@ impl Simulation {
             running
                 .any(|it| it.view.local.id == node.id() && (!is_earlier || oracle.is_replaced(&it)))
         };
+        let awaits_lost_nodes =
+            |id| matches!(mesh.get_progress(id).hold, Some(Hold::LostNodes { .. }));
+        let mut running = self.iter_all_machines().filter_map(Machine::get_running_node);
+        if mesh.head().epoch > 0
+            && mesh.iter_open_changes().any(|change| awaits_lost_nodes(change.id))
+            && !running.any(|it| it.is_forwarding && oracle.runs_lost_history(&it))
+        {
+            return Some(Node::LOST_NODES_NAME.into());
+        }
         let mut responses = mesh.iter_open_changes().flat_map(|change| {
             mesh.get_progress(change.id).pending_responses.into_iter().map(|it| (change.id, it))
         });

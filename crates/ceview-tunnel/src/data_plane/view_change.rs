@@ -3,7 +3,7 @@
 use ceview_model::{EditedServices, NodeId, NodeRecord, ViewChange};
 
 use super::{Context, DataPlane};
-use crate::tunnel::{LocalChange, get_replaced_key};
+use crate::tunnel::{LocalChange, TunnelContext, get_replaced_key};
 
 /// A record before and after a view change. `None` marks a node that is not a peer.
 struct Edit<'a> {
@@ -34,6 +34,16 @@ impl DataPlane {
             })
             .collect();
         let previous_local = change.previous_records.get(&view.local.id).and_then(Option::as_ref);
+
+        // The same update can retire the local key of the only session that a cut-off peer has.
+        for (peer_id, peer) in edits.iter().filter_map(|edit| view.peers.get_key_value(&edit.id)) {
+            if peer.record.is_cut_off
+                && let Some(state) = self.peers.get_mut(peer_id)
+            {
+                let shared = &mut self.shared;
+                state.tunnel.close_with_notice(&mut TunnelContext { node: context, shared, peer });
+            }
+        }
 
         // Every index and version is updated before any waiting packet is released.
         if let Some(previous) = previous_local {
@@ -140,9 +150,7 @@ impl DataPlane {
     fn handle_peer_edit(&mut self, context: &mut Context<'_>, edit: &Edit<'_>) {
         let Some(current) = edit.current else { return self.poll_peer(context, edit.id) };
         if current.is_cut_off {
-            self.update_tunnel(context, current.id, |tunnel, context| {
-                tunnel.close_with_notice(context);
-            });
+            self.poll_peer(context, current.id);
         }
         if !self.peerings.is_empty() {
             for address in current.addresses.iter() {

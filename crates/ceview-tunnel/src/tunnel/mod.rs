@@ -65,9 +65,9 @@ pub(crate) struct Tunnel {
     local_peer_count: u32,
     remote_peer_count: Option<u32>,
     last_packet_at: Option<Instant>,
-    /// The peer's claim that the local node is cut off holds until this instant, or until the local
-    /// view reaches this epoch and generation.
-    refused_until: Option<(Instant, (u64, Generation))>,
+    /// The peer's claim that the local node is cut off holds until the local view reaches this epoch
+    /// and generation. A peer whose key is retired meanwhile could not repeat it.
+    refused_until: Option<(u64, Generation)>,
     /// What [`Self::refresh`] has seen, and has yet to see.
     change_counts: ChangeCounts,
     has_new_remote_keys: bool,
@@ -78,7 +78,10 @@ pub(crate) struct Tunnel {
 impl Tunnel {
     /// Returns whether dropping the tunnel would lose nothing.
     pub fn is_unused(&self, now: Instant) -> bool {
-        self.sessions.is_empty() && !self.schedule.is_queued() && !self.is_active(now)
+        self.sessions.is_empty()
+            && !self.schedule.is_queued()
+            && !self.is_active(now)
+            && self.refused_until.is_none()
     }
 
     pub fn needs_poll(&self) -> bool {
@@ -91,9 +94,7 @@ impl Tunnel {
 
     pub fn is_refused(&self, context: &Context<'_>) -> bool {
         let head = context.view.head;
-        self.refused_until.is_some_and(|(until, peer_head)| {
-            context.now < until && (head.epoch, head.generation) < peer_head
-        })
+        self.refused_until.is_some_and(|peer_head| (head.epoch, head.generation) < peer_head)
     }
 
     pub fn get_path(&self) -> Option<Path> {
@@ -166,7 +167,9 @@ impl Tunnel {
         if self.sessions.is_empty() {
             deadline.record(self.get_activity_end().filter(|&end| end > deadline.now));
         }
-        self.refused_until.take_if(|(until, _)| deadline.has_passed(*until));
+        if !self.is_refused(context.node) {
+            self.refused_until = None;
+        }
         self.needs_poll = false;
     }
 

@@ -15,9 +15,6 @@ use crate::{DropReason, Event, Output};
 /// How long a replaced session still receives once the peer has stopped sending on it.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
-/// How long packets to a peer fail after it has said that the local node is cut off.
-const CUT_OFF_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
-
 /// What follows the header of a transport message.
 pub(crate) enum TransportPayload<'a> {
     Encrypted(&'a [u8]),
@@ -210,7 +207,7 @@ impl Tunnel {
             TunnelMessage::RequestUpgrade => self.schedule.restart_failed_upgrade(),
             TunnelMessage::CutOff { epoch, generation } => {
                 let now = context.node.now;
-                self.refused_until = Some((now + CUT_OFF_NOTICE_LIFETIME, (epoch, generation)));
+                self.refused_until = Some((epoch, generation));
                 self.remove_sessions(context.shared, |_| true);
                 self.schedule.postpone(now + MAX_RETRY_INTERVAL);
                 // A notice from an older view concerns a cut-off that a resync has ended.

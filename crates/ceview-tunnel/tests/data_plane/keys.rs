@@ -1,7 +1,7 @@
 //! Key rotation (R11-R13).
 
 use ceview_model::{NodeId, Operation};
-use ceview_tunnel::DropReason;
+use ceview_tunnel::{DropReason, RefusalReason};
 use rand::RngExt;
 
 use crate::support::{Network, millis, seconds};
@@ -232,4 +232,17 @@ fn time_in_suspend_counts_toward_the_age_of_a_session() {
         assert_eq!(refused_count > 0, expected_age.is_none(), "suspend_time={suspend_time}");
         assert!(report.max_gap < millis(200), "{report:?}");
     }
+}
+
+#[test]
+fn cut_off_notice_outlasts_the_key_of_the_peer_that_sent_it() {
+    let mut network = Network::new_pair(7);
+    network.echo_for(millis(100));
+    let [accept, switch, retire] = network.generate_key(0);
+    network.apply(0, vec![accept, switch]);
+    network.run_for(seconds(10));
+    network.apply(0, vec![Operation::SetCutOff(NodeId(1), true), retire]);
+    network.run_for(seconds(3600));
+    network.run_echoes(&[(1, 0)], millis(20), millis(100), |_, _| {});
+    assert_eq!(network[1].take_refusals().first(), Some(&RefusalReason::LocalCutOff));
 }

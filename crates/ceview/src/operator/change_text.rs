@@ -250,6 +250,11 @@ fn render_cut_offs(ChangeDetail { cut_off_nodes, cut_off_count, .. }: &ChangeDet
 type Suggestion = (String, &'static str);
 
 fn suggest_confirm_down(stragglers: &Stragglers) -> Option<Suggestion> {
+    let suffix = ceview_rollout::Node::EARLIER_INSTANCE_SUFFIX;
+    if let Some(node) = stragglers.nodes.iter().find(|node| node.name.ends_with(suffix)) {
+        let condition = "only if no copy or old disk of it runs, or will start offline";
+        return Some((format!("ceview node confirm-down {}", node.name), condition));
+    }
     let node = stragglers.nodes.iter().find(|node| node.state != NodeState::Live)?;
     Some((format!("ceview node confirm-down {}", node.name), "only if it is certainly powered off"))
 }
@@ -283,6 +288,7 @@ fn render_next_steps(detail: &ChangeDetail) -> String {
         let purpose = match kind {
             HoldKind::EarlierChange => "see what that one waits for",
             HoldKind::Listeners => "only if those services may become unreachable",
+            HoldKind::LostHistory => "only if every such node has stopped, or there is none",
             _ => "let it go on",
         };
         add(command, purpose);

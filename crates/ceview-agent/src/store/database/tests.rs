@@ -60,6 +60,7 @@ fn build_sample() -> Write {
         cluster: Arc::new(cluster),
         lease: None,
         listen_port: 51820,
+        min_epoch: 0,
         ..Header::default()
     };
     let to = Head { generation: Generation(1), ..Head::default() };

@@ -90,9 +90,9 @@ impl Members {
 
     /// Stops awaiting the nodes that have resynced, or whose leases have ended.
     pub fn advance_recovery(&mut self, now: ClusterTime) {
-        let Recovery { first_generation, awaited } = &self.recovery;
+        let Recovery { first_generation, awaited, .. } = &self.recovery;
         let awaited =
-            iter_ids(awaited).filter(|&id| self.may_enforce_older(id, *first_generation, now));
+            iter_ids(awaited).filter(|&id| self.has_lagging_instance(id, *first_generation, now));
         self.recovery.awaited = awaited.map(|node_id| node_id.0).collect();
     }
 }
@@ -102,9 +102,6 @@ fn freeze_current_instance(node: &mut Node, now: ClusterTime) {
     if Gate::EarlierInstance.is_open(!node.is_leased(now)) {
         return;
     }
-    let earlier = &mut node.instances.earlier;
-    earlier.retain(|earlier| now < earlier.lease_expires_at);
-    let is_full = earlier.len() == MAX_EARLIER_INSTANCE_COUNT;
-    let acked = earlier.pop_if(|_| is_full).map_or(node.acked, |newest| newest.acked);
-    earlier.push(EarlierInstance { acked, lease_expires_at: node.lease.expires_at });
+    let instance = EarlierInstance { acked: node.acked, lease_expires_at: node.lease.expires_at };
+    instance.append_to(&mut node.instances.earlier, MAX_EARLIER_INSTANCE_COUNT, now);
 }

@@ -212,3 +212,16 @@ fn a_position_in_a_lost_history_precedes_every_event_after_the_restore() {
         }
     }
 }
+
+#[test]
+fn a_default_deadline_starts_when_the_change_leaves_the_queue() {
+    let mut fleet = Fleet::new_site();
+    ["server-1", "scanner-1"].iter().for_each(|name| fleet.take_offline(name));
+    fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:22")]);
+    let id = fleet.apply_grants(&[]);
+    fleet.run_for(5 * SECOND);
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+    fleet.bring_online("server-1");
+    let expected = fleet.mesh.now() + fleet.mesh.settings().offline_deadline;
+    assert_eq!(fleet.mesh.get_change(id).unwrap().deadline, expected);
+}

@@ -7,7 +7,6 @@ mod operations;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ceview_model::KeyChain;
 use ceview_model::control::Rejection;
 use ceview_node::StoredNode;
 use ceview_rollout::{ChangeKind, ChangeState, Hold, Settings};
@@ -215,12 +214,9 @@ impl Schedule {
     }
 
     fn restore_backup(&mut self, backup: Cluster) -> Result<()> {
-        let rotations =
-            self.simulation.mesh().iter_changes().filter(|it| it.kind == ChangeKind::KeyRotation);
-        let may_exceed_chain = rotations.count() >= KeyChain::MAX_LENGTH;
         for (machine, may_lack_keys) in self.simulation.machines.iter().zip(&mut self.may_lack_keys)
         {
-            *may_lack_keys |= machine.is_locked_out() || may_exceed_chain;
+            *may_lack_keys |= machine.is_locked_out();
         }
         self.simulation.restore_backup(backup)
     }

@@ -8,6 +8,7 @@ use ceview_api::{
     Client, ClientError, ConfirmDownRequest, NodeFilter, NodeState, Operation, Problem,
     ProblemCode, WriteQuery,
 };
+use ceview_rollout::Node;
 use serde::Serialize;
 
 use super::EARLIER_SUFFIX;
@@ -110,6 +111,8 @@ async fn wait_until_offline(
 }
 
 fn describe_result(name: &str) -> String {
-    let state = if name.ends_with(EARLIER_SUFFIX) { "has no lease" } else { "is cut off" };
+    let is_group = [Node::LOST_NODES_NAME, Node::SUSPECTED_INSTANCES_NAME].contains(&name);
+    let state =
+        if name.ends_with(EARLIER_SUFFIX) || is_group { "has no lease" } else { "is cut off" };
     format!("{name} {state}, and no change waits for it")
 }

@@ -1,0 +1,88 @@
+//! Separates the keys of an instance that takes a node over from those of the earlier one (R28).
+//!
+//! Peers and relays know a node by its WireGuard key, and would follow whichever machine spoke last.
+
+use ceview_model::{Generation, IdentityKey, NodeId};
+
+use super::resync::iter_unaware_peers;
+use super::{KeyPhase, NodeKeys, Rotations};
+use crate::PublicKeys;
+use crate::common::Common;
+use crate::generations::Draft;
+use crate::node_map::iter_ids;
+
+/// A machine without hardware identifiers takes its node over after each crash.
+const MAX_DISPLACED_KEY_COUNT: usize = 16;
+
+impl Rotations {
+    /// Returns the node of a displaced instance with `held_keys`. That instance can take the node
+    /// back with fresh keys, until a rotation ends the access of all earlier keys.
+    pub fn find_displaced_owner(&self, held_keys: &[IdentityKey]) -> Option<NodeId> {
+        let mut nodes = self.displaced_keys.iter();
+        nodes.find(|(_, keys)| keys.iter().any(|key| held_keys.contains(key))).map(|(&id, _)| id)
+    }
+
+    /// Gives `node_id` the `offered` keys, and returns whether it did. The node keeps listening on
+    /// its previous key until its peers have the new one. It listens on two keys at most, so this
+    /// fails while its peers use two.
+    pub fn draft_takeover(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        held_keys: &[IdentityKey],
+        offered: PublicKeys,
+        common: &Common,
+    ) -> bool {
+        let NodeKeys { keys, phase, .. } = self.get_node_keys(node_id);
+        let peers = || common.peerings.get(node_id).keys().copied();
+        let used_keys = match phase {
+            KeyPhase::Switched { new_keys, switch, .. } => {
+                let mut unaware = iter_unaware_peers(node_id, peers(), switch.generation, common);
+                [unaware.next().map(|_| *keys), Some(*new_keys)]
+            }
+            KeyPhase::Resynced { old_keys, generation, unaware_peers } => {
+                let mut unaware =
+                    iter_unaware_peers(node_id, iter_ids(unaware_peers), *generation, common);
+                [unaware.next().map(|_| *old_keys), Some(*keys)]
+            }
+            _ => [None, Some(*keys)],
+        };
+        let [older, newer] =
+            used_keys.map(|it| it.filter(|keys| held_keys.contains(&keys.identity)));
+        if older.and(newer).is_some() || !self.keys.are_unused(&offered) {
+            return false;
+        }
+        let rotation = phase.get_rotation();
+        let mut displaced = self.displaced_keys.get(&node_id).cloned().unwrap_or_default();
+        displaced.push(keys.identity);
+        displaced.drain(..displaced.len().saturating_sub(MAX_DISPLACED_KEY_COUNT));
+        let phase = older.or(newer).map_or(KeyPhase::Stable, |old_keys| KeyPhase::Resynced {
+            old_keys,
+            generation: common.generations.get_next_generation(),
+            unaware_peers: peers()
+                .map(|peer| peer.0)
+                .filter(|&it| common.members.active().contains(it))
+                .collect(),
+        });
+        self.set_keys(node_id, NodeKeys { phase, ..NodeKeys::new(offered, common.now()) });
+        match rotation {
+            Some(id) => self.get_rotation_mut(id).retired_count += 1,
+            None => _ = self.displaced_keys.insert(node_id, displaced),
+        }
+        self.draft_record_keys(draft, node_id, common);
+        true
+    }
+
+    /// Stops waiting for the sessions that an earlier instance keeps on the old key of its node.
+    pub fn disregard_earlier_instances(&mut self, common: &Common) {
+        let has_earlier_instance = |&owner: &NodeId| {
+            let instances = &common.members[owner].instances;
+            instances.get_replaced_lease_end(Generation(u64::MAX), common.now()).is_some()
+        };
+        if !common.version.precedes_version_5() {
+            for id in Vec::from_iter(self.iter_ids()) {
+                self.accept_one_sided_confirmations(id, common, has_earlier_instance);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Copies that have the identifiers of the original (R33), and the keys of one that takes over (R28).
+
+use ceview_model::control::{ControllerMessage, IdentityProof, KeyOffer};
+
+use super::*;
+
+/// Admits a process of the server that has `keys`, and offers `fresh_keys` if it is asked for any.
+fn connect_process(
+    fleet: &mut Fleet,
+    (instance, lock_id): (u64, u64),
+    keys: PublicKeys,
+    fresh_keys: PublicKeys,
+) -> Result<(), Rejection> {
+    let hello = Hello {
+        head: Some(fleet.get_view("server").head),
+        release: Release::CURRENT,
+        instance: InstanceId(instance),
+        lock_id: LockId(lock_id),
+        ..Hello::default()
+    };
+    let mut request = AdmissionRequest::new(hello, keys.identity);
+    if let Admission::Resync { resync, message, .. } = request.admit(&fleet.mesh, REPLICA) {
+        let ControllerMessage::ResyncRequired { key_request, .. } = message else { panic!() };
+        let identity = IdentityProof { key: fresh_keys.identity, signature: Vec::new() };
+        let offer = key_request.map(|request| KeyOffer {
+            request,
+            wireguard_key: fresh_keys.wireguard,
+            identity,
+        });
+        fleet.freeze("server");
+        fleet.report("server", request.handle_resync(resync, offer.as_ref()));
+    }
+    finish_admission(fleet, &request)
+}
+
+#[test]
+fn removal_waits_for_a_leased_process_that_held_another_lock() {
+    let [keys, fresh_keys] = [0, 1].map(get_server_keys);
+    for remove_access in REMOVALS {
+        for (lock_id, is_released, is_suspected) in
+            [(1, false, false), (2, true, false), (2, false, true)]
+        {
+            let mut fleet = build_site();
+            connect_process(&mut fleet, (1, 1), keys, fresh_keys).unwrap();
+            if is_released {
+                let epoch = fleet.mesh.find_node("server").unwrap().lease.epoch;
+                fleet.report("server", Report::ReleaseLease { epoch });
+            }
+            fleet.take_offline("scanner");
+            connect_process(&mut fleet, (1, lock_id), keys, fresh_keys).unwrap();
+            let id = remove_access(&mut fleet);
+            if is_suspected {
+                assert_only_completion_waits(&mut fleet, id);
+                confirm_down(&mut fleet, "server~earlier");
+            }
+            assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+        }
+    }
+}
+
+#[test]
+fn copy_that_takes_over_gets_its_own_key_and_keeps_the_old_one_for_offline_peers() {
+    let [original, copy] = [0, 1].map(get_server_keys);
+    let mut fleet = build_site();
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    connect_process(&mut fleet, (2, 2), original, copy).unwrap();
+    fleet.run_for(SETTLE_TIME);
+    let expected = Keys::Switched { old: original.wireguard, new: copy.wireguard };
+    assert_eq!(fleet.get_view("server").local.keys, expected);
+    fleet.bring_online("scanner");
+    fleet.run_for(SETTLE_TIME);
+    for name in ["scanner", "server"] {
+        let record = fleet.get_view(name).get_record(fleet.get_id("server")).unwrap();
+        assert_eq!(record.keys, Keys::Single(copy.wireguard));
+    }
+}
+
+#[test]
+fn displaced_instance_can_take_its_node_back_until_a_rotation() {
+    let [original, copy, third, fourth] = [0, 1, 2, 3].map(get_server_keys);
+    let mut fleet = build_site();
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (2, 2), original, copy).unwrap();
+    assert_eq!(connect_process(&mut fleet, (1, 1), original, third), Err(Rejection::Duplicate));
+    fleet.take_offline("server");
+    connect_process(&mut fleet, (1, 1), original, third).unwrap();
+    assert_eq!(fleet.get_record("server").keys, Keys::Single(third.wireguard));
+    let id = fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline: None });
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+    fleet.take_offline("server");
+    assert_eq!(connect_process(&mut fleet, (2, 2), copy, fourth), Err(Rejection::UnknownKey));
+}
+
+#[test]
+fn sessions_of_an_earlier_instance_hold_no_rotation() {
+    let mut fleet = build_site();
+    fleet.take_offline("server");
+    // This copy cannot store keys, so the scanner keeps a session with instance 1 and never confirms.
+    connect_server(&mut fleet, 2, 0).unwrap();
+    fleet.freeze("scanner");
+    let selection = NodeSelection::Node("server".into());
+    let id = fleet.submit(Action::RotateKeys { selection, deadline: None });
+    for _ in 0..5 {
+        let Head { epoch, generation, .. } = fleet.mesh.head();
+        fleet.report("scanner", Report::Ack { epoch, generation });
+        fleet.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(fleet.get_state(id), ChangeState::Complete);
+}

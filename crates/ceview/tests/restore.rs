@@ -1,0 +1,103 @@
+//! Agents that meet a cluster which was restored from a backup (R21).
+
+mod support;
+
+use std::process::{Child, Stdio};
+
+use support::{Cluster, allocate_address, wait_until};
+
+/// One controller, which is killed when this is dropped.
+struct Controller(Child);
+
+impl Drop for Controller {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Runs `ceview controller` with the `setup` arguments in the new `directory`, and starts it on `host`.
+fn start_controller(cluster: &Cluster, host: &str, directory: &str, setup: &[&str]) -> Controller {
+    let directory = cluster.get_path(directory);
+    let option = ["--data-dir", directory.to_str().unwrap()];
+    if !setup.is_empty() {
+        let _ = std::fs::remove_file(cluster.get_config_path());
+        let listeners = [("node", 31_100), ("peer", 31_101), ("api", 31_102)]
+            .map(|(service, port)| format!("--{service}-listen={host}:{port}"));
+        let listeners = listeners.each_ref().map(String::as_str);
+        cluster.run_ok(&[&["controller"], setup, &option, &["--host", host], &listeners].concat());
+    }
+    let mut command = cluster.build_command(&["controller", "run"]);
+    Controller(command.args(option).stderr(Stdio::null()).spawn().unwrap())
+}
+
+fn start_cluster() -> (Cluster, String, Controller) {
+    let directory = tempfile::tempdir().unwrap();
+    let config = directory.path().join("operator.toml");
+    let (cluster, host) =
+        (Cluster::attach(directory, &config), allocate_address().ip().to_string());
+    let controller =
+        start_controller(&cluster, &host, "first", &["init", "--range", "10.10.0.0/16"]);
+    cluster.run_ok(&["controller", "status", "--wait"]);
+    (cluster, host, controller)
+}
+
+fn take_backup(cluster: &Cluster) {
+    cluster.run_ok(&["controller", "backup", cluster.get_path("backup").to_str().unwrap()]);
+}
+
+fn restore_backup(cluster: &Cluster, host: &str, previous: Controller) -> Controller {
+    drop(previous);
+    let backup = cluster.get_path("backup");
+    let setup = ["restore", backup.to_str().unwrap(), "--accept-loss"];
+    let controller = start_controller(cluster, host, "restored", &setup);
+    cluster.run_ok(&["controller", "status", "--wait"]);
+    controller
+}
+
+fn wait_for_live_count(cluster: &Cluster, live_count: u64) {
+    wait_until(|| cluster.run_json(&["overview"]), |it| it["node_counts"]["live"] == live_count);
+}
+
+#[test]
+fn node_that_the_backup_lacks_does_not_rejoin_the_replaced_controller() {
+    let (cluster, host, controller) = start_cluster();
+    take_backup(&cluster);
+    let mut agent = cluster.start_agent("later", &[]);
+    let restored = restore_backup(&cluster, &host, controller);
+    assert_eq!(agent.wait_for_exit().code(), Some(1));
+    drop(restored);
+    let _replaced = start_controller(&cluster, &host, "first", &[]);
+    agent.restart();
+    let status = agent.wait_for_status(|status| {
+        status["stop_reason"].is_null() || status["error"].to_string().contains("has replaced it")
+    });
+    assert_eq!(status["stop_reason"], "no_lease");
+}
+
+#[test]
+fn nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks() {
+    let (cluster, host, controller) = start_cluster();
+    let token = cluster.create_token("tag:fleet");
+    let agent = cluster.spawn_agent("fleet", &["--nodes", "2", "--token", &token]);
+    wait_for_live_count(&cluster, 2);
+    take_backup(&cluster);
+    drop(agent);
+    let agent = cluster.spawn_agent("fleet", &["--nodes", "3", "--token", &token]);
+    wait_for_live_count(&cluster, 3);
+    let _restored = restore_backup(&cluster, &host, controller);
+    agent.wait_for_status(|status| status.as_array().is_some_and(|nodes| nodes.len() == 2));
+    wait_for_live_count(&cluster, 2);
+    cluster.submit_change(&["key", "rotate", "--all"], "complete");
+}
+
+#[test]
+fn node_rejoins_with_a_key_chain_of_several_pages() {
+    let (cluster, host, controller) = start_cluster();
+    let _agent = cluster.start_agent("gateway", &[]);
+    take_backup(&cluster);
+    for _ in 0..=ceview_model::KeyChain::MAX_LENGTH + ceview_model::KeyChain::MAX_PAGE_LENGTH {
+        cluster.submit_change(&["key", "rotate", "--all"], "complete");
+    }
+    let _restored = restore_backup(&cluster, &host, controller);
+    wait_for_live_count(&cluster, 1);
+}
