@@ -44,7 +44,7 @@ impl Replica {
             self.reconcile_cluster_state(raft),
             self.detect_removal(),
             self.renew_origin_file(),
-            self.maintain_idle_connections(raft),
+            self.maintain_idle_connections(),
             self.upgrade_mesh(raft),
         )
         .map(drop)
@@ -161,13 +161,14 @@ impl Replica {
         }
     }
 
-    /// Any voter can be asked for a vote, or become the leader.
-    async fn maintain_idle_connections(&self, raft: &Raft) -> Result<()> {
+    /// A distant member cannot complete a handshake within the timeout of a request, such as the one
+    /// for its status, on which its promotion depends.
+    async fn maintain_idle_connections(&self) -> Result<()> {
         loop {
             sleep(IDLE_CONNECTION_CHECK_INTERVAL).await;
-            let voters = Vec::from_iter(raft.voter_ids().filter(|&id| id != self.id));
-            join_all(voters.into_iter().map(|id| self.connections.replenish_idle_connections(id)))
-                .await;
+            let membership = self.get_membership();
+            let ids = membership.nodes().map(|(&id, _)| id).filter(|&id| id != self.id);
+            join_all(ids.map(|id| self.connections.replenish_idle_connections(id))).await;
         }
     }
 

@@ -172,7 +172,9 @@ impl Replica {
         if id == self.id {
             return Some((id, self.get_status()));
         }
-        match self.connections.call(id, &Request::GetStatus, STATUS_TIMEOUT).await {
+        // A round trip is under a ninth of the election timeout, and a new connection needs four.
+        let limit = STATUS_TIMEOUT.max(self.options.election_timeout / 2);
+        match self.connections.call(id, &Request::GetStatus, limit).await {
             Ok(Response::Status(status)) => Some((id, *status)),
             _ => None,
         }

@@ -6,19 +6,21 @@ use std::time::{Duration, Instant};
 
 use crate::cluster::{Cluster, NODE_PORT, PEER_PORT, build_policy, wait_until};
 
-/// Copies `source` to `target` at up to 100 KB/s.
-fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream) {
+/// Copies `source` to `target` at up to 100 KB/s, and delays each read by `latency`.
+fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream, latency: Duration) {
     let mut buffer = [0; 4000];
-    while let Ok(length @ 1..) = source.read(&mut buffer)
-        && target.write_all(&buffer[..length]).is_ok()
-    {
+    while let Ok(length @ 1..) = source.read(&mut buffer) {
+        std::thread::sleep(latency);
+        if target.write_all(&buffer[..length]).is_err() {
+            break;
+        }
         std::thread::sleep(Duration::from_micros(10 * length as u64));
     }
     target.shutdown(Shutdown::Both).ok();
 }
 
 /// Returns the address of a slow link to `target`.
-fn start_slow_link(target: SocketAddr) -> SocketAddr {
+fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
     let listener = TcpListener::bind((target.ip(), 0)).unwrap();
     socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
     let address = listener.local_addr().unwrap();
@@ -26,8 +28,8 @@ fn start_slow_link(target: SocketAddr) -> SocketAddr {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(target) else { continue };
             let (reader, writer) = (server.try_clone().unwrap(), client.try_clone().unwrap());
-            std::thread::spawn(move || copy_slowly(&reader, &writer));
-            std::thread::spawn(move || copy_slowly(&client, &server));
+            std::thread::spawn(move || copy_slowly(&reader, &writer, latency));
+            std::thread::spawn(move || copy_slowly(&client, &server, latency));
         }
     });
     address
@@ -36,13 +38,23 @@ fn start_slow_link(target: SocketAddr) -> SocketAddr {
 #[test]
 fn a_large_entry_is_saved_over_a_slow_link() {
     let mut cluster = Cluster::start(1);
-    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into());
+    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), Duration::ZERO);
     cluster.create(1, &format!("join --peer-address {address}"));
     cluster.spawn(1);
     cluster.wait_until_healthy();
     cluster
         .try_save_policy(&cluster.connect(&[0]), build_policy(1) + &" ".repeat(900_000))
         .unwrap();
+}
+
+#[test]
+fn a_distant_controller_is_promoted() {
+    let mut cluster = Cluster::start(2);
+    let address =
+        start_slow_link((cluster.get_ip(2), PEER_PORT).into(), Duration::from_millis(125));
+    cluster.create(2, &format!("join --peer-address {address}"));
+    cluster.spawn(2);
+    assert!(cluster.wait_until_healthy().controllers[2].is_voter);
 }
 
 #[test]
