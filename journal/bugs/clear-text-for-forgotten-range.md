@@ -8,6 +8,9 @@ A model tester found it on release 0.3.0. It took a restore that lost the renumb
 unknown range after a restore. Letting nodes report such ranges for all to route was rejected, since one node could then close any network.
 A node with a kernel interface acknowledges a new range only from its disk.
 
+A model tester broke the first version three times. The wait for the disk had no end, so such a node held revocations and could not resync; it now
+ends with the accept step or a snapshot. Each session appended the ranges again. A mistyped part of a retired range was "released".
+
 **Cost.** A `--tun` node with a full disk holds a renumber until the deadline. There is one new message, one state field and one header field.
 
 **Tests.** `the_range_of_a_lost_renumber_is_kept_until_it_is_released`, `a_kernel_interface_acks_a_new_range_only_from_the_disk`,

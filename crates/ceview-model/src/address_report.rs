@@ -43,18 +43,16 @@ impl AddressReport {
             }
             *listeners = listeners.iter().copied().take(Self::MAX_LISTENER_COUNT).collect();
             if dependencies.len() > Self::MAX_DEPENDENCY_COUNT {
-                let omitted = dependencies[Self::MAX_DEPENDENCY_COUNT - MAX_SPAN_COUNT..].iter();
-                let routes = omitted.filter(|it| it.kind == DependencyKind::Route);
-                *route_spans = cover_addresses(routes.map(|it| it.network.network()).collect());
+                let omitted = dependencies[Self::MAX_DEPENDENCY_COUNT..].iter();
+                *route_spans = cover_addresses(omitted.map(|it| it.network.network()).collect());
             }
             *route_spans = route_spans.iter().copied().take(MAX_SPAN_COUNT).collect();
-            let max_count = Self::MAX_DEPENDENCY_COUNT - route_spans.len();
-            *dependencies = dependencies.iter().copied().take(max_count).collect();
+            *dependencies = dependencies.iter().copied().take(Self::MAX_DEPENDENCY_COUNT).collect();
         }
     }
 }
 
-const MAX_SPAN_COUNT: usize = AddressReport::MAX_DEPENDENCY_COUNT / 2;
+const MAX_SPAN_COUNT: usize = 16;
 
 /// Returns at most [`MAX_SPAN_COUNT`] intervals that contain `addresses`, and omit the widest gaps.
 fn cover_addresses(addresses: BTreeSet<Ipv4Addr>) -> Vec<[Ipv4Addr; 2]> {
@@ -89,7 +87,7 @@ pub struct InterfaceReport {
     /// on every address. `None` from an agent of release 0.2.0.
     #[serde(with = "crate::encoding::added")]
     pub bindings: Option<Vec<Binding>>,
-    /// Closed intervals that contain the first address of each route that `dependencies` omits.
+    /// Closed intervals that contain the first address of each network that `dependencies` omits.
     #[serde(with = "crate::encoding::added")]
     pub route_spans: Vec<[Ipv4Addr; 2]>,
 }

@@ -96,6 +96,8 @@ pub struct ControlClient {
     lost_ranges: BTreeSet<Ipv4Net>,
     node_resolvers: BTreeSet<Ipv4Addr>,
     has_interface: bool,
+    /// The target address in the last snapshot.
+    snapshot_address: Option<Ipv4Addr>,
     min_epoch: u64,
     lock_id: LockId,
     key_ring: KeyRing,
@@ -147,6 +149,7 @@ impl ControlClient {
             lost_ranges: stored.header.lost_ranges,
             node_resolvers: stored.header.node_resolvers,
             has_interface: false,
+            snapshot_address: None,
             key_ring: KeyRing::restore(stored.header.keys, epoch),
             lease: LeaseState::restore(stored.header.lease, config.instance, config.seed, now),
             persistence,

@@ -640,16 +640,43 @@ fn build_ranges(texts: &[&str]) -> Arc<[ipnet::Ipv4Net]> {
 
 #[test]
 fn a_kernel_interface_acks_a_new_range_only_from_the_disk() {
-    let mut harness = Harness::start(false);
-    harness.client.attach_interface();
-    harness.receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
-    harness.send_rule_change();
-    harness.fail_write();
+    let (old, new) = ([10, 10, 0, 1].into(), [100, 64, 0, 1].into());
     let is_ack = |it: &_| matches!(it, NodeMessage::Ack { .. } | NodeMessage::EarlyAck { .. });
-    assert!(!harness.take_messages().iter().any(is_ack));
-    harness.clock.boot_ms += 1000;
-    harness.persist();
-    assert!(harness.take_messages().contains(&build_ack(2)));
+    for ending in ["write", "abort", "resync"] {
+        let mut harness = Harness::start(false);
+        harness.client.attach_interface();
+        harness
+            .receive(ControllerMessage::Ranges(build_ranges(&["10.10.0.0/16", "100.64.0.0/10"])));
+        harness
+            .send_generation(&[Operation::SetAddresses(LOCAL, Addresses::Accepting { old, new })]);
+        harness.fail_write();
+        assert!(!harness.take_messages().iter().any(is_ack));
+        match ending {
+            "write" => {
+                harness.clock.boot_ms += 1000;
+                harness.persist();
+            }
+            "abort" => harness.send_generation(&[Operation::SetAddresses(
+                LOCAL,
+                Addresses::Reverting { old, new },
+            )]),
+            _ => harness.receive(ControllerMessage::Snapshot(
+                harness.client.view().unwrap().clone().into(),
+            )),
+        }
+        assert!(harness.take_messages().iter().any(is_ack), "ending={ending}");
+    }
+}
+
+#[test]
+fn a_new_session_adds_no_copy_of_a_range() {
+    let (mut harness, ranges) = (Harness::start(false), build_ranges(&["10.10.0.0/16"]));
+    for _ in 0..2 {
+        harness.connect();
+        harness.send_welcome();
+        harness.receive(ControllerMessage::Ranges(ranges.clone()));
+    }
+    assert_eq!(harness.client.get_ranges(), &*ranges);
 }
 
 #[test]

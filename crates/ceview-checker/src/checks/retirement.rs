@@ -152,11 +152,18 @@ fn estimate_missed_switch(
     let mut absences = Vec::from_iter(
         history.iter_faults(owner).filter(|fault| fault.blocks_control() && fault.start < time),
     );
-    // Of faults that overlap, each can be the one that cut the node off.
+    // Of faults that overlap, each can be the one that cut the node off. So can an earlier one from
+    // which the node is still recovering, if it has got no update since.
     let mut absent_since = absences.last()?.start;
     absences.sort_by_key(|fault| std::cmp::Reverse(fault.end));
     let overlapping = absences.into_iter().take_while(|fault| {
-        let is_overlapping = fault.end >= absent_since;
+        let has_returned = history.get_node(owner).events.iter().any(|(event_time, event)| {
+            (fault.end..absent_since).contains(event_time)
+                && matches!(event, NodeEvent::Applied { .. } | NodeEvent::Snapshot { .. })
+        });
+        let cut_off = find_entitlement(context, owner, fault).filter(|_| !has_returned);
+        let is_overlapping =
+            fault.end >= absent_since || cut_off.is_some_and(|times| *times.end() >= absent_since);
         absent_since = absent_since.min(fault.start);
         is_overlapping
     });

@@ -3,7 +3,7 @@
 use ceview_api::{
     DetailQuery, Outcome, RangeAttempt, ReadQuery, ReleaseRangeRequest, RetiredRange, WriteQuery,
 };
-use ceview_rollout::{self as rollout, Action, Mesh, format_examples};
+use ceview_rollout::{self as rollout, Action, Mesh, Refusal, format_examples};
 use utoipa_axum::routes;
 
 use super::context::{JsonResult, Routes};
@@ -34,10 +34,22 @@ async fn release_range(submission: Submission) -> JsonResult<Outcome> {
     let prepare = move |mesh: &Mesh| {
         let retired = mesh.get_retired_ranges().iter().find(|it| it.range == range);
         let attempts = retired.map(|it| list_attempts(mesh, it)).filter(|it| !it.is_empty());
-        let warnings = Vec::from_iter(attempts.map(|attempts| {
+        let mut warnings = Vec::from_iter(attempts.map(|attempts| {
             let names = format_examples(attempts.iter().map(|attempt| &attempt.node), ", ");
             format!("{range} was dialed by {names}; once released, such packets leave unencrypted")
         }));
+        if retired.is_none() {
+            let mut listed =
+                mesh.get_retired_ranges().iter().map(|it| it.range).chain(mesh.get_range());
+            if let Some(whole) = listed.find(|it| *it != range && it.contains(&range)) {
+                return Err(Refusal::not_found(format!(
+                    "{range} is not a retired range, but a part of {whole}"
+                )));
+            }
+            warnings.push(format!(
+                "{range} is not listed, so only nodes that have it from before a restore release it"
+            ));
+        }
         Ok(Proposal { warnings, ..Action::ReleaseRange(range).into() })
     };
     submission.submit(prepare).await

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use ceview_model::Addresses;
 use ipnet::Ipv4Net;
 
 use super::ControlClient;
@@ -49,7 +50,8 @@ impl ControlClient {
                 || self.lost_ranges.contains(range)
                 || uncovered.iter().any(|it| range.contains(it))
         });
-        let ranges: Arc<[_]> = kept.chain(ranges).copied().collect();
+        let ranges: Arc<[_]> =
+            kept.filter(|it| !ranges.contains(it)).chain(ranges).copied().collect();
         let is_changed = std::mem::replace(&mut self.ranges, ranges) != self.ranges;
         if is_changed {
             self.persistence.mark_header_dirty();
@@ -64,9 +66,15 @@ impl ControlClient {
         }
     }
 
-    /// Returns whether a reboot without a controller would send a range in clear text.
+    /// Returns whether a reboot without a controller would send the range of a new renumber in clear
+    /// text. An abort or a resync ends that wait, or a node that cannot write would never return.
     pub(super) fn has_unstored_range(&self) -> bool {
+        let Some(Addresses::Accepting { new, .. }) = self.view().map(|view| view.local.addresses)
+        else {
+            return false;
+        };
         self.has_interface
-            && self.ranges.iter().any(|range| !self.persistence.stored_ranges.contains(range))
+            && self.snapshot_address != Some(new)
+            && !self.persistence.stored_ranges.iter().any(|range| range.contains(&new))
     }
 }

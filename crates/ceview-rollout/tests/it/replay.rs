@@ -97,8 +97,11 @@ fn check_upgrades(version: FormatVersion) {
             before.iter().for_each(|step| drop(mesh.apply(&step.0, &mut ())));
             let stamp = before[before.len() - 1].0.stamp;
             let upgrade = |mut mesh: Mesh| {
-                for idempotency_key in [u128::MAX, u128::MAX - 1] {
-                    let request = Request::new(idempotency_key, "test", Action::UpgradeToVersion5);
+                let upgrades = [Action::UpgradeToVersion4, Action::UpgradeToVersion5];
+                for (action, idempotency_key) in
+                    upgrades.iter().cycle().zip(u128::MAX - 3..=u128::MAX)
+                {
+                    let request = Request::new(idempotency_key, "test", action.clone());
                     mesh.apply(
                         &Entry { stamp, command: Command::Operate(request.into()) },
                         &mut (),

@@ -20,5 +20,7 @@ fn a_range_that_covers_a_route_is_refused_in_any_table_and_among_many_routes() {
         client.run_script(script);
         wait_until(|| (range, is_accepted(range)), |&(_, is_accepted)| !is_accepted);
     }
+    client.run_script("for n in $(seq 40); do ip address add 172.20.$n.1/24 dev eth0; done; ip address add 192.168.77.9/24 dev eth0");
+    wait_until(|| is_accepted("192.168.77.0/24"), |&is_accepted| !is_accepted);
     assert!(is_accepted("100.67.0.0/16") && is_accepted("10.21.0.0/16"));
 }

@@ -13,7 +13,7 @@ use netlink_packet_netfilter::nftables::InetHookNumber;
 
 use super::collisions::Collisions;
 use super::nftables::{Chain, Condition, Rule, Ruleset};
-use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT, SOCKET_MARK};
+use super::rules::{DHCP_CLIENT_PORT, DHCP_SERVER_PORT, SOCKET_MARK, SOCKET_MARK_MASK};
 
 pub(super) const IPV4_SOURCE_OFFSET: usize = 12;
 pub(super) const IPV4_DESTINATION_OFFSET: usize = 16;
@@ -24,6 +24,7 @@ const DESTINATION_PORT_OFFSET: usize = 2;
 const ICMP_ERROR_TYPES: [u8; 2] = [3, 11];
 /// The conntrack states `established` and `related`.
 const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
+const HAS_OWN_MARK: Condition = Condition::Mark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 
 pub struct Firewall<'a> {
     pub interface_name: &'a str,
@@ -31,6 +32,7 @@ pub struct Firewall<'a> {
     /// The kernel forwards the packets that it receives from the interface.
     pub is_forwarding: bool,
     pub container_names: &'a BTreeSet<Vec<u8>>,
+    pub routed_bridge_names: &'a BTreeSet<Vec<u8>>,
     /// Those of the interface.
     pub addresses: &'a BTreeSet<Ipv4Addr>,
     pub collisions: &'a Collisions,
@@ -101,10 +103,11 @@ impl Firewall<'_> {
     /// that the machine has translated to it. A machine that forwards nothing needs no conntrack.
     fn list_forwarding_rules(&self) -> Vec<Rule> {
         let mut conditions = vec![Condition::OutputName(self.interface_name.into())];
-        if self.is_forwarding {
-            conditions.extend(TRACKED_STATES.map(Condition::OtherState));
-        }
+        conditions.extend(self.is_forwarding.then_some(Condition::OriginalDirection));
         let mut rules = self.accept_internal_interfaces(Condition::InputName);
+        let bridges = self.routed_bridge_names.iter().cloned().map(Condition::InputName);
+        // The administrator can mark the packets of a guest whose interface looks like a LAN's.
+        rules.extend(bridges.chain([HAS_OWN_MARK]).map(|condition| (vec![condition], NF_ACCEPT)));
         rules.push((conditions, NF_DROP));
         rules
     }
@@ -116,7 +119,7 @@ impl Firewall<'_> {
             Vec::from_iter(peer_addresses.map(|&it| drop_address(IPV4_DESTINATION_OFFSET, it)));
         rules.extend(self.accept_own_interfaces(Condition::OutputName));
         let (mut conditions, verdict) = accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
-        conditions.push(Condition::Mark(SOCKET_MARK));
+        conditions.push(HAS_OWN_MARK);
         rules.push((conditions, verdict));
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));

@@ -276,6 +276,7 @@ impl Interface {
             interface_name: &self.name,
             wireguard_port: self.wireguard_port,
             is_forwarding: self.is_forwarding,
+            routed_bridge_names: &self.links.routed_bridge_names,
             container_names: &self.links.container_names,
             addresses,
             collisions,

@@ -19,6 +19,7 @@ pub struct LinkUse {
     pub has_route: bool,
     /// A default route, or one with a gateway, uses it.
     pub is_uplink: bool,
+    pub has_default_route: bool,
 }
 
 #[derive(Debug)]
@@ -35,6 +36,8 @@ pub struct Link {
 pub struct LinkRoles {
     /// The interfaces behind which are only containers.
     pub container_names: BTreeSet<Vec<u8>>,
+    /// The bridges of containers of which one is the gateway to a network.
+    pub routed_bridge_names: BTreeSet<Vec<u8>>,
     /// The interfaces that need an ingress filter.
     pub external_indexes: BTreeSet<u32>,
 }
@@ -103,6 +106,9 @@ impl LinkRoles {
             };
             // Its creator is still setting it up, perhaps with a qdisc of its own.
             let is_new = (is_veth(link) || link.kind == b"tun") && !uses.contains_key(&link.index);
+            if has_only_containers && link_use.is_uplink && !link_use.has_default_route {
+                roles.routed_bridge_names.insert(link.name.clone());
+            }
             if has_only_containers && !link_use.is_uplink {
                 roles.container_names.insert(link.name.clone());
             } else if !is_new {
@@ -119,8 +125,8 @@ mod tests {
 
     #[test]
     fn only_interfaces_that_end_on_the_machine_lead_to_containers() {
-        let subnet = LinkUse { has_address: true, has_route: true, is_uplink: false };
-        let uplink = LinkUse { is_uplink: true, ..subnet };
+        let subnet = LinkUse { has_address: true, has_route: true, ..<_>::default() };
+        let uplink = LinkUse { is_uplink: true, has_default_route: true, ..subnet };
         let (host_route, unused) = (LinkUse { has_route: true, ..<_>::default() }, <_>::default());
         let rows = [
             (1, "ceview0", "tun", None, uplink),
@@ -136,6 +142,8 @@ mod tests {
             (11, "eth1", "veth", None, subnet),
             (12, "eth2", "", None, unused),
             (13, "new", "veth", None, unused),
+            (14, "vpn", "bridge", None, LinkUse { is_uplink: true, ..subnet }),
+            (15, "vpn-port", "veth", Some(14), unused),
         ];
         let links = rows.map(|(index, name, kind, master_index, _)| Link {
             index,
@@ -148,7 +156,8 @@ mod tests {
         let uses = rows.iter().filter(|row| row.4.has_route).map(|row| (row.0, row.4)).collect();
         let expected = LinkRoles {
             container_names: ["docker0".into(), "pod".into()].into(),
-            external_indexes: [4, 7, 9, 11, 12].into(),
+            routed_bridge_names: ["vpn".into()].into(),
+            external_indexes: [4, 7, 9, 11, 12, 14].into(),
         };
         assert_eq!(LinkRoles::classify_links(&links, &uses, 1), expected);
     }

@@ -5,11 +5,12 @@ use std::net::Ipv4Addr;
 
 use netlink_packet_core::{DefaultNla, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE};
 use netlink_packet_netfilter::nftables::{
-    ChainAttribute, ChainMessage, Cmp, DataAttribute, Expressions as Expression, GenAttribute,
-    GenMessage, Hook, HookNumber, Immediate, InetHookNumber, ListAttribute, Lookup, Meta, MetaKey,
-    NfTablesMessage as Message, Operator, Payload, Register, RuleAttribute, RuleMessage,
-    SetAttribute, SetElementAttribute, SetElementFlags, SetElementList, SetElementMessage,
-    SetFlags, SetMessage, TableAttribute, TableMessage, Verdict, VerdictAttribute,
+    Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, Expressions as Expression,
+    GenAttribute, GenMessage, Hook, HookNumber, Immediate, InetHookNumber, ListAttribute, Lookup,
+    Meta, MetaKey, NfTablesMessage as Message, Operator, Payload, Register, RuleAttribute,
+    RuleMessage, SetAttribute, SetElementAttribute, SetElementFlags, SetElementList,
+    SetElementMessage, SetFlags, SetMessage, TableAttribute, TableMessage, Verdict,
+    VerdictAttribute,
 };
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
@@ -40,7 +41,10 @@ pub enum Condition {
     InputName(Vec<u8>),
     OutputName(Vec<u8>),
     Protocol(u8),
-    Mark(u32),
+    Mark {
+        value: u32,
+        mask: u32,
+    },
     Address {
         offset: usize,
         address: Ipv4Addr,
@@ -54,6 +58,8 @@ pub enum Condition {
     },
     /// The packet's conntrack state is not this one. It makes the kernel track connections.
     OtherState(u32),
+    /// The packet comes from the end that opened its tracked connection.
+    OriginalDirection,
 }
 
 /// The conditions, and the verdict for a packet that satisfies all of them.
@@ -207,8 +213,8 @@ impl Table {
     }
 }
 
-/// Returns an expression that loads a value into register 1, and one that tests the register.
-fn compile_condition(condition: &Condition) -> [Expression; 2] {
+/// Returns expressions that load a value into register 1, and test the register.
+fn compile_condition(condition: &Condition) -> Vec<Expression> {
     let load_metadata =
         |key| Expression::Meta(vec![Meta::Key(key), Meta::DestinationRegister(Register::Reg1)]);
     let load_payload = |base: libc::c_int, offset: usize, length: usize| {
@@ -227,14 +233,31 @@ fn compile_condition(condition: &Condition) -> [Expression; 2] {
     let compare_name = |name: &[u8]| {
         compare(Operator::Equal, &[name, &[0; libc::IFNAMSIZ]].concat()[..libc::IFNAMSIZ])
     };
-    match condition {
+    let load_conntrack = |key: libc::c_int| {
+        let attributes = [(NFTA_CT_DREG, libc::NFT_REG_1), (NFTA_CT_KEY, key)]
+            .map(|(kind, value)| DefaultNla::new(kind, value.to_be_bytes().into()));
+        Expression::Other { expression_type: "ct".into(), attributes: attributes.into() }
+    };
+    let expressions = match condition {
         Condition::InputName(name) => [load_metadata(MetaKey::Iifname), compare_name(name)],
         Condition::OutputName(name) => [load_metadata(MetaKey::Oifname), compare_name(name)],
         &Condition::Protocol(protocol) => {
             [load_metadata(MetaKey::L4Proto), compare(Operator::Equal, &[protocol])]
         }
-        Condition::Mark(mark) => {
-            [load_metadata(MetaKey::Mark), compare(Operator::Equal, &mark.to_ne_bytes())]
+        &Condition::Mark { value, mask } => {
+            let to_data = |number: u32| DataAttribute::Value(number.to_ne_bytes().into());
+            let apply_mask = Expression::Bitwise(vec![
+                Bitwise::SourceRegister(Register::Reg1),
+                Bitwise::DestinationRegister(Register::Reg1),
+                Bitwise::Length(4),
+                Bitwise::Mask(to_data(mask)),
+                Bitwise::Xor(to_data(0)),
+            ]);
+            return vec![
+                load_metadata(MetaKey::Mark),
+                apply_mask,
+                compare(Operator::Equal, &value.to_ne_bytes()),
+            ];
         }
         &Condition::Address { offset, address } => {
             [load_address(offset), compare(Operator::Equal, &address.octets())]
@@ -248,13 +271,13 @@ fn compile_condition(condition: &Condition) -> [Expression; 2] {
             [load, compare(Operator::Equal, value)]
         }
         Condition::OtherState(state) => {
-            let attributes = [(NFTA_CT_DREG, libc::NFT_REG_1), (NFTA_CT_KEY, libc::NFT_CT_STATE)]
-                .map(|(kind, value)| DefaultNla::new(kind, value.to_be_bytes().into()));
-            let load =
-                Expression::Other { expression_type: "ct".into(), attributes: attributes.into() };
-            [load, compare(Operator::NotEqual, &state.to_ne_bytes())]
+            [load_conntrack(libc::NFT_CT_STATE), compare(Operator::NotEqual, &state.to_ne_bytes())]
         }
-    }
+        Condition::OriginalDirection => {
+            [load_conntrack(libc::NFT_CT_DIRECTION), compare(Operator::Equal, &[0])]
+        }
+    };
+    expressions.into()
 }
 
 fn wrap_message(message: Message) -> NetfilterMessage {

@@ -130,6 +130,7 @@ impl Routing {
         for index in link_indexes {
             let link_use = link_uses.entry(index).or_default();
             link_use.has_route = true;
+            link_use.has_default_route |= network.prefix_len() == 0;
             link_use.is_uplink |=
                 has_other_gateway || !gateways.is_empty() || network.prefix_len() == 0;
         }

@@ -21,6 +21,7 @@ const RULE_PRIORITY: u32 = 5100;
 
 /// The firewall mark of the agent's UDP socket. Container networks use the higher bits.
 pub const SOCKET_MARK: u32 = 0xce;
+pub const SOCKET_MARK_MASK: u32 = 0xff;
 
 /// Sends every packet to `table`, except those of the agent's socket on `wireguard_port` and of a
 /// DHCP client, whose server can be in the mesh's range. `None` deletes the rules.
@@ -55,7 +56,9 @@ pub fn set_rules(table: u32, wireguard_port: Option<u16>) -> io::Result<()> {
             rule.header.action = RuleAction::Nop;
             rule
         });
-        tunnel_rule.attributes.extend(port_rule.is_none().then_some(mark.clone()));
+        if port_rule.is_none() {
+            tunnel_rule.attributes.extend([mark.clone(), RuleAttribute::FwMask(SOCKET_MARK_MASK)]);
+        }
         for expected in [dhcp_rule, tunnel_rule].into_iter().chain(port_rule) {
             let is_expected = |rule: &mut RuleMessage| {
                 has_attributes(rule, &expected)
