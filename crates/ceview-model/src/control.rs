@@ -328,7 +328,7 @@ pub enum PeeringRefusal {
 pub enum ResyncReason {
     #[display("the node was cut off")]
     CutOff,
-    #[display("the node's disk is older than what it acknowledged")]
+    #[display("the node's disk is older than what it acknowledged, or its backlog is too large")]
     OldDisk,
     #[display("the controllers started a new recovery epoch")]
     NewEpoch,

@@ -17,7 +17,7 @@ use triomphe::Arc;
 
 use self::delta_table::DeltaTable;
 pub(crate) use self::draft::Draft;
-use self::large_updates::merge_large_rule_edits;
+use self::large_updates::{fits_in_message, merge_large_rule_edits};
 use crate::invariant::ensure;
 use crate::membership::Members;
 use crate::node_map::{NodeMap, iter_ids};
@@ -193,8 +193,8 @@ impl GenerationLog {
         self.history.head
     }
 
-    /// Returns the update that takes `node_id` from `from` to the head.
-    pub fn build_update(&self, node_id: NodeId, from: Head) -> Update {
+    /// Returns the update that takes `node_id` from `from` to the head, if it fits in a message.
+    pub fn build_update(&self, node_id: NodeId, from: Head) -> Option<Update> {
         let backlog = self.backlogs[node_id].iter();
         let deltas = backlog.filter(|(generation, _)| *generation > from.generation).map(
             |&(generation, index)| {
@@ -202,7 +202,8 @@ impl GenerationLog {
                 (generation, delta.expect("a backlog entry keeps its delta"))
             },
         );
-        merge_large_rule_edits(Update { from, to: self.head(), deltas: deltas.collect() })
+        let update = Update { from, to: self.head(), deltas: deltas.collect() };
+        Some(merge_large_rule_edits(update)).filter(fits_in_message)
     }
 
     /// Appends `draft` as the next generation. Only active nodes receive it: the others get a

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ceview_model::control::ControllerMessage;
+use ceview_model::control::{Chunk, ControllerMessage};
 use ceview_model::{Operation, Rule, RuleDelta, Update};
 
 const MAX_UNMERGED_RULE_BYTES: u64 = ControllerMessage::MAX_BYTES as u64 / 8;
@@ -26,4 +26,19 @@ fn count_rule_bytes(update: &Update) -> u64 {
     let edits = update.list_rule_edits().into_iter();
     let rules = edits.flat_map(|edit| edit.removed.iter().chain(&edit.added));
     rules.map(Rule::estimate_encoded_bytes).sum()
+}
+
+pub(super) fn fits_in_message(update: &Update) -> bool {
+    let mut counter = ByteCounter(0);
+    Chunk::ENCODING.encode_into(update, &mut counter);
+    // The message adds one byte for its variant.
+    counter.0 < ControllerMessage::MAX_BYTES
+}
+
+struct ByteCounter(usize);
+
+impl Extend<u8> for ByteCounter {
+    fn extend<T: IntoIterator<Item = u8>>(&mut self, bytes: T) {
+        self.0 += bytes.into_iter().count();
+    }
 }

@@ -1,7 +1,9 @@
 //! Decides what a connecting node gets: a replay, a snapshot, a resync, an enrollment or nothing.
 
 use ceview_model::control::{ControllerMessage, Hello, KeyOffer, Rejection, ResyncReason};
-use ceview_model::{Capability, Head, IdentityKey, KeyChain, MembershipStamp, NodeId, Release};
+use ceview_model::{
+    Capability, Head, IdentityKey, KeyChain, MembershipStamp, NodeId, Release, Update,
+};
 
 use crate::{
     Enrollment, Mesh, Node, PublicKeys, RefusalKind, ReplicaId, Report, Resync, Session,
@@ -84,15 +86,17 @@ impl AdmissionRequest {
         let stored = node.get_stored();
         let replay_from =
             head.filter(|head| head.generation >= stored.max(node.snapshot_generation));
+        let build_replay = |from| mesh.common.generations.build_update(node_id, from);
         let awaits_snapshot = stored < node.snapshot_generation;
         let has_all_keys =
             keys.iter_identity_keys(node_id).all(|key| self.proven_keys.contains(&key));
         if node.is_active()
             && is_current
             && has_all_keys
-            && (replay_from.is_some() || awaits_snapshot)
+            && let replay = replay_from.and_then(build_replay)
+            && (replay.is_some() || awaits_snapshot)
         {
-            return self.accept(mesh, node, replay_from, replica);
+            return self.accept(mesh, node, replay, replica);
         }
         let (reason, key_request) = match (node.is_active(), self.hello.head, head) {
             (false, ..) => (ResyncReason::CutOff, keys.get_phase(node_id).get_request()),
@@ -173,7 +177,7 @@ impl AdmissionRequest {
         &self,
         mesh: &Mesh,
         node: &Node,
-        replay_from: Option<Head>,
+        replay: Option<Update>,
         replica: ReplicaId,
     ) -> Admission {
         let mut output = SessionOutput::default();
@@ -204,8 +208,7 @@ impl AdmissionRequest {
         let mut required_ack = mesh.head().generation;
         let version = mesh.common.members.endpoints_version();
         let mut peers = Vec::new();
-        if let Some(from) = replay_from {
-            let update = mesh.common.generations.build_update(node.id(), from);
+        if let Some(update) = replay {
             required_ack = update.deltas.last().map_or(node.acked, |&(generation, _)| generation);
             output.messages.push(ControllerMessage::Update(update));
             let endpoints =
