@@ -1,6 +1,7 @@
 //! The sockets and tasks behind a node's connections to controllers.
 //! [`ceview_node::Node`] decides.
 
+mod connect_timer;
 mod connection;
 mod dial;
 mod discovery;
@@ -19,6 +20,7 @@ use ceview_proto::{HandshakeError, SegmentSize};
 use ceview_tunnel::StreamCommand;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::connect_timer::ConnectTimer;
 use self::connection::Connection;
 use self::dial::Dialed;
 pub use self::dial::{DialError, Dialer, NodeDialer};
@@ -49,6 +51,7 @@ pub struct ControlSockets {
     dialer: Arc<Dialer>,
     source: Option<IpAddr>,
     platform: Arc<dyn Platform>,
+    connect_timer: ConnectTimer,
     connection: Option<Box<Connection>>,
     /// Allocated by the first frame that goes over TLS.
     relay_streams: Option<Box<RelayStreams>>,
@@ -66,6 +69,7 @@ impl ControlSockets {
             dialer,
             source: config.control_source,
             platform: config.platform.clone(),
+            connect_timer: ConnectTimer::default(),
             connection: None,
             relay_streams: None,
             dial: None,
@@ -148,6 +152,7 @@ impl ControlSockets {
             cluster: cluster.clone(),
             source: self.source,
             segment_size: SegmentSize::Full,
+            connect_timer: self.connect_timer.clone(),
         }
     }
 

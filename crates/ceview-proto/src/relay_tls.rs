@@ -8,7 +8,9 @@
 //! The controller sends timestamps only once the node has, because a node of 0.2.0 counts them as
 //! invalid datagrams.
 
+use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -35,6 +37,9 @@ pub const MAX_UNSENT_BYTES: u32 = 8 << 10;
 
 /// A frame that has waited this long is dropped, so that the flows inside a slow connection see loss.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// Stale frames are discarded only if a current one follows within this time. Otherwise the delay is
+/// the link's, and discarding behind that would shorten no queue.
+const STALE_FRAME_HOLD_TIME: Duration = Duration::from_millis(250);
 const MAX_QUEUE_LENGTH: usize = 512;
 /// Each queue may hold this many frames. Further ones count against [`SHARED_CAPACITY`].
 const RESERVED_QUEUE_LENGTH: usize = 16;
@@ -80,7 +85,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
     }
 
     /// Sends the frames of `queue`, and passes received ones through `wrap_frame` to `inbound`, unless
-    /// they are stale. Returns when the connection fails, or either channel is closed.
+    /// current ones supersede them. Returns when the connection fails, or either channel is closed.
     pub async fn exchange_frames<T>(
         mut self,
         queue: &mut FrameQueue,
@@ -91,25 +96,36 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
         let (mut reader, mut writer) = tokio::io::split(&mut self.0);
         let receive_frames = async {
             let mut filter = AgeFilter::default();
-            loop {
-                let size = usize::from(reader.read_u16().await?);
-                if size > MAX_FRAME_SIZE {
-                    let message = format!("frame of size={size} exceeds max_size={MAX_FRAME_SIZE}");
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            let (mut held_frames, mut releases_at) = (VecDeque::new(), None);
+            while !inbound.is_closed() {
+                let mut read = pin!(read_frame(&mut reader));
+                let early_frame = match releases_at {
+                    Some(deadline) => tokio::time::timeout_at(deadline, &mut read).await.ok(),
+                    None => None,
+                };
+                if releases_at.take_if(|it| *it <= tokio::time::Instant::now()).is_some() {
+                    filter.accept_delay(read_boot_time());
+                    for frame in std::mem::take(&mut held_frames) {
+                        let _is_open = inbound.send(wrap_frame(frame)).await;
+                    }
                 }
-                if size == TIMESTAMP_SIZE {
-                    filter.record_timestamp(reader.read_u32().await?, read_boot_time());
+                let frame = match early_frame {
+                    Some(frame) => frame?,
+                    None => read.await?,
+                };
+                if let Ok(timestamp) = frame[..].try_into() {
+                    filter.record_timestamp(u32::from_be_bytes(timestamp), read_boot_time());
                     sends_timestamps.store(true, Ordering::Relaxed);
-                    continue;
-                }
-                let mut frame = vec![0; size];
-                reader.read_exact(&mut frame).await?;
-                if filter.admit_frame(read_boot_time())
-                    && inbound.send(wrap_frame(frame)).await.is_err()
-                {
-                    return Ok(());
+                } else if filter.is_frame_stale(read_boot_time()) {
+                    releases_at.get_or_insert(tokio::time::Instant::now() + STALE_FRAME_HOLD_TIME);
+                    held_frames.push_back(frame);
+                    held_frames.drain(..held_frames.len().saturating_sub(MAX_QUEUE_LENGTH));
+                } else {
+                    (held_frames, releases_at) = (VecDeque::new(), None);
+                    let _is_open = inbound.send(wrap_frame(frame)).await;
                 }
             }
+            Ok(())
         };
         let send_frames = async {
             let connected_at = Instant::now();
@@ -125,6 +141,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
             result = send_frames => result,
         }
     }
+}
+
+async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let size = usize::from(reader.read_u16().await?);
+    if size > MAX_FRAME_SIZE {
+        let message = format!("frame of size={size} exceeds max_size={MAX_FRAME_SIZE}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut frame = vec![0; size];
+    reader.read_exact(&mut frame).await?;
+    Ok(frame)
 }
 
 /// Includes suspend, which the other end would otherwise take for a stall.

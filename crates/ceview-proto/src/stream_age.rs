@@ -5,11 +5,8 @@
 
 use std::time::Duration;
 
-/// A frame that is this much later than those of an empty connection is discarded.
+/// A frame that is this much later than those of an empty connection is stale.
 const MAX_FRAME_AGE: Duration = Duration::from_secs(2);
-/// A delay that discarding has not ended in this time becomes the new baseline. The link is then
-/// slow, or the sender's clock has paused.
-const MAX_DISCARD_TIME: Duration = Duration::from_secs(5);
 /// The sender's clock may be slow by one part in this many.
 const DRIFT_DIVISOR: u32 = 1000;
 
@@ -17,7 +14,6 @@ const DRIFT_DIVISOR: u32 = 1000;
 #[derive(Default)]
 pub(crate) struct AgeFilter {
     newest: Option<Sample>,
-    discarding_since: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,17 +35,16 @@ impl AgeFilter {
         self.newest = Some(Sample { sent_ms, read_at: now, delay });
     }
 
-    /// Returns whether to pass on a frame. A sender without timestamps has no age limit.
-    pub fn admit_frame(&mut self, now: Duration) -> bool {
-        let Some(sample) = &mut self.newest else { return true };
-        if sample.delay + (now - sample.read_at) > MAX_FRAME_AGE {
-            if now < *self.discarding_since.get_or_insert(now) + MAX_DISCARD_TIME {
-                return false;
-            }
+    /// Returns whether the frame that was just read is stale. Without timestamps, none is.
+    pub fn is_frame_stale(&self, now: Duration) -> bool {
+        self.newest.is_some_and(|sample| sample.delay + (now - sample.read_at) > MAX_FRAME_AGE)
+    }
+
+    /// Makes the current delay the baseline, because the link is slow or the sender's clock has paused.
+    pub fn accept_delay(&mut self, now: Duration) {
+        if let Some(sample) = &mut self.newest {
             (sample.read_at, sample.delay) = (now, Duration::ZERO);
         }
-        self.discarding_since = None;
-        true
     }
 }
 
@@ -57,12 +52,12 @@ impl AgeFilter {
 mod tests {
     use super::*;
 
-    /// Returns the indexes of the discarded frames, given when each was sent and read in milliseconds.
+    /// Returns the indexes of the stale frames, given when each was sent and read in milliseconds.
     fn list_discarded(frames: impl IntoIterator<Item = (u64, u64)>) -> Vec<usize> {
         let mut filter = AgeFilter::default();
         let is_discarded = |&(_, (sent_ms, read_ms)): &(usize, (u64, u64))| {
             filter.record_timestamp(sent_ms as u32, Duration::from_millis(read_ms));
-            !filter.admit_frame(Duration::from_millis(read_ms))
+            filter.is_frame_stale(Duration::from_millis(read_ms))
         };
         frames.into_iter().enumerate().filter(is_discarded).map(|(index, _)| index).collect()
     }
@@ -82,8 +77,13 @@ mod tests {
     }
 
     #[test]
-    fn a_pause_of_the_senders_clock_costs_frames_for_a_limited_time() {
-        let frames = (0..20).map(|it| (1000 * it, 1000 * it + if it < 3 { 0 } else { 60_000 }));
-        assert_eq!(list_discarded(frames), [3, 4, 5, 6, 7]);
+    fn an_accepted_delay_makes_no_later_frame_stale() {
+        let mut filter = AgeFilter::default();
+        for (sent_s, read_s, expected) in [(0, 0, false), (1, 61, true), (2, 62, false)] {
+            let now = Duration::from_secs(read_s);
+            filter.record_timestamp(1000 * sent_s, now);
+            assert_eq!(filter.is_frame_stale(now), expected, "sent_s={sent_s}");
+            filter.accept_delay(now);
+        }
     }
 }

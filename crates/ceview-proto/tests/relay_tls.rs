@@ -78,21 +78,25 @@ async fn frames_that_a_stalled_connection_held_are_discarded_in_both_directions(
         )
     };
     // The connection carries bytes only while `transfer_frame` runs.
-    let mut transfer_frame = async |sender: &FrameSender, frame: &[u8]| {
+    let mut transfer_frame = async |sender: &FrameSender, frame: &[u8], delay_s| {
         assert!(sender.send_frame(frame));
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
         tokio::select! {
             result = tokio::io::copy_bidirectional(&mut client_side, &mut server_side) => panic!("{result:?}"),
             next = received.recv() => assert_eq!(next.unwrap(), frame),
         }
     };
     let run_stalls = async {
-        transfer_frame(&client_frames, b"query").await;
-        transfer_frame(&server_frames, b"binding").await;
+        transfer_frame(&client_frames, b"query", 0).await;
+        transfer_frame(&server_frames, b"binding", 0).await;
         for sender in [&client_frames, &server_frames] {
             assert!(sender.send_frame(b"stale"));
             tokio::time::sleep(Duration::from_secs(3)).await;
-            transfer_frame(sender, b"fresh").await;
+            transfer_frame(sender, b"fresh", 0).await;
         }
+        // No frame supersedes this one, which a slow link has delayed.
+        let transfer = transfer_frame(&server_frames, b"delayed", 3);
+        tokio::time::timeout(Duration::from_secs(30), transfer).await.unwrap();
     };
     tokio::select! {
         result = run_ends => panic!("{result:?}"),

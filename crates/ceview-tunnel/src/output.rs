@@ -63,6 +63,16 @@ pub enum StreamCommand<'a> {
     /// Sends one frame, which may be dropped like a datagram. A node connects first if it has to.
     Send(SocketAddr, &'a [u8]),
     Close(SocketAddr),
+    /// Dials a successor while the connection stays in use. If that opens before another frame
+    /// arrives, the driver switches to it, and reports the end of the connection.
+    Replace(SocketAddr),
+}
+
+enum StreamAction {
+    /// Has the range of the frame in `Output::stream_bytes`.
+    Send(Range<usize>),
+    Close,
+    Replace,
 }
 
 /// Collects the output of any number of calls. The driver owns it, so that the nodes of one thread
@@ -75,8 +85,7 @@ pub struct Output {
     defers_encryption: bool,
     is_transmit_ended: bool,
     stream_bytes: Arena,
-    /// An empty range closes the connection.
-    stream_commands: Vec<(SocketAddr, Range<usize>)>,
+    stream_commands: Vec<(SocketAddr, StreamAction)>,
     packet_bytes: Arena,
     packets: Vec<Range<usize>>,
     /// The packet in `packet_bytes` that is not output yet.
@@ -126,11 +135,12 @@ impl Output {
     }
 
     pub fn iter_stream_commands(&self) -> impl Iterator<Item = StreamCommand<'_>> {
-        self.stream_commands.iter().map(|(remote, range)| {
-            match &self.stream_bytes.bytes[range.clone()] {
-                [] => StreamCommand::Close(*remote),
-                frame => StreamCommand::Send(*remote, frame),
+        self.stream_commands.iter().map(|&(remote, ref action)| match action {
+            StreamAction::Send(range) => {
+                StreamCommand::Send(remote, &self.stream_bytes.bytes[range.clone()])
             }
+            StreamAction::Close => StreamCommand::Close(remote),
+            StreamAction::Replace => StreamCommand::Replace(remote),
         })
     }
 
@@ -226,7 +236,7 @@ impl Output {
         let Hop::Tls(remote) = hop else { return self.append_datagram(hop.get_address(), size) };
         let range = self.stream_bytes.reserve(size);
         self.stream_bytes.length = range.end;
-        self.stream_commands.push((remote, range.clone()));
+        self.stream_commands.push((remote, StreamAction::Send(range.clone())));
         &mut self.stream_bytes.bytes[range]
     }
 
@@ -235,7 +245,11 @@ impl Output {
     }
 
     pub(crate) fn close_stream(&mut self, remote: SocketAddr) {
-        self.stream_commands.push((remote, 0..0));
+        self.stream_commands.push((remote, StreamAction::Close));
+    }
+
+    pub(crate) fn replace_stream(&mut self, remote: SocketAddr) {
+        self.stream_commands.push((remote, StreamAction::Replace));
     }
 
     /// Takes a buffer with decrypted packets, if possible without a copy. Returns the offset to add

@@ -5,7 +5,7 @@ mod nat_support;
 mod support;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ceview_agent::platform::{OperatingSystem, Platform, Transmit};
 use nat_support::*;
@@ -176,4 +176,23 @@ fn a_node_that_starts_without_a_controller_is_reachable_through_a_relay() {
     second.host.run(|| gateway.restart());
     gateway.wait_for_status(|status| status["relay"].is_object());
     wait_until(connect, Result::is_ok).unwrap();
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn an_idle_node_without_udp_replaces_its_relay_connection_after_a_rebinding() {
+    let (cluster, _controllers) = start_controllers(1);
+    let site = Site::create(1, SYMMETRIC);
+    site.block_udp();
+    let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+    let connection = TcpStream::connect(FORWARD_ADDRESS).unwrap();
+    exchange_echo(&connection).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    site.rebind();
+    // An earlier request would add TCP's backoff to the result.
+    let rebound_at = Instant::now();
+    std::thread::sleep(MAX_GAP);
+    exchange_echo(&connection).unwrap();
+    let delay = rebound_at.elapsed();
+    assert!(delay < MAX_GAP + Duration::from_secs(1), "delay={delay:?}");
 }

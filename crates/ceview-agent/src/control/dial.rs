@@ -21,12 +21,11 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep_until, timeout};
 
+use super::connect_timer::{ConnectTimer, MIN_CONNECT_TIMEOUT};
 use crate::budget::CryptoBudget;
 use crate::platform::{ByteStream, Platform};
 
-/// Allows for one lost SYN, which Linux retransmits after a second.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
-/// For the connections of relays and proxies.
+/// For the connections of relays and proxies, besides their round trips.
 const AUXILIARY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The handshakes that a host has in progress with one controller. More would only wait in the
 /// controller's queue until they time out.
@@ -84,6 +83,7 @@ pub struct NodeDialer {
     pub cluster: Arc<ClusterInfo>,
     pub source: Option<IpAddr>,
     pub segment_size: SegmentSize,
+    pub connect_timer: ConnectTimer,
 }
 
 impl NodeDialer {
@@ -128,7 +128,10 @@ impl NodeDialer {
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = create_identity(keys);
         let handshake = connector.connect_as_proxy(tcp.stream, &identity);
-        let stream = self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await?;
+        let stream = self
+            .dialer
+            .run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake)
+            .await?;
         // Unlike a time taken here, the kernel's excludes the wait for a thread on a busy machine.
         let round_trip_time = stream.get_ref().0.read_statistics()?.min_round_trip_time;
         Ok((stream, round_trip_time))
@@ -141,7 +144,10 @@ impl NodeDialer {
         let connector = self.dialer.get_connector(&self.cluster.trust_anchors)?;
         let identity = IdentityKeyPair::from_seed(rand::random());
         let handshake = connector.connect(tcp.stream, &identity);
-        self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await.map(drop)
+        self.dialer
+            .run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake)
+            .await
+            .map(drop)
     }
 
     /// Also returns the controller's time since the Unix epoch.
@@ -151,7 +157,7 @@ impl NodeDialer {
     ) -> Result<(RelayStream<Box<dyn ByteStream>>, Duration), DialError> {
         let tcp = self.connect_tcp(remote).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
-        self.dialer.run_handshake(AUXILIARY_HANDSHAKE_TIMEOUT, handshake).await
+        self.dialer.run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake).await
     }
 
     /// Starts each target after its delay, or at once when another has failed.
@@ -200,14 +206,14 @@ impl NodeDialer {
 
     async fn connect_tcp(&self, remote: SocketAddr) -> Result<TcpConnection, DialError> {
         let slot =
-            timeout(CONNECT_TIMEOUT, self.dialer.get_handshake_slots(remote).acquire_owned());
+            timeout(MIN_CONNECT_TIMEOUT, self.dialer.get_handshake_slots(remote).acquire_owned());
         let _slot = slot.await.ok().and_then(Result::ok).ok_or(DialError::Busy)?;
         let started_at = Instant::now();
-        let connect = timeout(
-            CONNECT_TIMEOUT,
-            self.platform.connect_tcp(self.source, remote, self.segment_size),
-        );
-        let stream = connect.await.map_err(|_| DialError::Timeout)??;
+        let (platform, source, segment_size) =
+            (self.platform.clone(), self.source, self.segment_size);
+        let connect = async move { platform.connect_tcp(source, remote, segment_size).await };
+        let stream =
+            self.connect_timer.run_connect(Box::pin(connect)).await.ok_or(DialError::Timeout)??;
         Ok(TcpConnection { stream, remote, round_trip_time: started_at.elapsed(), _slot })
     }
 
@@ -260,6 +266,11 @@ impl Dialer {
         slots.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
         slots.entry(remote).or_insert_with(|| Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT))).clone()
     }
+}
+
+/// Allows for a handshake of two round trips, and one retransmission.
+fn get_auxiliary_timeout(round_trip_time: Duration) -> Duration {
+    AUXILIARY_HANDSHAKE_TIMEOUT + 4 * round_trip_time
 }
 
 fn create_identity(keys: &KeyPair) -> IdentityKeyPair {

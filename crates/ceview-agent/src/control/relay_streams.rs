@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ceview_proto::{FrameQueue, FrameSender, HandshakeError, create_frame_queue};
+use ceview_proto::{FrameQueue, FrameSender, HandshakeError, RelayStream, create_frame_queue};
 use ceview_tunnel::StreamCommand;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::dial::{DialError, NodeDialer};
+use crate::platform::ByteStream;
 
 const INBOUND_QUEUE_LENGTH: usize = 128;
 /// The pause before the next frame may cause another dial, and that for a controller whose release
@@ -24,6 +25,8 @@ pub type InboundFrame = (SocketAddr, Option<Vec<u8>>);
 struct Stream {
     remote: SocketAddr,
     frames: FrameSender,
+    /// Set by [`StreamCommand::Replace`], until a frame arrives or a dial ends.
+    needs_successor: watch::Sender<bool>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -49,14 +52,21 @@ impl RelayStreams {
                 self.streams.retain(|stream| stream.remote != remote);
                 return true;
             }
+            StreamCommand::Replace(remote) => {
+                let stream = self.streams.iter().find(|stream| stream.remote == remote);
+                stream.inspect(|stream| set_flag(&stream.needs_successor, true));
+                return true;
+            }
         };
         self.streams.retain(|stream| !stream.task.is_finished());
         let index = self.streams.iter().position(|stream| stream.remote == remote);
         let index = index.unwrap_or_else(|| {
             let (frames, queue) = create_frame_queue();
-            let run = run_stream(dialer.clone(), remote, queue, self.inbound_sender.clone());
+            let (needs_successor, inbound) =
+                (watch::Sender::new(false), self.inbound_sender.clone());
+            let run = run_stream(dialer.clone(), remote, queue, needs_successor.clone(), inbound);
             let task = AbortOnDropHandle::new(tokio::spawn(run));
-            self.streams.push(Stream { remote, frames, task });
+            self.streams.push(Stream { remote, frames, needs_successor, task });
             self.streams.len() - 1
         });
         self.streams[index].frames.send_frame(frame)
@@ -72,11 +82,24 @@ async fn run_stream(
     dialer: NodeDialer,
     remote: SocketAddr,
     mut queue: FrameQueue,
+    needs_successor: watch::Sender<bool>,
     inbound: mpsc::Sender<InboundFrame>,
 ) {
     let exchange_frames = async {
-        let (stream, _) = Box::pin(dialer.dial_relay(remote)).await?;
-        Ok(stream.exchange_frames(&mut queue, &inbound, |frame| (remote, Some(frame))).await?)
+        let (mut stream, _) = Box::pin(dialer.dial_relay(remote)).await?;
+        let wrap_frame = |frame| {
+            set_flag(&needs_successor, false);
+            (remote, Some(frame))
+        };
+        loop {
+            set_flag(&needs_successor, false);
+            stream = tokio::select! {
+                biased;
+                result = stream.exchange_frames(&mut queue, &inbound, wrap_frame) => return Ok(result?),
+                successor = dial_successor(&dialer, remote, &needs_successor) => successor,
+            };
+            let _is_node_running = inbound.send((remote, None)).await;
+        }
     };
     let Err(error): Result<(), DialError> = exchange_frames.await else { return };
     tracing::debug!(%remote, %error, "a relay connection failed");
@@ -84,4 +107,32 @@ async fn run_stream(
     let _is_node_running = inbound.send((remote, None)).await;
     let is_unsupported = matches!(error, DialError::Handshake(HandshakeError::WrongProtocol(_)));
     tokio::time::sleep(if is_unsupported { UNSUPPORTED_REDIAL_DELAY } else { REDIAL_DELAY }).await;
+}
+
+/// Returns a connection that has opened while `needs_successor` was set. A connection that is only
+/// slow delivers a frame sooner than a dial on the same link ends.
+async fn dial_successor(
+    dialer: &NodeDialer,
+    remote: SocketAddr,
+    needs_successor: &watch::Sender<bool>,
+) -> RelayStream<Box<dyn ByteStream>> {
+    let wait_for_flag = |expected| async move {
+        let _has_sender =
+            needs_successor.subscribe().wait_for(|&flag| flag == expected).await.is_ok();
+    };
+    loop {
+        wait_for_flag(true).await;
+        tokio::select! {
+            biased;
+            () = wait_for_flag(false) => {}
+            result = Box::pin(dialer.dial_relay(remote)) => match result {
+                Ok((successor, _)) => return successor,
+                Err(_) => set_flag(needs_successor, false),
+            },
+        }
+    }
+}
+
+fn set_flag(flag: &watch::Sender<bool>, value: bool) {
+    flag.send_if_modified(|previous| std::mem::replace(previous, value) != value);
 }

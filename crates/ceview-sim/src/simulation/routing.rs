@@ -134,6 +134,6 @@ impl Simulation {
 fn iter_frames(output: &Output) -> impl Iterator<Item = (SocketAddr, &[u8])> {
     output.iter_stream_commands().filter_map(|command| match command {
         StreamCommand::Send(remote, frame) => Some((remote, frame)),
-        StreamCommand::Close(_) => None,
+        StreamCommand::Close(_) | StreamCommand::Replace(_) => None,
     })
 }

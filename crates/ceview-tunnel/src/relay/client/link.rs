@@ -151,7 +151,8 @@ impl Link {
     pub fn send_keepalive(&mut self, context: &mut Context<'_>, clock: &mut TimestampClock) {
         let (node_id, now) = (context.view.local.id, context.now);
         let is_check_due = self.heard_at.is_none_or(|at| now >= at + STANDBY_CHECK_INTERVAL);
-        let needs_answer = self.selector.route == Route::Tls || (self.is_standby && is_check_due);
+        let needs_answer = !self.selector.is_querying()
+            && (self.selector.route == Route::Tls || (self.is_standby && is_check_due));
         if needs_answer && self.has_version_2 {
             self.send_presence_query(context, clock, node_id);
         } else {
@@ -217,6 +218,9 @@ impl Link {
     pub fn handle_stream_end(&mut self, now: Instant) {
         if self.selector.record_stream_end(now) {
             self.record_stream_loss(now);
+            if self.selector.is_querying() {
+                self.selector.start_query();
+            }
         }
     }
 
@@ -379,16 +383,11 @@ impl Link {
     ) -> Option<KeepaliveFailure> {
         let failure = self.liveness.poll_failure(deadline, timeout_factor, backlog_delay);
         let uses_tls = self.selector.route == Route::Tls;
-        match failure {
-            Some(KeepaliveFailure::TimedOut) if uses_tls => {
-                self.selector.close_stream(context.output);
-                self.record_stream_loss(context.now);
-                self.selector.start_query();
+        if failure == Some(KeepaliveFailure::TimedOut) {
+            self.selector.request_answer(context.now, Duration::ZERO);
+            if uses_tls {
+                context.output.replace_stream(self.selector.stream_address);
             }
-            Some(KeepaliveFailure::TimedOut) => {
-                self.selector.request_answer(context.now, Duration::ZERO);
-            }
-            Some(KeepaliveFailure::Overdue) | None => {}
         }
         failure.filter(|_| uses_tls)
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::route::FIRST_QUERY_INTERVAL;
 use crate::time::Deadline;
 
-/// Linux's shortest retransmission timeout. One lost segment must not end a connection.
+/// Linux's shortest retransmission timeout. One lost segment must not cause a dial.
 const TCP_RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(4);
 

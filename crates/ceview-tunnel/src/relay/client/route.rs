@@ -17,11 +17,12 @@ pub(super) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(120);
 /// From this round on, a query also takes the routes that are worse than the current one. One lost
 /// datagram therefore costs no TLS handshake.
 const FALLBACK_ROUND: u32 = 2;
-/// An open TLS connection is replaced by the first round after this many first intervals in which
-/// a query is open and nothing arrives. That is the fourth round of a new query.
+/// A TLS connection is replaced by each round after this many first intervals in which
+/// a query is open and nothing arrives. That starts with the fourth round of a new query.
 const RECONNECT_INTERVAL_COUNT: u32 = 5;
-/// The same for a connection that has carried no answer yet. The driver's dial ends sooner.
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A connection is closed if neither it nor a successor has answered for this long. The next dials
+/// also try the other address family.
+const MAX_STREAM_SILENCE: Duration = Duration::from_secs(40);
 
 /// From best to worst.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -222,13 +223,13 @@ impl RouteSelector {
         }
         let silence_timeout =
             RECONNECT_INTERVAL_COUNT * self.first_interval + options.backlog_delay;
-        let is_stream_dead = match self.stream {
-            Stream::Closed => false,
-            Stream::Connecting { since } => now >= since.max(first_sent_at) + FIRST_ANSWER_TIMEOUT,
-            Stream::Open { heard_at } => now >= heard_at.max(first_sent_at) + silence_timeout,
-        };
-        if is_stream_dead {
-            self.close_stream(output);
+        if let Stream::Connecting { since: at } | Stream::Open { heard_at: at } = self.stream {
+            let silence = now - at.max(first_sent_at);
+            if silence >= MAX_STREAM_SILENCE {
+                self.close_stream(output);
+            } else if silence >= silence_timeout {
+                output.replace_stream(self.stream_address);
+            }
         }
         let worst_route = if round < FALLBACK_ROUND { current } else { options.worst_route };
         self.send_queries(output, now, |route| route <= worst_route.max(current));

@@ -54,6 +54,15 @@ impl Network {
                     self.send_stream_frame(source, relay, frame, sent_at);
                 }
             }
+            StreamCommand::Replace(relay) => {
+                let has_path = node.is_reachable && self.relays.contains_key(&to_ipv4(relay));
+                match node.streams.get(&relay).filter(|stream| has_path && stream.opens_at <= now) {
+                    Some(stream) if stream.is_stalled => drop(self.end_stream(index, relay)),
+                    // The next frame cancels this dial.
+                    Some(_) => node.dial_count += 1,
+                    None => {}
+                }
+            }
             StreamCommand::Close(relay) => {
                 let server = self.relays.get_mut(&to_ipv4(relay));
                 if let Some((stream, server)) = node.streams.remove(&relay).zip(server) {
