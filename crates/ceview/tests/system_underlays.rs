@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ceview_agent::platform::{OperatingSystem, Platform, Transmit};
 use nat_support::*;
 use socket2::{Domain, Socket, Type};
-use support::{exchange_echo, wait_until};
+use support::{exchange_echo, start_echo_server, wait_until};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -140,7 +140,7 @@ fn a_node_behind_an_ipv4_proxy_reaches_its_relay_over_an_ipv6_uplink() {
     let token = cluster.create_token("tag:server");
     let _proxy = site
         .host
-        .run(|| cluster.spawn_agent("server", &["--listen", "[::]:7200", "--token", &token]));
+        .run(|| cluster.spawn_agent("server", &["--listen", "0.0.0.0:7200", "--token", &token]));
     let client_site = Site::create(2, SYMMETRIC);
     let [_client, gateway] = start_agents(&cluster, &client_site.host, &site, &[]);
     cluster.wait_for_proxy(&["gateway"], Some("server"));
@@ -180,7 +180,7 @@ fn a_node_that_starts_without_a_controller_is_reachable_through_a_relay() {
 
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
-fn an_idle_node_without_udp_replaces_its_relay_connection_after_a_rebinding() {
+fn an_idle_node_without_udp_replaces_its_relay_connection_after_a_silent_loss() {
     let (cluster, _controllers) = start_controllers(1);
     let site = Site::create(1, SYMMETRIC);
     site.block_udp();
@@ -188,11 +188,35 @@ fn an_idle_node_without_udp_replaces_its_relay_connection_after_a_rebinding() {
     let connection = TcpStream::connect(FORWARD_ADDRESS).unwrap();
     exchange_echo(&connection).unwrap();
     std::thread::sleep(Duration::from_secs(3));
-    site.rebind();
+    // Only connections that are opened from now on get the mark.
+    site.drop_packets("marked", "tcp flags syn ct mark set 1 ct mark 0");
+    site.drop_packets("unmapped", "tcp flags & syn == 0 ct mark 0");
     // An earlier request would add TCP's backoff to the result.
-    let rebound_at = Instant::now();
+    let lost_at = Instant::now();
     std::thread::sleep(MAX_GAP);
     exchange_echo(&connection).unwrap();
-    let delay = rebound_at.elapsed();
+    let delay = lost_at.elapsed();
     assert!(delay < MAX_GAP + Duration::from_secs(1), "delay={delay:?}");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_node_that_reaches_its_controller_over_loopback_is_reachable() {
+    let (cluster, _controllers) = start_controllers_at(&[DUAL_STACK_HOST]);
+    let site = Site::create(1, SYMMETRIC);
+    run_script(&format!("ip route add default dev site1 src {PUBLIC_IP}"));
+    let start_agent = |host: &Namespace, name: &str, controller_ip: &str, service: String| {
+        std::fs::write(cluster.get_path("hosts"), format!("{controller_ip} {DUAL_STACK_HOST}\n"))
+            .unwrap();
+        let token = cluster.create_token("tag:node");
+        let arguments = ["--listen", "[::]:0", "--token", &token, &service];
+        let agent = host.run(|| cluster.spawn_agent(name, &arguments));
+        agent.wait_until_forwarding();
+        agent
+    };
+    let expose = format!("--expose=tcp:7={}", start_echo_server());
+    let _server = start_agent(&Namespace::open_current(), "server", "127.0.1.1", expose);
+    let forward = format!("--forward=tcp:{FORWARD_ADDRESS}=server:7");
+    let _client = start_agent(&site.host, "client", PUBLIC_IP, forward);
+    exchange_echo(&site.host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap())).unwrap();
 }

@@ -1,5 +1,6 @@
 //! The task's side of the control connection.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ceview_model::control::NodeMessage;
@@ -120,14 +121,22 @@ impl NodeTask {
         self.update_second_address(turn);
     }
 
-    /// Finds the machine's address in the family that the control connection does not use.
+    /// Finds the machine's address in the family that the control connection does not use. If that
+    /// connection is over loopback, finds one in either family.
     fn update_second_address(&mut self, turn: &mut TurnContext<'_>) {
         let is_wildcard = self.socket.local_address().ip().is_unspecified();
         let Some(connection) = self.node.get_connection().filter(|_| is_wildcard) else { return };
-        let address = (!connection.local.ip().is_loopback()).then(|| {
-            find_family_source(connection.local.is_ipv6(), self.node.iter_controller_addresses())
-        });
-        self.node.set_second_address(address.flatten(), turn.now, turn.output);
+        let find_source =
+            |is_ipv4| find_family_source(is_ipv4, self.node.iter_controller_addresses());
+        let is_loopback =
+            |name: &String| name.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+        let address = match connection.local.ip().is_loopback() {
+            false => find_source(connection.local.is_ipv6()),
+            true if self.node.client().cluster().controllers.iter().all(is_loopback) => None,
+            // `/etc/hosts` can give a controller's name a loopback address on its own machine only.
+            true => find_source(true).or_else(|| find_source(false)),
+        };
+        self.node.set_second_address(address, turn.now, turn.output);
     }
 
     fn handle_control_event(&mut self, event: ControlEvent, turn: &mut TurnContext<'_>) {
