@@ -102,8 +102,8 @@ impl ControlSockets {
     }
 
     /// Returns whether bytes arrived within `interval`, and after the last complete message.
-    pub fn has_partial_message(&self, interval: Duration) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.has_partial_message(interval))
+    pub fn has_partial_message(&mut self, interval: Duration) -> bool {
+        self.connection.as_mut().is_some_and(|connection| connection.has_partial_message(interval))
     }
 
     pub fn send_messages(

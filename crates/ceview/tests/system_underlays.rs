@@ -4,7 +4,10 @@
 mod nat_support;
 mod support;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ceview_agent::platform::{OperatingSystem, Platform, Transmit};
@@ -138,12 +141,16 @@ fn a_node_behind_an_ipv4_proxy_reaches_its_relay_over_an_ipv6_uplink() {
     site.drop_packets("ipv6_only", "meta nfproto ipv4");
     cluster.run_ok(&["settings", "set", "proxy_tags=tag:server"]);
     let token = cluster.create_token("tag:server");
-    let _proxy = site
+    let mut proxy = site
         .host
-        .run(|| cluster.spawn_agent("server", &["--listen", "0.0.0.0:7200", "--token", &token]));
+        .run(|| cluster.spawn_agent("server", &["--listen", "[::]:7200", "--token", &token]));
     let client_site = Site::create(2, SYMMETRIC);
     let [_client, gateway] = start_agents(&cluster, &client_site.host, &site, &[]);
     cluster.wait_for_proxy(&["gateway"], Some("server"));
+    // Only a node's second connection is offered the proxy's IPv4 address.
+    site.host.run(|| proxy.restart());
+    gateway.wait_for_status(|status| status["proxy"] == "192.168.1.2:7200");
+    cluster.apply_policy(ALLOW_ECHO, "complete");
     gateway.wait_for_status(|status| status["relay"].is_object());
     let connection = client_site.host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap());
     exchange_echo(&connection).unwrap();
@@ -219,4 +226,45 @@ fn a_node_that_reaches_its_controller_over_loopback_is_reachable() {
     let forward = format!("--forward=tcp:{FORWARD_ADDRESS}=server:7");
     let _client = start_agent(&site.host, "client", PUBLIC_IP, forward);
     exchange_echo(&site.host.run(|| TcpStream::connect(FORWARD_ADDRESS).unwrap())).unwrap();
+}
+
+/// Copies TLS records, and lengthens one by 8 KiB in its header when `corrupts_next` is set.
+fn forward_records(
+    mut source: TcpStream,
+    mut sink: TcpStream,
+    corrupts_next: &AtomicBool,
+) -> std::io::Result<()> {
+    loop {
+        let mut record = vec![0; 5];
+        source.read_exact(&mut record)?;
+        record.resize(5 + usize::from(u16::from_be_bytes([record[3], record[4]])), 0);
+        source.read_exact(&mut record[5..])?;
+        record[3] |= u8::from(corrupts_next.swap(false, Ordering::Relaxed)) << 5;
+        sink.write_all(&record)?;
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_node_leaves_a_connection_with_a_corrupt_record_length() {
+    let (cluster, _controllers) = start_controllers(1);
+    let (host, token) = (Namespace::create(), cluster.create_token("tag:gateway"));
+    let (listener, agent) = host.run(|| {
+        run_script(&format!("ip address add {PUBLIC_IP}/32 dev lo"));
+        let listener = TcpListener::bind((PUBLIC_IP, FIRST_NODE_PORT)).unwrap();
+        (listener, cluster.spawn_agent("gateway", &["--token", &token]))
+    });
+    let mut node = listener.accept().unwrap().0;
+    let mut controller = TcpStream::connect((PUBLIC_IP, FIRST_NODE_PORT)).unwrap();
+    let (source, sink) = (controller.try_clone().unwrap(), node.try_clone().unwrap());
+    let corrupts_next = Arc::new(AtomicBool::new(false));
+    let flag = corrupts_next.clone();
+    std::thread::spawn(move || forward_records(source, sink, &flag));
+    let uplink = std::thread::spawn(move || std::io::copy(&mut node, &mut controller));
+    agent.wait_until_forwarding();
+    assert!(!uplink.is_finished());
+
+    corrupts_next.store(true, Ordering::Relaxed);
+
+    wait_until(|| uplink.is_finished(), |&is_closed| is_closed);
 }

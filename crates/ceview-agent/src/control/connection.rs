@@ -15,6 +15,9 @@ use crate::platform::{ByteStream, StreamStatistics};
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 /// Twice the longest tick of the clock on which the kernel counts a connection's idle time.
 const IDLE_TIME_ERROR: Duration = Duration::from_millis(20);
+/// Fewer bytes are no progress. After a corrupt record length, the answers to heartbeats would
+/// otherwise count as parts of that record for hours. A transfer fills its segments.
+const MIN_PROGRESS_BYTES: u64 = 256;
 
 /// A message, or `None` for the end of the stream.
 type Received = Result<Option<ControllerMessage>, FrameError>;
@@ -23,14 +26,20 @@ pub struct Connection {
     stream: NodeSideStream<Box<dyn ByteStream>>,
     binding: ChannelBinding,
     last_message_at: Instant,
+    /// The received bytes when progress was last reported.
+    progress_byte_count: u64,
 }
 
 impl Connection {
     pub fn open(dialed: Dialed, node: &mut Node, now: Now) -> Self {
         let Dialed { controller, target_index, tls_key, local, remote, round_trip_time } = dialed;
         let binding = controller.binding;
-        let mut connection =
-            Self { stream: controller.stream, binding, last_message_at: now.instant };
+        let mut connection = Self {
+            stream: controller.stream,
+            binding,
+            last_message_at: now.instant,
+            progress_byte_count: 0,
+        };
         let info = ConnectionInfo { target_index, tls_key, local, remote, round_trip_time };
         connection
             .stream
@@ -69,9 +78,14 @@ impl Connection {
     }
 
     /// TLS hides an incomplete record, which can take a slow link many seconds.
-    pub fn has_partial_message(&self, interval: Duration) -> bool {
+    pub fn has_partial_message(&mut self, interval: Duration) -> bool {
         let limit = interval.min(self.last_message_at.elapsed().saturating_sub(IDLE_TIME_ERROR));
-        !limit.is_zero() && self.read_statistics().is_ok_and(|it| it.receive_idle_time < limit)
+        let statistics = (!limit.is_zero()).then(|| self.read_statistics().ok()).flatten();
+        let progress = statistics.filter(|it| {
+            it.receive_idle_time < limit
+                && it.received_byte_count >= self.progress_byte_count + MIN_PROGRESS_BYTES
+        });
+        progress.inspect(|it| self.progress_byte_count = it.received_byte_count).is_some()
     }
 
     pub fn add_to_counters(&self, counters: &mut ControlCounters) {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::{FormatVersion, Mesh, Observer};
+use ceview_model::Capability;
+
+use crate::{FormatVersion, Mesh, Node, Notice, Observer};
 
 impl FormatVersion {
     /// Returns whether [`Mesh::apply`] must decide as release 0.3.0 does, down to the texts of
@@ -23,6 +25,12 @@ impl Mesh {
         // Version 4 stored its default, which cannot be told from an operator's choice.
         Arc::make_mut(&mut self.common.settings).is_overlapping = false;
         self.common.members.expire_enrollments_before(self.head().generation);
+        // Only a new `Welcome` tells a node that every relay is upgraded.
+        let is_upgraded =
+            |node: &Node| node.release.capabilities.contains(Capability::RelayVersion2);
+        for node_id in self.common.members.list_ids(is_upgraded) {
+            observer.notify(node_id, Notice::StateUpgraded);
+        }
         true
     }
 }

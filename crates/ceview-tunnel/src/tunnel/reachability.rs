@@ -39,7 +39,7 @@ const ROUTE_CHECK_DELAY: Duration = Duration::from_millis(400);
 const OWN_RELAY_DELAY: Duration = Duration::from_secs(2);
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 /// Replaces `OWN_RELAY_DELAY` when a working path fails, because P3 then limits the gap.
-const LOST_PATH_RELAY_DELAY: Duration = Duration::from_millis(900);
+const LOST_PATH_RELAY_DELAY: Duration = Duration::from_millis(700);
 
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
@@ -59,6 +59,8 @@ pub(super) struct Reachability {
     /// Where the newest authentic message came from.
     pub path: Option<Path>,
     path_heard_at: Option<Instant>,
+    /// Like `path_heard_at`, without pings. See [`Arrival::is_ping`].
+    path_confirmed_at: Option<Instant>,
     unanswered_since: Option<Instant>,
     /// The newest packet since the peer's last message that was no reply to that message.
     last_request_at: Option<Instant>,
@@ -223,7 +225,7 @@ impl Reachability {
             (Some(Path::Direct(_)), Path::Relayed { .. }) => {
                 // The relayed copy of a probe can arrive long after the direct one was answered.
                 (is_traffic || probe.is_some())
-                    && self.path_heard_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
+                    && self.path_confirmed_at.is_none_or(|at| now >= at + DIRECT_PREFERENCE_TIME)
             }
             (Some(current), _) => is_newest || current == path,
         };
@@ -231,6 +233,9 @@ impl Reachability {
             return false;
         }
         self.path_heard_at = Some(now);
+        if !is_ping {
+            self.path_confirmed_at = Some(now);
+        }
         let was_relayed = self.path.replace(path).is_some_and(Path::is_relayed);
         if was_relayed && !path.is_relayed() {
             self.hole_punches = Backoff::default();

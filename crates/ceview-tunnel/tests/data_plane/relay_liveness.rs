@@ -158,6 +158,36 @@ fn nodes_that_publish_no_relay_fail_over_to_one_and_between_them() {
 }
 
 #[test]
+fn a_node_that_cannot_reach_its_home_falls_back_to_tls_at_another_relay() {
+    for configure in [add_nat, |_: &mut Network| {}] {
+        let network = &mut create_network(false, configure);
+        let report = network.run_echoes(
+            &[(GATEWAY, SERVER)],
+            millis(20),
+            seconds(20),
+            |network, elapsed| {
+                network.relays.remove(&RELAY);
+                network[GATEWAY].has_udp = elapsed < seconds(10);
+            },
+        );
+        assert!(report.max_gap < MAX_GAP, "{report:?}");
+    }
+}
+
+#[test]
+fn two_way_traffic_leaves_a_direct_path_that_fails_in_one_direction() {
+    let network = &mut create_network(false, add_nat);
+    let pairs = [(GATEWAY, SERVER), (SERVER, GATEWAY)];
+    let report = network.run_echoes(&pairs, millis(20), seconds(10), |network, elapsed| {
+        if elapsed == seconds(3) {
+            network.is_blocked =
+                |sent| sent.source.port() == 10_000 && !RELAYS.contains(&sent.destination);
+        }
+    });
+    assert!(report.lost_count > 0 && report.max_gap < MAX_GAP, "{report:?}");
+}
+
+#[test]
 fn a_metered_public_node_that_only_answers_notices_the_loss_of_udp() {
     let network = &mut create_network(true, |_| {});
     let report =

@@ -35,6 +35,8 @@ pub struct EmulatedStream {
     inbound: DelayQueue<io::Result<Vec<u8>>>,
     has_inbound_ended: bool,
     received_at: Instant,
+    /// The bytes that the link has delivered. The kernel has received more.
+    received_byte_count: u64,
     timer: Timer,
 }
 
@@ -181,6 +183,7 @@ impl EmulatedStream {
             inbound: DelayQueue::default(),
             has_inbound_ended: false,
             received_at: Instant::now(),
+            received_byte_count: 0,
             timer: Timer::default(),
         }
     }
@@ -250,7 +253,9 @@ impl AsyncRead for EmulatedStream {
             return Poll::Pending;
         };
         if this.inbound.is_empty() && (conditions == Link::default() || this.has_inbound_ended) {
+            let previous_length = buffer.filled().len();
             let result = ready!(this.shared.stream.lock().as_mut().poll_read(context, buffer));
+            this.received_byte_count += (buffer.filled().len() - previous_length) as u64;
             this.received_at = now;
             return Poll::Ready(result);
         }
@@ -258,6 +263,7 @@ impl AsyncRead for EmulatedStream {
         if let Some(Ok(segment)) = this.inbound.peek_arrived(now) {
             let length = segment.len().min(buffer.remaining());
             buffer.put_slice(segment.drain(..length).as_slice());
+            this.received_byte_count += length as u64;
             this.received_at = now;
             if !segment.is_empty() {
                 return Poll::Ready(Ok(()));
@@ -316,6 +322,10 @@ impl ByteStream for EmulatedStream {
 
     fn read_statistics(&self) -> io::Result<StreamStatistics> {
         let statistics = self.shared.stream.lock().read_statistics()?;
-        Ok(StreamStatistics { receive_idle_time: self.received_at.elapsed(), ..statistics })
+        Ok(StreamStatistics {
+            receive_idle_time: self.received_at.elapsed(),
+            received_byte_count: self.received_byte_count,
+            ..statistics
+        })
     }
 }

@@ -45,6 +45,9 @@ pub(crate) struct RelayClient {
     local_addresses: Vec<SocketAddr>,
     /// The relay that reports the public address, and at which a node behind NAT can be reached.
     home: Option<SocketAddr>,
+    /// The home relay's query has needed a second round, so the standby tests the routes too. A node
+    /// behind a proxy stays with a controller that it cannot reach itself.
+    is_home_silent: bool,
     previous_home: Option<(SocketAddr, Instant)>,
     /// Peers reach a node behind NAT here when its home relay fails.
     standby: Standby,
@@ -76,6 +79,7 @@ impl RelayClient {
         Self {
             local_addresses: Vec::new(),
             home: None,
+            is_home_silent: false,
             previous_home: None,
             standby: Standby::default(),
             table: RelayTable::default(),
@@ -249,6 +253,8 @@ impl RelayClient {
     /// Tests the route to the home relay, because traffic fails and UDP may have stopped working.
     pub fn check_route(&mut self, now: Instant) {
         self.update_home_link(|link| link.check_route(now));
+        let standby = self.standby.relay.filter(|_| self.is_home_silent);
+        self.update_link(standby, |link| link.check_route(now));
     }
 
     /// Like [`Self::check_route`], for a peer that has not answered since `silent_since`. While the
@@ -395,8 +401,11 @@ impl RelayClient {
     }
 
     fn update_home_link(&mut self, action: impl FnOnce(&mut Link)) {
-        let primary = self.get_primary();
-        if let Some(link) = self.links.iter_mut().find(|link| Some(link.get_relay()) == primary) {
+        self.update_link(self.get_primary(), action);
+    }
+
+    fn update_link(&mut self, relay: Option<SocketAddr>, action: impl FnOnce(&mut Link)) {
+        if let Some(link) = self.links.iter_mut().find(|link| Some(link.get_relay()) == relay) {
             action(link);
             self.needs_poll = true;
         }
@@ -413,11 +422,23 @@ impl RelayClient {
         &mut self.links[index]
     }
 
-    /// Applies what the home relay's last answer shows about the network to the other relays.
+    /// Applies what the home relay's last answer shows about the network to the other relays. While
+    /// it is silent, the standby can show that UDP has failed.
     fn follow_home_route(&mut self, now: Instant) {
         let home_link = self.find_home_link().filter(|link| !link.selector.is_querying());
-        let Some(route) = home_link.map(|link| link.selector.route) else { return };
-        self.health.record_relay_state(None, now);
+        let standby_link = self.links.iter().find(|link| {
+            self.is_home_silent
+                && Some(link.get_relay()) == self.standby.relay
+                && !link.selector.is_querying()
+        });
+        let route = match (home_link, standby_link) {
+            (Some(link), _) => link.selector.route,
+            (None, Some(link)) => link.selector.route.max(self.route),
+            (None, None) => return,
+        };
+        if home_link.is_some() {
+            self.health.record_relay_state(None, now);
+        }
         if std::mem::replace(&mut self.route, route) == route {
             return;
         }
@@ -441,7 +462,9 @@ impl RelayClient {
             .or(self.translation.get_public_address())
             .filter(|_| self.route != Route::Tls);
         let is_filtered = |hop| !matches!(hop, Hop::Udp(SocketAddr::V4(_)));
-        let needs_relay = public_address.is_some() || self.get_home_hop().is_some_and(is_filtered);
+        let needs_relay = public_address.is_some()
+            || self.route == Route::Tls
+            || self.get_home_hop().is_some_and(is_filtered);
         let local_addresses = self.local_addresses.iter().take(Endpoints::MAX_DIRECT_COUNT - 1);
         let endpoints = Endpoints {
             capabilities: Capabilities::SUPPORTED,

@@ -109,6 +109,11 @@ impl RouteSelector {
         self.query.as_ref()?.first_sent_at
     }
 
+    /// Returns when the first round of the open query counts as unanswered.
+    pub fn get_first_round_end(&self) -> Option<Instant> {
+        Some(self.get_query_time()? + self.first_interval)
+    }
+
     pub fn start_query(&mut self) {
         self.query.get_or_insert_default().retries = Backoff::default();
     }

@@ -84,7 +84,7 @@ impl RelayClient {
         let mut deadline = Deadline::new(now);
         self.poll_liveness(context, &mut deadline, backlog_delay);
         self.previous_home.take_if(|(_, until)| deadline.has_passed(*until));
-        self.poll_standby(context, &mut deadline);
+        self.poll_standby(context, &mut deadline, backlog_delay);
         self.poll_home(context, clock, &mut deadline);
         let unchecked_relays = self.query_unchecked_relays(context);
         let own_relays =
@@ -107,6 +107,7 @@ impl RelayClient {
                 (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
             // Another relay that is silent while the home relay answers over UDP is down.
             let may_use_tls = Some(relay) == primary
+                || (self.is_home_silent && Some(relay) == self.standby.relay)
                 || (self.route == Route::Tls && self.table.find_addresses(relay).is_some());
             let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
             // Without a connection, dials take the place of keepalives.
@@ -188,11 +189,22 @@ impl RelayClient {
         }
     }
 
-    fn poll_standby(&mut self, context: &mut Context<'_>, deadline: &mut Deadline) {
+    fn poll_standby(
+        &mut self,
+        context: &mut Context<'_>,
+        deadline: &mut Deadline,
+        backlog_delay: Duration,
+    ) {
+        let home_link = self.links.iter().find(|link| Some(link.get_relay()) == self.home);
+        let round_end = home_link.and_then(|link| link.selector.get_first_round_end());
+        let is_home_silent = round_end.is_some_and(|at| deadline.has_passed(at + backlog_delay));
+        if !std::mem::replace(&mut self.is_home_silent, is_home_silent) && is_home_silent {
+            self.update_link(self.standby.relay, |link| link.selector.start_query());
+        }
         let link = self.links.iter().find(|link| Some(link.get_relay()) == self.standby.relay);
         let has_answered = link.is_some_and(|link| !link.selector.is_querying());
-        let (home, is_behind_nat) = (self.home, self.is_behind_nat());
-        let candidates = self.table.iter().filter(|&relay| is_behind_nat && Some(relay) != home);
+        let (home, needs_standby) = (self.home, self.is_behind_nat() || is_home_silent);
+        let candidates = self.table.iter().filter(|&relay| needs_standby && Some(relay) != home);
         let offset = context.view.local.id.0 as usize;
         if let Some(relay) = self.standby.poll(candidates, offset, has_answered, deadline) {
             self.get_link(context, relay).renew_binding();
