@@ -83,6 +83,4 @@ was not traced.
 
 ## What remains
 
-An idle gateway is unreachable if its home goes silent while its standby is dead without its knowledge. It learns of a silent restart
-with the next keepalive, and of a standby that stays down with the query every 10 min. That takes two failures, and more
-keepalives do not fit the metered budget.
+An idle gateway is unreachable if its home goes silent before it has noticed a dead standby (`bugs/unnoticed-standby-failure.md`).

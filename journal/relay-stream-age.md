@@ -27,7 +27,8 @@ two writes, and never falls below zero. That is the delay beyond the connection'
 
 - The sender's interval is stretched by 0.1%. Otherwise a clock that is 100 ppm slow would reach the limit in six hours.
 - Both ends use `CLOCK_BOOTTIME`, because a monotonic clock that stops in suspend looks like a stall that never ends.
-- A delay that 5 s of discarding has not ended becomes the baseline, so no clock and no slow link can silence a connection.
+- Late frames are held for 250 ms, and discarded only if a current one follows. Otherwise their delay becomes the baseline. The first
+  version discarded for 5 s, which silenced a slow link (`bugs/slow-link-lockout.md`).
 - The limit is 2 s and not the 0.5 s of a UDP backlog. A retransmission on a lossy link takes up to a second, and a frame that has
   crossed a slow link is already paid for.
 
