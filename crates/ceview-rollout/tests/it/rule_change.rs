@@ -1,8 +1,10 @@
 use std::time::Duration;
 
-use ceview_model::{ChangeId, Identity, TCP};
+use ceview_model::control::ControllerMessage;
+use ceview_model::{ChangeId, Identity, IdentityKey, TCP};
 use ceview_rollout::*;
 
+use crate::admission::admit_key;
 use crate::fleet::Fleet;
 
 const ONLY_HTTPS: &[(&str, &str, &str)] = &[("tag:scanner", "tag:server", "tcp:443")];
@@ -314,4 +316,25 @@ fn a_resynced_end_of_an_open_flow_gets_time_to_acknowledge_its_snapshot() {
     assert!(!fleet.get_record("scanner-1").is_cut_off);
     fleet.load_snapshot("scanner-1");
     assert_eq!(fleet.get_state(removal), ChangeState::Complete);
+}
+
+#[test]
+fn a_backlog_that_fits_no_message_leads_to_a_resync() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("scanner-1");
+    let identities = [0, 1].map(|first| {
+        let tags = (first..first + 64).map(|index| format!("tag:{index:063}").into()).collect();
+        Identity { name: "scanner-1".into(), tags, user: None }
+    });
+    let retags = identities.iter().cycle().take(64_000).cloned().collect();
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { retags, ..PolicyRequest::default() }));
+    let view = fleet.get_view("scanner-1");
+    let (key, head) = (IdentityKey(view.local.keys.active().0), view.head);
+    let Admission::Resync { mut resync, .. } = admit_key(&fleet, key, head) else {
+        panic!("no resync")
+    };
+    resync.held_keys = vec![key];
+    fleet.report("scanner-1", Report::Resync(resync));
+    let Admission::Accept(_, output) = admit_key(&fleet, key, head) else { panic!("not accepted") };
+    assert!(matches!(output.messages[2], ControllerMessage::Snapshot(_)));
 }
