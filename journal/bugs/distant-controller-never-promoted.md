@@ -11,3 +11,6 @@
 **Test.** `a_distant_controller_is_promoted`.
 
 **Cost.** Two idle connections to each non-voting controller.
+
+**Failed attempt.** With only those two changes, the test failed in one of seven runs. A concurrent request opened a connection,
+timed out after its handshake, and closed the spare ones. Connecting and answering now have a timeout each.

@@ -375,7 +375,7 @@ pub struct ClusterInfo {
     pub controllers: Vec<String>,
     /// DER certificates, any of which may sign a controller's certificate.
     pub trust_anchors: Vec<Vec<u8>>,
-    /// `None` before mesh state version 5, and for the first membership of a cluster.
+    /// `None` before mesh state version 5, and until a second controller ID is issued.
     #[serde(with = "crate::encoding::added")]
     pub membership: Option<MembershipStamp>,
 }

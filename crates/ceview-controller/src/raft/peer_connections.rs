@@ -126,24 +126,24 @@ impl PeerConnections {
             .cloned()
     }
 
-    /// Sends `request` to `target` and waits at most `limit` for the response.
+    /// Sends `request` to `target` and waits at most `limit` for the response. A new connection has
+    /// its own `limit`, or its handshake would make a distant peer look silent, and cost the idle ones.
     pub async fn call(
         &self,
         target: ControllerId,
         request: &Request,
         limit: Duration,
     ) -> Result<Response, CallError> {
-        let deadline = tokio::time::Instant::now() + limit;
         let describe_timeout = |_| anyhow!("controller {target} did not answer within {limit:?}");
         let mut connection = match self.take_idle_connection(target) {
             Some(connection) => connection,
-            None => tokio::time::timeout_at(deadline, self.connect(target, Purpose::Call))
+            None => timeout(limit, self.connect(target, Purpose::Call))
                 .await
                 .map_err(describe_timeout)
                 .flatten()
                 .map_err(CallError::NotSent)?,
         };
-        let response = tokio::time::timeout_at(deadline, exchange(&mut connection, request))
+        let response = timeout(limit, exchange(&mut connection, request))
             .await
             .map_err(describe_timeout)
             .flatten()

@@ -172,7 +172,7 @@ impl Replica {
         if id == self.id {
             return Some((id, self.get_status()));
         }
-        // A round trip is under a ninth of the election timeout, and a new connection needs four.
+        // A round trip is under a ninth of the election timeout, and a new connection needs three.
         let limit = STATUS_TIMEOUT.max(self.options.election_timeout / 2);
         match self.connections.call(id, &Request::GetStatus, limit).await {
             Ok(Response::Status(status)) => Some((id, *status)),
