@@ -19,5 +19,5 @@ Repeated timeouts lengthen the next.
 **Failed attempts.** The first version counted timeouts for each link. A slow standby was replaced by a new link, whose count
 started again: 58 dials in a simulated hour. It also closed a connection before it dialed (`slow-link-lockout.md`).
 
-**Cost.** An idle metered gateway without UDP uses about 3 MB a day instead of 1.40, and the limits of the budget tests rose with
+**Cost.** An idle metered gateway without UDP uses 2.88 MB a day instead of 1.40, and the limits of the budget tests rose with
 that. Any other node without UDP sends two keepalives a second instead of one, and gets two answers.

@@ -16,3 +16,4 @@ fix. The limits of the daily budget tests rose by the cost, and `relay_load.rs` 
 
 **Cost.** A simulated metered day behind NAT has 622,080 bytes of relay traffic instead of 449,220. Relays send each other node
 behind NAT one packet in 10 s.
+A real idle gateway's total is 1.32 MB instead of 1.24, or 1.72 instead of 1.57 on IPv6.

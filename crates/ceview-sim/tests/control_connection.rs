@@ -231,6 +231,21 @@ fn a_metered_node_is_prompted_again_after_the_first_prompts_are_lost() -> Result
 }
 
 #[test]
+fn a_metered_node_whose_relays_are_silent_tests_its_control_connection() -> Result<()> {
+    let mut simulation =
+        start_mesh(2, |it| (it.is_metered, it.attachment.is_behind_nat) = (true, true))?;
+    // The next heartbeat is then 25 s away, and the keepalive to the standby under 16 s.
+    enforce_rule_change(&mut simulation, SECOND)?;
+    let (until_ms, machine) = (simulation.now_ms() + 60_000, &mut simulation.machines[0]);
+    let index = machine.get_replica_index().unwrap();
+    machine.replica_blocked_until_ms[index] = u64::MAX;
+    machine.block_tunnels(until_ms);
+    simulation.run_until(20 * SECOND, |it| {
+        it.machines[0].get_replica_index().is_some_and(|new| new != index)
+    })
+}
+
+#[test]
 fn nodes_leave_a_proxy_that_crashes_or_is_revoked_or_untagged() -> Result<()> {
     let retag = RuleChange { retags: vec![(0, 1)], ..RuleChange::default() };
     for operation in [None, Some(Operation::Revoke(0)), Some(Operation::ChangeRules(retag))] {

@@ -304,8 +304,11 @@ impl Node {
         self.address_reporter.take_unsent_report().map(NodeMessage::ReportAddresses)
     }
 
-    /// Resolves the controllers again if the data plane needs that.
+    /// Resolves the controllers again if the data plane needs that, and likewise tests the connection.
     pub(super) fn refresh_relays(&mut self, now: Now, output: &mut Output) {
+        if self.data_plane.as_mut().is_some_and(DataPlane::take_connection_check_request) {
+            self.link.check_connection(&mut self.client, now.instant);
+        }
         if self.data_plane.as_mut().is_some_and(DataPlane::take_lookup_request)
             | std::mem::take(&mut self.needs_initial_relays)
         {

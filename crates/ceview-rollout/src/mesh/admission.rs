@@ -196,6 +196,9 @@ impl AdmissionRequest {
         if !takes_early_acks {
             own_release.capabilities = own_release.capabilities.without(Capability::EarlyAcks);
         }
+        if mesh.common.version.precedes_version_5() {
+            own_release.capabilities = own_release.capabilities.without(Capability::RelayVersion2);
+        }
         output.messages.push(ControllerMessage::Welcome {
             node_id: node.id(),
             incarnation: node.incarnation,

@@ -337,6 +337,22 @@ fn a_session_commits_the_stored_generation_only_with_another_report() {
 }
 
 #[test]
+fn the_new_relay_protocol_starts_with_the_upgrade_of_the_state() {
+    let mut fleet = Fleet::new_site();
+    fleet.mesh = fleet.mesh.to_version_3();
+    for (action, expected) in
+        [(Action::UpgradeToVersion4, false), (Action::UpgradeToVersion5, true)]
+    {
+        fleet.operate(action).unwrap();
+        let Admission::Accept(_, output) = admit(&fleet, "scanner-1", fleet.mesh.head()) else {
+            panic!("not accepted")
+        };
+        let ControllerMessage::Welcome { release, .. } = &output.messages[0] else { panic!() };
+        assert_eq!(release.capabilities.contains(Capability::RelayVersion2), expected);
+    }
+}
+
+#[test]
 fn early_acks_start_with_the_upgrade_of_the_state() {
     let mut fleet = Fleet::new_site();
     fleet.mesh = fleet.mesh.to_version_3();

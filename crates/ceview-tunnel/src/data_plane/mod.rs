@@ -209,6 +209,12 @@ impl DataPlane {
         self.shared.relays.take_lookup_request()
     }
 
+    /// Returns whether to test the control connection now, because the same controller's relay has
+    /// gone silent, and a metered node's next heartbeat can be far off.
+    pub fn take_connection_check_request(&mut self) -> bool {
+        self.shared.relays.take_connection_check_request()
+    }
+
     /// Adds `duration`, which `context.now` does not include, to the age of every session.
     pub fn handle_suspend(&mut self, context: &mut Context<'_>, duration: Duration) {
         self.peers.values_mut().for_each(|state| state.tunnel.age_sessions(duration));

@@ -373,7 +373,7 @@ impl Link {
         }
     }
 
-    /// Acts on a keepalive without an answer, and returns the failure of one that went over TLS.
+    /// Acts on a keepalive without an answer, and returns its failure.
     pub fn poll_liveness(
         &mut self,
         context: &mut Context<'_>,
@@ -389,7 +389,7 @@ impl Link {
                 context.output.replace_stream(self.selector.stream_address);
             }
         }
-        failure.filter(|_| uses_tls)
+        failure
     }
 
     /// Sends what is due. `keepalive_interval` is set if the node has to stay reachable here.

@@ -48,6 +48,9 @@ pub(crate) struct RelayClient {
     /// The home relay's query has needed a second round, so the standby tests the routes too. A node
     /// behind a proxy stays with a controller that it cannot reach itself.
     is_home_silent: bool,
+    /// The home relay has answered on no route.
+    has_home_failed: bool,
+    needs_connection_check: bool,
     previous_home: Option<(SocketAddr, Instant)>,
     /// Peers reach a node behind NAT here when its home relay fails.
     standby: Standby,
@@ -80,6 +83,8 @@ impl RelayClient {
             local_addresses: Vec::new(),
             home: None,
             is_home_silent: false,
+            has_home_failed: false,
+            needs_connection_check: false,
             previous_home: None,
             standby: Standby::default(),
             table: RelayTable::default(),
@@ -139,6 +144,10 @@ impl RelayClient {
 
     pub fn take_lookup_request(&mut self) -> bool {
         std::mem::take(&mut self.needs_lookup)
+    }
+
+    pub fn take_connection_check_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_connection_check)
     }
 
     pub fn get_home(&self) -> Option<SocketAddr> {

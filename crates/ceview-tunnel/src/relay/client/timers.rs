@@ -12,6 +12,9 @@ use crate::time::{Deadline, TimestampClock};
 
 pub(super) const DEFAULT_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A home relay that is silent for this long has had time to answer on every route.
+const HOME_FAILURE_DELAY: Duration = Duration::from_millis(1500);
+
 struct Intervals {
     /// Between keepalives to one relay. The home and the standby relay take turns, so a new public
     /// address is noticed within half of it.
@@ -140,6 +143,13 @@ impl RelayClient {
         let factor = self.timeouts.update_factor(self.get_intervals().tls_keepalive, context.now);
         for index in 0..self.links.len() {
             let failure = self.links[index].poll_liveness(context, deadline, factor, backlog_delay);
+            if self.links[index].selector.route != Route::Tls {
+                // Only the standby answers over UDP. The fault may be this node's own.
+                if failure == Some(KeepaliveFailure::TimedOut) {
+                    self.check_route(context.now);
+                }
+                continue;
+            }
             if failure == Some(KeepaliveFailure::TimedOut) {
                 self.timeouts.record_timeout(context.now);
             }
@@ -197,6 +207,10 @@ impl RelayClient {
     ) {
         let home_link = self.links.iter().find(|link| Some(link.get_relay()) == self.home);
         let round_end = home_link.and_then(|link| link.selector.get_first_round_end());
+        let has_home_failed = round_end
+            .is_some_and(|at| deadline.has_passed(at + HOME_FAILURE_DELAY + backlog_delay));
+        self.needs_connection_check |= has_home_failed && !self.has_home_failed && self.is_metered;
+        self.has_home_failed = has_home_failed;
         let is_home_silent = round_end.is_some_and(|at| deadline.has_passed(at + backlog_delay));
         if !std::mem::replace(&mut self.is_home_silent, is_home_silent) && is_home_silent {
             self.update_link(self.standby.relay, |link| link.selector.start_query());
