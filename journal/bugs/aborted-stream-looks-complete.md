@@ -14,4 +14,4 @@ its writer is behind and after its end.
 **Tests.** `proxy_client_that_aborts_before_the_reply_resets_its_service` and `failure_resets_a_half_closed_connection` in
 `applications.rs`, which failed without the fix.
 
-**Cost.** A slow reader gets the reset at once, without the data that the agent still held for it.
+**Cost.** A stalled reader gets the reset without the data that the agent still held for it.

@@ -364,6 +364,54 @@ fn proxy_client_that_aborts_before_the_reply_resets_its_service() {
 }
 
 #[test]
+fn response_arrives_before_the_reset_that_follows_it() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    for _ in 0..20 {
+        let (mut client, mut server) = mesh.connect_to_service();
+        client.write_all(b"unread").unwrap();
+        server.peek(&mut [0]).unwrap();
+        server.write_all(b"413").unwrap();
+        drop(server);
+        assert_eq!(read_array(&client).unwrap(), *b"413");
+        assert_eq!(read_array::<1>(&client).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
+
+#[test]
+fn urgent_byte_stays_in_the_stream_and_delays_nothing() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let (mut client, server) = mesh.connect_to_service();
+    send_signal(mesh.client.get_pid(), Signal::STOP);
+    socket2::SockRef::from(&client).send_out_of_band(b"ab").unwrap();
+    client.write_all(b"c").unwrap();
+    send_signal(mesh.client.get_pid(), Signal::CONT);
+    assert_eq!(read_array(&server).unwrap(), *b"abc");
+}
+
+#[test]
+fn stopped_service_behind_an_exposed_port_refuses_the_connection() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    // This stops the listener, also in a child process that has inherited its descriptor.
+    socket2::SockRef::from(&mesh.service).shutdown(Shutdown::Read).unwrap();
+    let refusal = connect_through_socks(mesh.socks, "server", 80).err();
+    assert_eq!(refusal, Some(SOCKS_CONNECTION_REFUSED));
+}
+
+#[test]
+fn dns_answers_while_unknown_names_wait_for_a_controller() {
+    let mesh = Mesh::start(&["tcp:7"]);
+    let expected = mesh.query_dns("server");
+    send_signal(mesh.cluster.get_controller_pid(0), Signal::KILL);
+    let socket = connect_udp(mesh.dns);
+    for _ in 0..40 {
+        for _ in 0..50 {
+            socket.send(b"\0\x01\x01\0\0\x01\0\0\0\0\0\0\x02no\0\0\x01\0\x01").unwrap();
+        }
+        assert_eq!(mesh.query_dns("server"), expected);
+    }
+}
+
+#[test]
 fn stopping_an_agent_resets_its_idle_connections() {
     let mesh = Mesh::start(&["tcp:80"]);
     let (client, server) = mesh.connect_to_service();

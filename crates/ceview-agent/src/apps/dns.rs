@@ -1,5 +1,6 @@
 //! An authoritative DNS server for the names and addresses of nodes.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use ipnet::IpNet;
 use smol_str::SmolStr;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::server::{accept_next, limit_request_time, receive_request, serve_connections};
 use super::target::{DOMAIN, parse_target};
@@ -22,7 +23,8 @@ use crate::{NodeHandle, Refusal};
 
 /// Below the default drain time of a renumber, so that no cache holds a retired address (R15).
 const TTL_SECONDS: u32 = 1;
-/// A query waits while its peering is set up. Further UDP queries are dropped, and clients retry.
+/// A query waits while its peering is set up. A further UDP query displaces the oldest, so that
+/// the queries which need no controller are always answered.
 const MAX_PENDING_QUERY_COUNT: usize = 1024;
 const HEADER_LENGTH: usize = 12;
 
@@ -72,16 +74,19 @@ pub(super) async fn serve(socket: UdpListener, listener: TcpListener, node: Node
 }
 
 async fn serve_datagrams(socket: Arc<UdpListener>, node: &NodeHandle) {
-    let mut queries = JoinSet::new();
+    let (mut queries, mut arrival_order) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
-        if let Ok((query, client)) = accept_next(receive_request(&socket), &mut queries).await
-            && queries.len() < MAX_PENDING_QUERY_COUNT
-        {
+        if let Ok((query, client)) = accept_next(receive_request(&socket), &mut queries).await {
+            if arrival_order.len() == MAX_PENDING_QUERY_COUNT {
+                arrival_order.retain(|query| !query.is_finished());
+            }
+            let is_full = arrival_order.len() == MAX_PENDING_QUERY_COUNT;
+            arrival_order.pop_front_if(|_| is_full).inspect(AbortHandle::abort);
             let (socket, node) = (socket.clone(), node.clone());
-            queries.spawn(async move {
+            arrival_order.push_back(queries.spawn(async move {
                 let Some(response) = build_response(&query, &node).await else { return Ok(()) };
                 socket.send_to(&response, client).await
-            });
+            }));
         }
     }
 }

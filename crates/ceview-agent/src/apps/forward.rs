@@ -1,7 +1,10 @@
 //! TCP port forwards, into and out of the mesh.
 
 use std::io;
+use std::pin::pin;
+use std::time::Duration;
 
+use futures::TryFutureExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
@@ -11,6 +14,9 @@ use super::splice::{MeshStream, connect_target, reset_on_close, splice_streams};
 use super::target::HostPort;
 use crate::descriptors::{look_up_host, reserve_descriptor_for};
 use crate::log_limit::log_limited;
+
+/// How long a peer's connect waits for the exposed service's. A later refusal arrives as a reset.
+const MAX_HANDSHAKE_DELAY: Duration = Duration::from_millis(300);
 
 /// Carries a local connection to `target` in the mesh.
 pub(super) async fn forward_client(
@@ -23,7 +29,7 @@ pub(super) async fn forward_client(
     splice_streams(client, mesh).await
 }
 
-/// Carries each connection from the mesh to `target` outside it, until the node stops.
+/// Carries each connection of the deferred `listener` to `target` outside it, until the node stops.
 pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: HostPort) {
     let mut clients = JoinSet::new();
     while let Ok(mesh) = accept_next(listener.accept(), &mut clients).await {
@@ -31,15 +37,26 @@ pub(super) async fn expose_port(listener: ceview_stack::TcpListener, target: Hos
         clients.spawn(async move {
             let peer = Some(*mesh.stream.peer_addr().ip());
             let _permit = reserve_descriptor_for(peer)?;
-            let service = connect_service(&target).await.inspect_err(|error| {
+            let mut connect = pin!(connect_service(&target).inspect_err(|error| {
                 log_limited!(warn, %target, %error, "cannot connect to the exposed service");
-            })?;
-            let _ = service.set_nodelay(true);
+            }));
+            let early_result = tokio::time::timeout(MAX_HANDSHAKE_DELAY, &mut connect).await;
+            let early_service = early_result.ok().transpose()?;
+            let get_service = async {
+                match early_service {
+                    Some(service) => Ok(service),
+                    None => connect.await,
+                }
+            };
+            let (service, ()) = tokio::try_join!(get_service, mesh.stream.complete_handshake())?;
             splice_streams(service, mesh).await
         });
     }
 }
 
 async fn connect_service(target: &HostPort) -> io::Result<TcpStream> {
-    TcpStream::connect(&*look_up_host(&target.host, target.port).await?).await
+    let service = TcpStream::connect(&*look_up_host(&target.host, target.port).await?).await?;
+    reset_on_close(&service);
+    let _ = service.set_nodelay(true);
+    Ok(service)
 }

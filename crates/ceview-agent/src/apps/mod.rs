@@ -140,7 +140,9 @@ fn start_expose(
 ) -> std::io::Result<()> {
     let target = expose.target.clone();
     match expose.transport {
-        Transport::Tcp => tasks.spawn(forward::expose_port(sockets.listen(expose.port)?, target)),
+        Transport::Tcp => {
+            tasks.spawn(forward::expose_port(sockets.stack().listen_deferred(expose.port)?, target))
+        }
         Transport::Udp => {
             tasks.spawn(udp_forward::expose_port(sockets.bind_udp(expose.port)?, target))
         }

@@ -40,6 +40,8 @@ pub(super) enum Owner {
 pub(super) struct Connection {
     pub tuple: Tuple,
     pub owner: Owner,
+    /// The SYN-ACK waits for the application.
+    pub is_deferred: bool,
     adapter: SocketAdapter,
     is_established: bool,
     error: Option<SocketError>,
@@ -68,6 +70,7 @@ impl Connection {
         Ok(Self {
             tuple,
             owner,
+            is_deferred: false,
             adapter: SocketAdapter::new(tuple, engine, now),
             is_established: false,
             error: None,
@@ -159,6 +162,9 @@ impl Connection {
 
     /// smoltcp discards unread data when TIME-WAIT ends, so its timers stop until the stream is dropped.
     fn is_suspended(&self, now: Instant) -> bool {
+        if self.is_deferred {
+            return self.get_state() == State::SynReceived;
+        }
         self.owner == Owner::Stream
             && self.is_in_time_wait()
             && now > self.time_wait_started_at + FINAL_ACK_DELAY
@@ -179,7 +185,8 @@ impl Connection {
             self.adapter.get_socket_mut().set_timeout(None);
         }
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
-        if was_open && state == State::Closed {
+        // A reset returns a passive open to LISTEN.
+        if was_open && (state == State::Closed || is_reset && state == State::Listen) {
             let remote = self.tuple.remote;
             let (kind, reason) = match (is_reset, self.is_established) {
                 (true, false) => (ErrorKind::ConnectionRefused, "refused the connection"),
@@ -212,7 +219,10 @@ impl Connection {
 
     /// Sends a FIN after the buffered data.
     pub fn close(&mut self) {
-        self.adapter.close();
+        match self.is_deferred {
+            true => self.adapter.get_socket_mut().abort(),
+            false => self.adapter.close(),
+        }
     }
 
     fn set_error(&mut self, error: SocketError) {

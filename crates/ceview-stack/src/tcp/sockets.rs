@@ -52,9 +52,19 @@ impl Stack {
 
     /// Listens on `port` on every address of the node. Port 0 selects a free one.
     pub fn listen(&self, port: u16) -> io::Result<TcpListener> {
+        self.open_listener(port, false)
+    }
+
+    /// Like [`Self::listen`], but a connection is accepted at its SYN. The peer's connect waits for
+    /// [`TcpStream::complete_handshake`], and is refused if the stream is dropped first.
+    pub fn listen_deferred(&self, port: u16) -> io::Result<TcpListener> {
+        self.open_listener(port, true)
+    }
+
+    fn open_listener(&self, port: u16, is_deferred: bool) -> io::Result<TcpListener> {
         let mut state = self.lock();
         state.ensure_running()?;
-        Ok(TcpListener { port: state.tcp.listen(port)?, stack: self.clone() })
+        Ok(TcpListener { port: state.tcp.listen(port, is_deferred)?, stack: self.clone() })
     }
 }
 
@@ -107,6 +117,12 @@ impl TcpStream {
 
     pub fn peer_addr(&self) -> SocketAddrV4 {
         self.tuple.remote
+    }
+
+    /// Answers the SYN of a connection from [`Stack::listen_deferred`], before any read or write.
+    pub async fn complete_handshake(&self) -> io::Result<()> {
+        self.update_connection(|connection| connection.is_deferred = false);
+        poll_fn(|context| self.poll_connection(context, Connection::poll_established)).await
     }
 
     /// Waits until the peer has acknowledged every written byte. No kernel sends buffered data

@@ -40,6 +40,8 @@ struct Entry {
 
 #[derive(Default)]
 struct Listener {
+    /// Connections are accepted before their SYN-ACK.
+    is_deferred: bool,
     accept_queue: VecDeque<ConnectionId>,
     handshaking: HashSet<ConnectionId>,
     wakers: Vec<Waker>,
@@ -87,8 +89,12 @@ impl TcpTable {
         };
         let connection = &mut self.entries[id].connection;
         connection.handle_segment(packet.as_ref(), &segment, outbox, now);
-        if connection.owner == Owner::Listener && connection.is_established() {
-            self.queue_for_accept(id);
+        if connection.owner == Owner::Listener {
+            let listener = self.listeners.get(&tuple.local.port());
+            connection.is_deferred = listener.is_some_and(|listener| listener.is_deferred);
+            if connection.is_deferred || connection.is_established() {
+                self.queue_for_accept(id);
+            }
         }
         self.schedule(id);
         outbox.wake_driver();
@@ -249,9 +255,9 @@ impl TcpTable {
         }
     }
 
-    pub(super) fn listen(&mut self, port: u16) -> io::Result<u16> {
+    pub(super) fn listen(&mut self, port: u16, is_deferred: bool) -> io::Result<u16> {
         let port = self.select_port(port)?;
-        self.listeners.insert(port, Listener::default());
+        self.listeners.insert(port, Listener { is_deferred, ..Listener::default() });
         Ok(port)
     }
 
