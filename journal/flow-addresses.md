@@ -26,8 +26,7 @@ The options were compared by argument. Only the chosen ones were built.
 So the first guess, that only unbound UDP needs translation, was wrong: `filter/translation.rs` has four cases. In none does a
 receiver change its peer's address.
 
-The last case can still make two connections look the same. The one to a valid address now wins: the other is reset, and the
-winner loses one SYN.
+The last case can still make two connections look the same. The later one then gets another source port.
 
 An agent of 0.2.0 does not use its old source in the first case. Its new flows to such a peer are refused until that peer
 reaches a controller.

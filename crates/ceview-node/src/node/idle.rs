@@ -27,7 +27,9 @@ impl Node {
 
     /// Must follow the data plane's handling of `change`.
     pub(super) fn handle_dropped_peerings(&mut self, change: &ViewChange, now: Now) {
-        let (Some(data_plane), Some(view)) = (&self.data_plane, self.client.view()) else { return };
+        let (Some(data_plane), Some(view)) = (&mut self.data_plane, self.client.view()) else {
+            return;
+        };
         let IdlePeers { reported, suspended } = &mut self.idle_peers;
         let previous_count = suspended.len();
         for &peer_id in change.previous_records.keys() {
@@ -36,6 +38,7 @@ impl Node {
             }
             // A suspended peer stays in `reported`, because a report can be committed twice.
             if data_plane.has_suspended_flows(peer_id) {
+                data_plane.extend_suspension(peer_id);
                 suspended.push(peer_id);
             } else {
                 reported.remove(&peer_id);

@@ -199,8 +199,8 @@ impl DataPlane {
         let verdict = conflict.and_then(|()| {
             state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
         });
-        let addresses = match verdict {
-            Ok(addresses) => addresses,
+        let (addresses, remote_port) = match verdict {
+            Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::InvalidAddress) => {
@@ -216,10 +216,15 @@ impl DataPlane {
             }
             Err(Denial::OrphanFragment) => {
                 let bytes = &output.get_staged_packet()[..packet.length];
-                let is_queued = state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
+                // Larger fragments would let one peer take all of the budget.
+                let is_queued = bytes.len() <= crate::DEFAULT_MTU
+                    && state.orphan_fragments.push(&self.queue_budget, bytes, expires_at);
                 return is_queued.then_some(()).ok_or(DropReason::OrphanFragment);
             }
         };
+        if let Some(port) = remote_port {
+            packet.translate_remote_port(output.get_staged_packet(), Direction::Inbound, port);
+        }
         if packet.needs_translation(addresses.remote, addresses.local) {
             packet.translate(
                 &mut output.get_staged_packet()[..length],

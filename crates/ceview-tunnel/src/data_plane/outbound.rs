@@ -96,6 +96,7 @@ impl DataPlane {
     ) -> Result<(), Failure> {
         let is_owned = || self.directory.find_by_address(packet.destination).is_some();
         if let Some(peer) = self.suspensions.find_peer(context.now, packet, is_owned) {
+            peer.filter.postpone_expiry(context.now, packet);
             if !peer.is_requested_by_name {
                 self.peerings.request(context, peer.request_address);
             }
@@ -211,8 +212,8 @@ impl DataPlane {
         };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
-        let AddressPair { local: source, remote: destination } = match verdict {
-            Ok(addresses) => addresses,
+        let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
+            Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),
             Err(Denial::Consumed) => return Ok(()),
             Err(Denial::OrphanFragment) => {
@@ -222,8 +223,15 @@ impl DataPlane {
                 return Err(Failure::Refused(RefusalReason::AddressRetired));
             }
         };
-        let wire_bytes = if packet.needs_translation(source, destination) {
+        let wire_bytes = if remote_port.is_some() || packet.needs_translation(source, destination) {
             bytes.clone_into(&mut self.translation_buffer);
+            if let Some(port) = remote_port {
+                packet.translate_remote_port(
+                    &mut self.translation_buffer,
+                    Direction::Outbound,
+                    port,
+                );
+            }
             packet.translate(&mut self.translation_buffer, source, destination);
             &self.translation_buffer
         } else {

@@ -24,7 +24,7 @@ use crate::{DropReason, Event, HashMap};
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct SuspendedPeer {
-    filter: Filter,
+    pub filter: Filter,
     /// The packets of the suspended flows.
     pub outbound: PacketQueue,
     /// The address by which the peering is requested first.
@@ -34,6 +34,8 @@ pub(super) struct SuspendedPeer {
     /// Every address of the peer that a flow may use. The first `former_count` are retired.
     addresses: Vec<Ipv4Addr>,
     former_count: usize,
+    /// The request is repeated at each `deadline`, for as long as a flow is open.
+    is_extended: bool,
     deadline: Instant,
 }
 
@@ -111,12 +113,30 @@ impl DataPlane {
         }
     }
 
+    /// Keeps the suspended flows of `peer_id` until a controller answers. The caller knows that the
+    /// peering was probably dropped for being idle.
+    pub fn extend_suspension(&mut self, peer_id: NodeId) {
+        if let Some(peer) = self.suspensions.peers.get_mut(&peer_id) {
+            peer.is_extended = true;
+        }
+    }
+
     pub(super) fn reset_expired_suspensions(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         while let Some((deadline, peer_id)) =
             self.suspensions.deadlines.pop_front_if(|(at, _)| *at <= now)
         {
-            if self.suspensions.peers.get(&peer_id).is_some_and(|peer| peer.deadline == deadline) {
+            let peer = self.suspensions.peers.get_mut(&peer_id);
+            let Some(peer) = peer.filter(|peer| peer.deadline == deadline) else { continue };
+            // A datagram flow that expired here would not tell its application.
+            let next_deadline = now + SUSPENSION_TIMEOUT;
+            if peer.is_extended
+                && peer.filter.iter_open_flows(peer_id, next_deadline).next().is_some()
+            {
+                (peer.deadline, peer.is_requested_by_name) = (next_deadline, false);
+                self.suspensions.deadlines.push_back((next_deadline, peer_id));
+                self.peerings.request(context, peer.request_address);
+            } else {
                 self.reset_suspended_flows(context, peer_id);
             }
         }
@@ -166,6 +186,7 @@ impl DataPlane {
             identity: record.identity.clone(),
             addresses,
             former_count,
+            is_extended: false,
             deadline,
         };
         suspensions.peers.insert(record.id, peer);

@@ -4,6 +4,7 @@ mod flow;
 mod fragments;
 mod history;
 mod origins;
+mod port_aliases;
 mod table;
 mod translation;
 mod version;
@@ -19,6 +20,7 @@ use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
 pub(crate) use history::{ServiceHistory, ServiceKey};
 pub use origins::ConnectionOrigins;
+use port_aliases::PortAliases;
 use table::FlowTable;
 pub(crate) use translation::AddressPair;
 use translation::{FlowAddresses, TunnelAddresses};
@@ -129,18 +131,24 @@ pub(crate) enum FlowMatch {
 pub(crate) struct Filter {
     flows: FlowTable,
     fragments: FragmentTable,
+    aliases: PortAliases,
 }
 
 impl Filter {
     pub fn new(hasher: FixedState) -> Self {
-        Self { flows: FlowTable::new(hasher), fragments: FragmentTable::default() }
+        Self {
+            flows: FlowTable::new(hasher),
+            fragments: FragmentTable::default(),
+            aliases: PortAliases::default(),
+        }
     }
 
     pub fn count_flows(&self) -> usize {
         self.flows.len()
     }
 
-    /// Decides whether `packet` passes, and returns the addresses with which it leaves the filter.
+    /// Decides whether `packet` passes, and returns the addresses with which it leaves the filter, and
+    /// its remote port if that changes.
     /// If an inbound packet shows that a flow is revoked, `output` gets the report.
     pub fn check_packet(
         &mut self,
@@ -148,9 +156,17 @@ impl Filter {
         output: &mut Output,
         direction: Direction,
         packet: &Packet,
-    ) -> Result<AddressPair, Denial> {
-        let ports =
+    ) -> Result<(AddressPair, Option<Port>), Denial> {
+        let input_ports =
             self.find_ports(context.now, direction, packet).ok_or(Denial::OrphanFragment)?;
+        let ports = match direction {
+            Direction::Inbound
+                if input_ports.protocol == TCP && packet.payload != Payload::LaterFragment =>
+            {
+                self.select_inbound_ports(context, input_ports, packet)?
+            }
+            _ => input_ports,
+        };
         let index = find_flow_index(context, &self.flows, direction, ports, packet);
         let flow = index.map(|index| &mut self.flows.get_mut(ports)[index]);
         let addresses = if let Payload::Segment(Segment { kind, .. }) = &packet.payload {
@@ -180,7 +196,11 @@ impl Filter {
             }
             flow.addresses
         };
-        Ok(addresses.get_output(direction))
+        let output_ports = match direction {
+            Direction::Inbound => Some(ports).filter(|&ports| ports != input_ports),
+            Direction::Outbound => self.aliases.find_wire_ports(addresses.wire, ports),
+        };
+        Ok((addresses.get_output(direction), output_ports.map(|ports| ports.remote_port)))
     }
 
     /// Finds the flow that the outbound `packet` fits best, and returns also when it was last used.
@@ -311,6 +331,7 @@ impl Filter {
 
     pub fn remove_expired(&mut self, now: Instant) {
         self.flows.remove_expired(now);
+        self.aliases.remove_unused(&self.flows);
     }
 
     fn find_ports(&self, now: Instant, direction: Direction, packet: &Packet) -> Option<FlowPorts> {
@@ -355,25 +376,34 @@ impl Filter {
         addresses.ok_or(Denial::InvalidAddress)
     }
 
-    /// Resets a connection to a retired address that the application cannot tell from the new one
-    /// with `addresses`. The reset replaces the inbound packet, which the peer retransmits.
-    fn reset_displaced_connection(
+    /// Returns the ports with which the application sees the inbound TCP `packet`.
+    fn select_inbound_ports(
         &mut self,
-        now: Instant,
-        output: &mut Output,
+        context: &FilterContext<'_>,
         ports: FlowPorts,
-        addresses: FlowAddresses,
-    ) -> Result<(), Denial> {
-        let is_displaced = |flow: &&Flow| {
-            flow.addresses.application == addresses.application && flow.addresses != addresses
+        packet: &Packet,
+    ) -> Result<FlowPorts, Denial> {
+        let (wire, is_opening) = (Direction::Inbound.get_addresses(packet), packet.can_open_flow());
+        if is_opening {
+            self.aliases.remove_unused(&self.flows);
+        }
+        if let Some(ports) = self.aliases.find_ports(wire, ports) {
+            return Ok(ports);
+        }
+        let has_collision = |new: FlowAddresses| {
+            let mut others = self.iter_connections(context.now, ports).map(|flow| flow.addresses);
+            others.any(|other| other.application == new.application && other != new)
         };
-        let Some(flow) = self.iter_connections(now, ports).find(is_displaced) else {
-            return Ok(());
-        };
-        flow.report_end(output, ports, RefusalReason::AddressRetired);
-        let displaced = flow.addresses;
-        self.flows.retain(|other, flow| (other, flow.addresses) != (ports, displaced));
-        Err(Denial::Consumed)
+        let is_taken = self.aliases.find_wire_ports(wire, ports).is_some()
+            || is_opening
+                && context.get_addresses().select_inbound(wire).is_some_and(has_collision);
+        match is_taken {
+            false => Ok(ports),
+            true if !context.can_open_inbound(packet) => Err(Denial::NotAllowed),
+            true => {
+                self.aliases.insert_alias(&self.flows, wire, ports).ok_or(Denial::InvalidAddress)
+            }
+        }
     }
 
     fn open_flow(
@@ -404,9 +434,6 @@ impl Filter {
             return Err(Denial::NotAllowed);
         }
         let mut flow = Flow::new(context, origin, addresses);
-        if direction == Direction::Inbound {
-            self.reset_displaced_connection(context.now, output, ports, addresses)?;
-        }
         flow.observe(context.now, direction, kind);
         let peer = context.peer;
         if flow.origin == Direction::Outbound

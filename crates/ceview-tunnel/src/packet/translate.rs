@@ -5,7 +5,8 @@ use std::net::Ipv4Addr;
 use ceview_model::{TCP, UDP};
 use etherparse::checksum::Sum16BitWords;
 
-use super::{ICMP_HEADER_LENGTH, Packet, Payload};
+use super::{ICMP_HEADER_LENGTH, Packet, Payload, Port};
+use crate::filter::Direction;
 
 const DCCP: u8 = 33;
 const UDP_LITE: u8 = 136;
@@ -14,6 +15,24 @@ impl Packet {
     pub fn needs_translation(&self, source: Ipv4Addr, destination: Ipv4Addr) -> bool {
         (self.source, self.destination) != (source, destination)
             || matches!(self.payload, Payload::IcmpError(_))
+    }
+
+    /// Sets the port of the remote end in `bytes`, from which `self` was parsed. An ICMP error then
+    /// needs [`Self::translate`] for its checksum.
+    pub fn translate_remote_port(&self, bytes: &mut [u8], direction: Direction, port: Port) {
+        let (body, is_inbound) =
+            (&mut bytes[self.header_length..self.length], direction == Direction::Inbound);
+        let (protocol, segment, is_source) = match self.payload {
+            Payload::Segment(_) => (self.protocol, body, is_inbound),
+            Payload::IcmpError(quote) => {
+                (quote.protocol, &mut body[ICMP_HEADER_LENGTH + quote.header_length..], !is_inbound)
+            }
+            Payload::LaterFragment => return,
+        };
+        let field = if is_source { &mut segment[..2] } else { &mut segment[2..4] };
+        let without_previous = Sum16BitWords::new().add_2bytes([!field[0], !field[1]]);
+        field.copy_from_slice(&(port as u16).to_be_bytes());
+        Adjustment(without_previous.add_slice(field)).apply_to_transport(protocol, segment);
     }
 
     /// Sets the addresses in `bytes`, from which `self` was parsed. The packet that an ICMP error

@@ -240,7 +240,7 @@ fn node_that_has_moved_reaches_a_peer_that_knows_only_its_old_address() {
 }
 
 #[test]
-fn connection_from_a_peer_that_missed_an_abort_yields_its_ports_to_a_valid_address() {
+fn connections_from_a_peer_that_missed_an_abort_can_share_their_ports() {
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22))]);
     let [accept, _, _] = Network::plan_renumber(0);
     network.apply(0, vec![accept, Network::plan_renumber(1)[1].clone()]);
@@ -250,12 +250,21 @@ fn connection_from_a_peer_that_missed_an_abort_yields_its_ports_to_a_valid_addre
     let [sent, expected] = [get_server(), aborted].map(|it| build_tcp(it, client, "S", 9, Some(2)));
     assert_eq!(network.transfer(1, 0, &sent), [expected]);
 
-    let received = network.transfer(0, 1, &build_tcp(client, get_server(), "S", 100, None));
-    assert_eq!(Vec::from_iter(received.iter().map(|it| parse_reset(it))), [Some((2, 10))]);
-    open_connection(&mut network);
-    assert!(network.transfer(0, 1, &build_tcp(client, aborted, "", 2, Some(10))).is_empty());
-    assert_eq!(parse_reset(&network[0].take_packets().pop().unwrap()), Some((10, 2)));
-    assert_passes(&mut network, 1, &build_server_segment());
+    // The second connection gets the first free port, and the third has that port itself.
+    let [second, third] = [1024, 1025].map(|port| (client.0, port));
+    let connections =
+        [(client, client, aborted), (client, second, get_server()), (second, third, get_server())];
+    for (flags, connections) in [("S", &connections[1..]), ("", &connections)] {
+        for &(source, shown, dialed) in connections {
+            let acknowledgment = flags.is_empty().then_some(10);
+            let sent = build_tcp(source, dialed, flags, 2, acknowledgment);
+            let expected = build_tcp(shown, get_server(), flags, 2, acknowledgment);
+            assert_eq!(network.transfer(0, 1, &sent), [expected]);
+            let sent = build_tcp(get_server(), shown, flags, 10, Some(3));
+            let expected = build_tcp(dialed, source, flags, 10, Some(3));
+            assert_eq!(network.transfer(1, 0, &sent), [expected]);
+        }
+    }
 }
 
 #[test]

@@ -270,6 +270,15 @@ fn fragments_follow_the_verdict_on_their_first_fragment() {
 }
 
 #[test]
+fn orphan_fragment_above_the_mtu_is_not_queued() {
+    let mut network = create_network(&[]);
+    network[0].ignores_rules = true;
+    let datagram = build_udp(get_client(), get_server(), &[0; 60_000]);
+    network.transfer(0, 1, &split_packet(&datagram, 1, 30_000)[1]);
+    assert_eq!(network[1].get_drop_count(DropReason::OrphanFragment), 1);
+}
+
+#[test]
 fn reordered_fragments_are_all_delivered() {
     let mut network = create_network(&[build_rule(0, 1, UDP, Some(22))]);
     let datagram = build_udp(get_client(), get_server(), &[1; 20_000]);
