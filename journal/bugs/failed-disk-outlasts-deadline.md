@@ -8,7 +8,8 @@
 after each cut-off, which closed the gate again before the drain had ended.
 
 **Fix.** From state version 5, a rotation cuts off a node whose keys are missing for `grace` after it acknowledged the
-request. A late node that resyncs past the deadline of a renumber is switched in that same generation, so the gate does not
+request. Past the deadline of a renumber, a node that left its last snapshot unacknowledged and has reported its
+listeners is switched by its next resync, so the gate does not
 wait for it again.
 
 **Tests.** `a_deadline_cuts_off_a_node_that_acknowledges_and_offers_no_keys`,
@@ -16,6 +17,8 @@ wait for it again.
 simulation took a node that acknowledges for responsive. It now also requires that its keys are not overdue.
 
 **Failed attempts.** The first version switched every node that resynced past the deadline. An existing test showed that the
-offline peers of a node that was only confirmed down were then not awaited.
+offline peers of a node that was only confirmed down were then not awaited. The second still switched a healthy node after its first
+cut-off, before it had reported its listeners, which a model tester found:
+`a_resync_past_the_deadline_switches_no_node_before_it_has_reported_its_listeners`.
 
 **Cost.** A node with a full disk stays cut off after such a rotation until it can store keys. One added state field.

@@ -43,6 +43,8 @@ impl NodeTask {
             if let Ok(Some(event)) = self.node.handle_message(message, now, turn.output) {
                 self.handle_client_event(event, now);
             }
+            // A controller ends the session of a node that is cut off.
+            self.has_cut_off_notice &= !self.node.client().is_established();
             self.control.update_proxy(&self.node);
             // The next message may change the rules under which these packets passed.
             self.flush_output(turn);

@@ -143,20 +143,10 @@ impl Mesh {
                 Readmission::Granted => {}
                 Readmission::RotationOwed => owed_rotations.push(node_id),
             }
-            let node = &self.common.members[node_id];
-            let was_late = matches!(node.membership, Membership::CutOff(CutOffReason::Deadline(_)))
-                || node.acked < node.snapshot_generation;
             self.common.members.activate(node_id);
             self.common.members.restart_grace_period(node_id, self.common.clock.now());
             draft.edit_record(&self.common.peerings, Operation::SetCutOff(node_id, false));
-            // A node that resyncs and never acknowledges would hold a renumber for ever (R18).
-            if let Some(renumber) = &mut self.renumber
-                && !self.common.version.precedes_version_5()
-                && was_late
-                && self.common.now() >= self.changes.get(renumber.id()).deadline
-            {
-                renumber.draft_switch_on_resync(draft, node_id, &self.common);
-            }
+            self.switch_late_node(draft, node_id);
         }
         draft.add_to_hash(&node_id);
         self.set_instance(node_id, resync.instance);
@@ -164,6 +154,25 @@ impl Mesh {
         let predicate =
             format!("resynced as incarnation {}", self.common.members[node_id].incarnation);
         self.log_node_event(EventKind::NodeResynced, node_id, &predicate);
+    }
+
+    /// A node that resyncs and never acknowledges would hold a renumber for ever (R18). So past the
+    /// deadline its next resync switches it, unless it has listeners or has yet to report them (R25).
+    fn switch_late_node(&mut self, draft: &mut Draft, node_id: NodeId) {
+        let Some(renumber) = &mut self.renumber else { return };
+        let (node, change) = (&self.common.members[node_id], self.changes.get(renumber.id()));
+        let has_reported = self.address_reports.get(node_id).is_none_or(|(report, _)| {
+            report.interface.is_none()
+                || report.generation >= node.snapshot_generation
+                    && Some(report.generation) >= change.generation
+        });
+        if !self.common.version.precedes_version_5()
+            && self.common.now() >= change.deadline
+            && node.acked < node.snapshot_generation
+            && has_reported
+        {
+            renumber.draft_switch_on_resync(draft, node_id, &self.common);
+        }
     }
 
     pub(super) fn start_recovery_epoch(&mut self, observer: &mut dyn Observer) {

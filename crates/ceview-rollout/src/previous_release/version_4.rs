@@ -22,6 +22,16 @@ impl Mesh {
         }
         self.upgrade_to_version_4(observer);
         self.common.version = FormatVersion::V5;
+        let (now, members) = (self.now(), &mut self.common.members);
+        for node_id in Vec::from_iter(members.iter_ids()) {
+            // Version 4 did not record from which generation a stored lease dates.
+            members.suspect_stored_lease(
+                node_id,
+                ceview_model::Generation(0),
+                now,
+                &self.common.settings,
+            );
+        }
         // Version 4 stored its default, which cannot be told from an operator's choice.
         Arc::make_mut(&mut self.common.settings).is_overlapping = false;
         self.common.members.expire_enrollments_before(self.head().generation);

@@ -431,3 +431,16 @@ fn removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down()
         }
     }
 }
+
+/// An open bug: see `journal/bugs/nodes-do-not-rejoin-restored-cluster.md`.
+#[test]
+#[should_panic(expected = "DifferentHistory")]
+fn node_rejoins_a_second_restore_whose_clock_is_behind_the_first() {
+    let mut fleet = build_site();
+    let backup = fleet.mesh.clone();
+    for now_ms in [600_000, 60_000] {
+        (fleet.mesh, fleet.now_ms) = (backup.clone(), now_ms);
+        restore(&mut fleet);
+        connect_server(&mut fleet, 1, 0).unwrap();
+    }
+}

@@ -112,8 +112,7 @@ impl DataPlane {
         let can_forward = self.can_forward(view);
         let Some(state) = self.peers.get_mut(&peer_id) else { return };
         let Some(peer) = view.peers.get(&peer_id) else {
-            self.ended_flows.end_flows(context, peer_id, &state.filter, &state.former_addresses);
-            return self.remove_peer(context, peer_id);
+            return self.reset_peer(context, peer_id);
         };
         let shared = &mut self.shared;
         if !can_forward {
@@ -175,6 +174,14 @@ impl DataPlane {
         self.old_local_key_peer_count -= usize::from(was_on_local);
         if was_on_local && self.old_local_key_peer_count == 0 {
             self.confirmations.push(view.local.id, context.now);
+        }
+    }
+
+    /// Ends the flows and the tunnel of the former peer `peer_id`.
+    pub(super) fn reset_peer(&mut self, context: &mut Context<'_>, peer_id: NodeId) {
+        if let Some(state) = self.peers.get(&peer_id) {
+            self.ended_flows.end_flows(context, peer_id, &state.filter, &state.former_addresses);
+            self.remove_peer(context, peer_id);
         }
     }
 

@@ -22,6 +22,13 @@ impl Edit<'_> {
     }
 }
 
+/// Returns whether two records with one ID, from different epochs, describe different nodes. A lost
+/// history can have renamed a node or rotated its keys, so one difference proves nothing (R21).
+pub(super) fn is_another_node(previous: &NodeRecord, current: &NodeRecord) -> bool {
+    previous.identity.name != current.identity.name
+        && !previous.keys.iter().any(|key| current.keys.contains(key))
+}
+
 impl DataPlane {
     /// Must follow each `NodeView::apply_update` and `apply_snapshot`, before any other call.
     pub fn handle_view_change(&mut self, context: &mut Context<'_>, change: &ViewChange) {
@@ -42,6 +49,12 @@ impl DataPlane {
             {
                 let shared = &mut self.shared;
                 state.tunnel.close_with_notice(&mut TunnelContext { node: context, shared, peer });
+            }
+        }
+
+        for edit in edits.iter().take_while(|_| change.has_new_epoch) {
+            if edit.previous.zip(edit.current).is_some_and(|(old, new)| is_another_node(old, new)) {
+                self.reset_peer(context, edit.id);
             }
         }
 

@@ -21,6 +21,18 @@ fn replace_node(fleet: &mut Fleet, name: &str) {
     fleet.enroll_with(name, token_hash).unwrap();
 }
 
+/// Returns whether `name` was cut off. It does not acknowledge its snapshot.
+fn resync_if_cut_off(fleet: &mut Fleet, name: &str) -> bool {
+    let node = fleet.mesh.find_node(name).unwrap();
+    if node.is_active() {
+        return false;
+    }
+    let held_keys = fleet.mesh.iter_identity_keys(node.id()).collect();
+    let resync = Resync { incarnation: node.incarnation, held_keys, ..Resync::default() };
+    fleet.report(name, Report::Resync(resync.into()));
+    true
+}
+
 fn is_unswitched(fleet: &Fleet, name: &str) -> bool {
     matches!(fleet.get_record(name).addresses, Addresses::Accepting { .. })
 }
@@ -117,14 +129,10 @@ fn a_node_that_resyncs_and_never_acknowledges_holds_no_renumber_past_its_deadlin
     let mut fleet = Fleet::new_site();
     fleet.freeze("scanner-1");
     let id = start_renumber(&mut fleet, |it| it.deadline = Some(SECOND));
-    for _ in 0..40 {
+    // Two cut-offs, each after `grace`, and the drain.
+    for _ in 0..60 {
         fleet.run_for(SECOND / 2);
-        let node = fleet.mesh.find_node("scanner-1").unwrap();
-        if !node.is_active() {
-            let held_keys = fleet.mesh.iter_identity_keys(node.id()).collect();
-            let resync = Resync { incarnation: node.incarnation, held_keys, ..Resync::default() };
-            fleet.report("scanner-1", Report::Resync(resync.into()));
-        }
+        resync_if_cut_off(&mut fleet, "scanner-1");
     }
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
     assert_eq!(fleet.mesh.get_change(id).unwrap().cut_off_nodes, ["scanner-1".into()].into());
@@ -224,4 +232,20 @@ fn a_default_deadline_starts_when_the_change_leaves_the_queue() {
     fleet.bring_online("server-1");
     let expected = fleet.mesh.now() + fleet.mesh.settings().offline_deadline;
     assert_eq!(fleet.mesh.get_change(id).unwrap().deadline, expected);
+}
+
+#[test]
+fn a_resync_past_the_deadline_switches_no_node_before_it_has_reported_its_listeners() {
+    let mut fleet = Fleet::new_site();
+    fleet.edit_settings(|settings| settings.drain = 600 * SECOND);
+    let report =
+        AddressReport { interface: Some(InterfaceReport::default()), ..AddressReport::default() };
+    fleet.report("scanner-1", Report::Addresses(report.into()));
+    fleet.take_offline("scanner-1");
+    start_renumber(&mut fleet, |it| it.deadline = Some(SECOND));
+    for _ in 0..2 {
+        fleet.run_for(15 * SECOND);
+        assert!(resync_if_cut_off(&mut fleet, "scanner-1"));
+        assert!(is_unswitched(&fleet, "scanner-1"));
+    }
 }

@@ -1,0 +1,21 @@
+# Nodes did not rejoin a restored cluster
+
+**Found by** a model tester.
+
+**Symptom.** It happened after 17 rotations, in an agent that also ran a node which the backup lacked, and after an earlier
+restore whose clock was ahead.
+
+**Cause.** The key chain kept 16 links. The exit of one node ended its agent. An epoch is the wall-clock time of its
+restore, and a node refuses a lower one.
+
+**Fix.** A node keeps its whole chain, and a restored controller asks for it in pages, each of which it verifies. An agent
+goes on without a lost node while it has others. **The clock case is open.** Two restores of one backup know nothing of each
+other, so only their clocks order them. A cluster that raised its epoch at the word of a node would also do so when it is
+the replaced one, and would take the nodes back to a lost history. Restoring again once the time has passed that of the
+wrong clock brings the nodes back.
+
+**Tests.** `node_rejoins_with_a_key_chain_of_several_pages` and
+`nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks` with real processes.
+`node_rejoins_a_second_restore_whose_clock_is_behind_the_first` is expected to fail.
+
+**Cost.** 97 bytes of `nodes.redb` for each rotation, and two new messages.

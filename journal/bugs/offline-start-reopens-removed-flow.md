@@ -1,0 +1,18 @@
+# A node in `offline_start_tags` reopened a removed flow
+
+**Found by** a model tester.
+
+**Symptom.** After a complete removal, the node started without a controller from an old disk, or after a `confirm-down`,
+and reached an offline peer.
+
+**Cause.** The controllers counted its newest acknowledgement. Each stored lease stays usable until it ends, with the view
+that was stored beside it.
+
+**Fix.** From state version 5 each such grant leaves a suspected instance at its generation. `confirm-down NAME` does not
+end those; `NAME~earlier` and `nodes~suspected` do.
+
+**Tests.** `removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down` in `ceview-rollout`.
+
+**Cost.** A removal between two such nodes, and the revocation of a peer of one, completes one lease later unless an
+operator confirms, even if all are online. Two old disks are indistinguishable from a site that lost power, so nothing
+shorter is safe. Up to 32 small records for each such node.
