@@ -19,7 +19,7 @@ const MAX_TAG_COUNT: usize = 64;
 /// access that was written for others, so only an operator can give it such an address or name.
 #[derive(Default)]
 pub(super) struct NamedNodes {
-    networks: Vec<Ipv4Net>,
+    pub networks: Vec<Ipv4Net>,
     pub names: BTreeSet<SmolStr>,
 }
 

@@ -125,19 +125,28 @@ impl Mesh {
     /// Translates the literals in `text` that an open renumber moves, and refuses retired ones.
     fn translate_for_saving(&self, policy: Policy) -> Result<Policy, Refusal> {
         let open_plan = self.renumber.as_ref().and_then(|renumber| renumber.get_unretired_plan());
-        let translate = |network: Ipv4Net| match self.translate_retired(network)? {
+        // A move rewrites the saved policies, so an address that they name is that of a later owner.
+        let named = std::cell::LazyCell::new(|| {
+            foldhash::HashSet::from_iter(self.list_named_nodes().networks)
+        });
+        let translate_retired = |network| {
+            let successor = self.translate_retired(network);
+            let is_in_use = successor != Ok(network)
+                && self.addresses.overlaps_current_ranges(network)
+                && named.contains(&network);
+            if is_in_use { Ok(network) } else { successor }
+        };
+        let translate = |network: Ipv4Net| match translate_retired(network)? {
             successor if successor != network => {
                 Err(format!("{network} was retired by a renumber and is now {successor}"))
             }
             _ => open_plan.map_or(Ok(network), |plan| plan.translate(network)),
         };
-        let describe_error = |errors| {
-            let translate = |network| self.translate_retired(network);
-            match policy.rewrite_networks(translate) {
-                Ok(Some(translated)) => to_invalid(errors)
-                    .with_help(format!("apply the translated policy:\n{translated}")),
-                _ => to_invalid(errors),
+        let describe_error = |errors| match policy.rewrite_networks(translate_retired) {
+            Ok(Some(translated)) => {
+                to_invalid(errors).with_help(format!("apply the translated policy:\n{translated}"))
             }
+            _ => to_invalid(errors),
         };
         match policy.rewrite_networks(translate).map_err(describe_error)? {
             Some(text) => Policy::parse(&text).map_err(to_invalid),

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use ceview_model::{Identity, NodeId, NodeRecord};
 use smallvec::SmallVec;
 
+use super::view_change::is_another_node;
 use super::{Context, DataPlane, PeerState};
 use crate::filter::{Filter, FlowMatch};
 use crate::packet::Packet;
@@ -24,6 +25,8 @@ use crate::{DropReason, Event, HashMap};
 const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct SuspendedPeer {
+    /// After a restore, another node can return under the same ID.
+    last_record: NodeRecord,
     pub filter: Filter,
     /// The packets of the suspended flows.
     pub outbound: PacketQueue,
@@ -179,6 +182,7 @@ impl DataPlane {
         suspensions.by_name.insert(record.identity.name.as_str().into(), record.id);
         suspensions.deadlines.push_back((deadline, record.id));
         let peer = SuspendedPeer {
+            last_record: record.clone(),
             filter,
             outbound: std::mem::take(&mut state.outbound),
             request_address,
@@ -199,6 +203,10 @@ impl DataPlane {
     /// Gives the new peer `record` its suspended flows, and returns whether it had any. They have to
     /// be revalidated. Flows to an earlier node of its name are reset.
     pub(super) fn resume_flows(&mut self, context: &mut Context<'_>, record: &NodeRecord) -> bool {
+        let previous = self.suspensions.peers.get(&record.id).map(|peer| &peer.last_record);
+        if context.view.head.epoch > 0 && previous.is_some_and(|it| is_another_node(it, record)) {
+            self.reset_suspended_flows(context, record.id);
+        }
         let suspended = self.suspensions.take_peer(record.id);
         if let Some(&replaced) = self.suspensions.by_name.get(record.identity.name.as_str()) {
             self.reset_suspended_flows(context, replaced);

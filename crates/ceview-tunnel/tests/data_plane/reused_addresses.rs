@@ -170,3 +170,37 @@ fn two_suspended_owners_of_an_address_each_keep_their_flows() {
     network.run_for(millis(200));
     assert_eq!([1, 2].map(|index| network[index].inbox.len()), [1, 0]);
 }
+
+#[test]
+fn flow_reaches_no_node_that_gets_the_id_of_its_peer_after_a_restore() {
+    for is_peer_in_snapshot in [true, false] {
+        let mut network = create_star();
+        let source = (get_old_address(0), 22);
+        assert_eq!(list_receivers(&mut network, 0, source, get_reused_socket()), [1]);
+        let [.., keys] = network.generate_key(1);
+        let mut identity = network[1].view.local.identity.clone();
+        std::sync::Arc::make_mut(&mut identity).name = "other".into();
+        let addresses = Operation::SetAddresses(NodeId(1), Addresses::Single(get_new_address(1)));
+        network.apply(1, vec![keys, Operation::SetIdentity(NodeId(1), identity), addresses]);
+        let mut rule = build_rule(0, 1, UDP, None);
+        rule.destination = ceview_model::Selector::Any;
+        network.set_rules(&[0, 1], &[rule]);
+
+        let mut snapshot = network[0].view.clone();
+        snapshot.head.epoch += 1;
+        snapshot.peers.get_mut(&NodeId(1)).unwrap().record = network[1].view.local.clone();
+        if !is_peer_in_snapshot {
+            snapshot.peers.remove(&NodeId(1));
+        }
+        let change = network[0].view.apply_snapshot(snapshot);
+        network.call(0, |data_plane, context| data_plane.handle_view_change(context, &change));
+        if !is_peer_in_snapshot {
+            network.add_peer(0, 1);
+        }
+        assert!(list_receivers(&mut network, 0, source, get_reused_socket()).is_empty());
+        assert_eq!(
+            list_receivers(&mut network, 0, (source.0, 23), (get_new_address(1), 5000)),
+            [1]
+        );
+    }
+}

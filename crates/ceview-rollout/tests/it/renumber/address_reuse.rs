@@ -200,3 +200,15 @@ fn an_import_reuses_quarantined_addresses_oldest_first_without_a_scan_for_each_r
     // The ratio is about 1, and several hundred with a scan for each row.
     assert!(reused_duration < 50 * unused_duration, "{reused_duration:?} and {unused_duration:?}");
 }
+
+#[test]
+fn an_earlier_move_does_not_translate_the_address_of_a_removed_later_owner() {
+    let mut fleet = Fleet::new(&["guest"]);
+    complete_renumber(&mut fleet, OLD_RANGE, &[("guest", "10.10.0.9")]);
+    import_node(&mut fleet, "admin", "10.10.0.1").unwrap();
+    let grants = [("10.10.0.1", "tag:server", "*")];
+    fleet.apply_grants(&grants);
+    fleet.submit(Action::Remove("admin".into()));
+    fleet.apply_grants(&grants);
+    assert_eq!(*fleet.mesh.get_saved_policy().1.text, render_policy(&grants));
+}
