@@ -38,7 +38,7 @@ async fn release_range(submission: Submission) -> JsonResult<Outcome> {
             let names = format_examples(attempts.iter().map(|attempt| &attempt.node), ", ");
             format!("{range} was dialed by {names}; once released, such packets leave unencrypted")
         }));
-        if retired.is_none() {
+        if retired.is_none() && mesh.head().epoch > 0 {
             let mut listed =
                 mesh.get_retired_ranges().iter().map(|it| it.range).chain(mesh.get_range());
             if let Some(whole) = listed.find(|it| *it != range && it.contains(&range)) {
