@@ -7,7 +7,9 @@
 **Cause.** The `csv` crate accepts any quoting, and the check counted only whether a row's quotes were even.
 
 **Fix.** A quoted cell that contains a separator or a line break must end with its closing quote, in the header too. Two stray quotes
-can also form valid CSV, so a row is refused if its first and last line each have as many cells as the header.
+can also form valid CSV, so a row is refused if its first and last line each have a valid name when read as rows.
+A first version compared their numbers of separators with the header's. A model tester showed that it missed short rows and quoted
+separators, and refused a two-line postal address.
 
 **Test.** `stray_quotes_drop_no_row_or_cell`.
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use csv::{Reader, ReaderBuilder, StringRecord};
 
 use crate::names::quote;
-use crate::{MAX_CSV_BYTES, find_similar};
+use crate::{MAX_CSV_BYTES, find_similar, validate_name};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const LINE_BREAKS: [char; 2] = ['\r', '\n'];
@@ -39,10 +39,14 @@ pub(crate) fn read_table<const N: usize>(
     }
     let (mut rows, header) = find_header(text, columns);
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
-    rows.check_quotes(header.len())?;
+    let layout = Layout {
+        name_index: indexes[0].expect("the first column is the required name"),
+        has_padding: header.iter().skip(1).any(|cell| cell.starts_with(' ')),
+    };
+    rows.check_quotes(layout, true)?;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
-        rows.check_quotes(header.len())?;
+        rows.check_quotes(layout, false)?;
         if record.iter().eq(&header) {
             continue;
         }
@@ -58,6 +62,14 @@ pub(crate) fn read_table<const N: usize>(
         read_row(rows.line, cells).map_err(|message| rows.build_error(message))?;
     }
     Ok(indexes.map(|index| index.is_some()))
+}
+
+/// What the header shows about the other rows.
+#[derive(Clone, Copy)]
+struct Layout {
+    name_index: usize,
+    /// A space follows the delimiters.
+    has_padding: bool,
 }
 
 /// The non-empty rows of a file.
@@ -99,14 +111,16 @@ impl<'a> Rows<'a> {
 
     /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
     /// drop rows or cells unnoticed. Refuses the last row if it can have such a quote.
-    fn check_quotes(&self, column_count: usize) -> Result<(), CsvError> {
+    fn check_quotes(&self, layout: Layout, is_header: bool) -> Result<(), CsvError> {
         let row = &self.text[self.offset..self.reader.position().byte() as usize];
         let row = row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS);
-        let is_whole_row = |line: &str| line.split(self.delimiter).count() == column_count;
         let mut lines = row.split(LINE_BREAKS);
         // Two stray quotes are valid CSV if the second one ends its cell.
-        let joins_rows =
-            [lines.next(), lines.next_back()].iter().all(|it| it.is_some_and(is_whole_row));
+        let joins_rows = lines.next().zip(lines.next_back()).is_some_and(|(first, last)| {
+            let (before_quote, after_quote) = first.rsplit_once('"').unwrap_or_default();
+            (is_header || self.has_node_name(&[before_quote, after_quote].concat(), layout))
+                && self.has_node_name(last, layout)
+        });
         if !joins_rows && !has_unclosed_quote(row, self.delimiter) {
             return Ok(());
         }
@@ -115,6 +129,19 @@ impl<'a> Rows<'a> {
             false => "a quoted cell includes the next cells: close its quote",
         };
         Err(self.build_error(message.into()))
+    }
+
+    /// Returns whether `line`, as a row of its own, has a valid name. A delimiter before a space is
+    /// punctuation, unless the header has the same.
+    fn has_node_name(&self, line: &str, layout: Layout) -> bool {
+        let line = match layout.has_padding {
+            true => line.to_owned(),
+            false => line.replace(&format!("{} ", self.delimiter), " "),
+        };
+        let mut record = StringRecord::new();
+        Rows::new(&line, self.delimiter as u8).read(&mut record);
+        let name = record.get(layout.name_index).unwrap_or_default();
+        validate_name(&name.trim().to_ascii_lowercase()).is_ok()
     }
 
     fn build_error(&self, message: String) -> CsvError {

@@ -60,11 +60,16 @@ fn stray_quotes_drop_no_row_or_cell() {
         ("note,name,tags\n\"Dock 4,a,x\n19\",b,x\n", 2),
         ("name,tags,note\na,x,Dock 4\nb,x,\"\nc,x,\"\n", 3),
         ("name,tags,\"note\na,x,19\" rack\nb,x,\n", 1),
+        ("name,tags,note\na,\"x,y\",\"spare\nb,x,\nc,x,screen 7\"\n", 2),
+        ("name,tags,note,owner\na,x,\"spare\nb,x,screen 7\"\n", 2),
+        ("name,site,tags,note\na,\"Hamburg, DE\",x,\"\nb,Bremen,x,\"\n", 2),
         ("name,note,tags\na,\"Dock 4,x", 2),
         ("name,note,tags,size\na,\"Dock 4,x,19\" rack\n", 2),
     ] {
         assert_eq!(read_inventory(text).map_err(|error| error.line), Err(line), "text={text:?}");
     }
+    let address = "name,site,tags\na,\"Dock 4, Hall B\nHamburg, Germany\",x\n";
+    assert_eq!(read_inventory(address), read_inventory("name,tags\na,x"));
     for note in ["19\" rack", "\"Big\" rack", "\"19\"\" rack\"", "\"Dock 4\nask Ada, Bo or Cy\""] {
         for text in [format!("name,tags,note\na,x,{note}\n"), format!("note,name,tags\n{note},a,x")]
         {
