@@ -102,6 +102,14 @@ impl Mesh {
                 ),
             )
         };
+        // This changes nothing, and with `--overlap` releases the queue. An error that the saved
+        // policy has gained since, such as the name of a removed node, must not prevent that.
+        if self.policies.queue().back().is_some_and(|newest| newest.id == id) {
+            return Ok((
+                PolicyRequest { if_match: Some(id), ..PolicyRequest::default() },
+                Vec::new(),
+            ));
+        }
         let snapshot = self.get_policy_after(id)?;
         let entry = self.find_policy_version(id).ok();
         entry

@@ -78,3 +78,13 @@ fn after_a_restore_only_a_pair_with_a_removed_flow_holds_the_queue() {
     fleet.run_for(Duration::from_secs(3));
     assert_eq!(ids.map(|id| fleet.get_state(id)), [ChangeState::Enforced; 2]);
 }
+
+#[test]
+fn rollback_to_the_newest_change_releases_the_queue_although_a_named_node_was_removed() {
+    let mut fleet = build_blocked_site();
+    let id = fleet.apply_grants(&[("scanner-2", "tag:server", "tcp:80")]);
+    fleet.submit(Action::Remove("scanner-2".into()));
+    let (request, _) = fleet.mesh.plan_rollback(id).unwrap();
+    fleet.submit(Action::ApplyPolicy(PolicyRequest { is_overlapping: true, ..request }));
+    assert_eq!(fleet.get_state(id), ChangeState::Enforced);
+}
