@@ -54,7 +54,7 @@ def check_durability(timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_queueing(timeline: Timeline) -> Iterator[Violation]:
-    """R9: a change queues only behind an open one, and never with or before one with --overlap."""
+    """R9: only both ends of a removed flow hold the queue, and --overlap releases it."""
     arguments = {request.change_id: request.arguments for request in timeline.history.submissions}
     for listing in timeline.observations["changes"]:
         changes = [change for change in listing.value if change["kind"] == "policy"]
@@ -64,6 +64,25 @@ def check_queueing(timeline: Timeline) -> Iterator[Violation]:
             or any("--overlap" in arguments.get(change_id, []) for change_id in queued)
         ):
             yield Violation("R9", f"change {min(queued)}: queued at {listing.start:.2f} s")
+    # The newest started change awaits the ends of its own removed flows and of all earlier ones.
+    intervals: dict[int, tuple[float, float]] = {}
+    for listing in timeline.observations["changes"]:
+        changes = [change for change in listing.value if change["kind"] == "policy"]
+        started = [change["id"] for change in changes if change["generation"] is not None]
+        queued = [change["id"] for change in changes if change["state"] == "queued"]
+        if not (started and queued):
+            continue
+        start, previous_end = intervals.get(min(queued), (listing.end, listing.end))
+        intervals[min(queued)] = (start, listing.start)
+        for read in timeline.observations["open_flows"]:
+            if (
+                read.value["id"] == max(started)
+                and start < read.start
+                and previous_end <= read.end < listing.start
+                and read.value["stragglers"]["total_count"] < 2
+            ):
+                message = f"queued without an open flow at {read.start:.2f} s"
+                yield Violation("R9", f"change {min(queued)}: {message}")
 
 
 def check_generations(timeline: Timeline) -> Iterator[Violation]:
