@@ -7,13 +7,16 @@
 **Cause.** The instance ID derives from the inode and the hardware, which a cloned virtual machine keeps. Such a copy looks
 like a reboot after a power loss.
 
-**Fix.** The agent also names its lock: the boot, the device and the inode of the lock file. Only the same lock proves that
+**Fix.** The agent also names its lock: the boot, the device and the inode of the directory. Only the same lock proves that
 the previous process has ended. From state version 5, another lock without a released lease leaves a suspected instance,
 which delays `complete` of the removals that it could carry.
 
 **Tests.** `removal_waits_for_a_leased_process_that_held_another_lock` in `ceview-rollout`, and
 `lock_id_survives_only_a_restart_of_the_process` in `ceview-agent`. It was also run with real processes on two mounts of one
 ext4 image.
+
+**Failed attempts.** The first version named the lock file. The promise check, which replaces the files of a stopped agent,
+then waited for a process that the lock of the directory had ruled out.
 
 **Cost.** For one lease after a power loss, the revocation of a peer of that node stays open, and so does a removal whose
 other end is offline or suspected too. An agent of an earlier release names no lock, and a copy that includes the memory of

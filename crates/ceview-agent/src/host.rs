@@ -76,7 +76,10 @@ impl Host {
             Store::open(data_directory).map_err(|error| to_storage_error(format!("{error:#}")))?;
         let instance = compute_instance_id(data_directory)
             .map_err(|error| to_storage_error(error.to_string()))?;
-        let lock_id = compute_lock_id(&locked_files[0], read_clocks().boot_id)
+        // The lock of the directory also outlasts a replacement of its files.
+        let [lock_file, directory] = &locked_files;
+        let locked_file = if directory.try_lock().is_ok() { directory } else { lock_file };
+        let lock_id = compute_lock_id(locked_file, read_clocks().boot_id)
             .map_err(|error| to_storage_error(error.to_string()))?;
         let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
         Ok(Self(Arc::new(HostState {

@@ -13,3 +13,6 @@ pub mod simulation;
 
 pub use operation::{Operation, ServiceState};
 pub use policy::{Grant, PORTS, RuleChange, Selector, Slot};
+
+/// The error of each write to a simulated disk that is full.
+const FULL_DISK_ERROR: &str = "the disk is full";

@@ -89,7 +89,7 @@ impl Agent {
         }
         while let Some(write) = self.client.poll_write(read_clock(now_ms)) {
             if self.is_disk_full {
-                self.client.handle_write_result(Err("disk full".into()), now_ms);
+                self.client.handle_write_result(Err(crate::FULL_DISK_ERROR.into()), now_ms);
                 break;
             }
             self.disk.apply_write(write);

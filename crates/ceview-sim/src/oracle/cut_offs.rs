@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use ceview_model::{Generation, NodeId};
-use ceview_rollout::{ChangeKind, CutOffReason, Mesh, NodeState};
+use ceview_rollout::{ChangeKind, CutOffReason, Mesh, Node, NodeState};
 
-use crate::Operation;
+use crate::{FULL_DISK_ERROR, Operation};
 
 /// The most by which the next entry can advance the replicated clock (R5).
 const MAX_ENTRY_MS: u64 = 1000;
@@ -19,6 +19,8 @@ pub(super) struct CutOffs {
     responsive: BTreeSet<NodeId>,
     /// When the grace period ends for each node that a rotation has asked for keys in vain.
     keys_due_ms: BTreeMap<NodeId, u64>,
+    /// Those of them that have reported a full disk meanwhile.
+    with_full_disk: BTreeSet<NodeId>,
     awaits_approval: bool,
 }
 
@@ -61,14 +63,18 @@ impl CutOffs {
         let with_due_time = |id| (id, self.keys_due_ms.get(&id).copied().unwrap_or(due_ms));
         self.keys_due_ms =
             active().map(|node| node.id()).filter(owes_keys).map(with_due_time).collect();
+        let has_full_disk = |node: &&Node| node.status.error.as_deref() == Some(FULL_DISK_ERROR);
+        self.with_full_disk.extend(active().filter(has_full_disk).map(Node::id));
+        self.with_full_disk.retain(|id| self.keys_due_ms.contains_key(id));
+        let are_keys_overdue = |id| {
+            self.with_full_disk.contains(&id)
+                && mesh.now().0 + MAX_ENTRY_MS >= self.keys_due_ms[&id]
+        };
         let responsive = active().filter(|node| {
             node.get_state(mesh.now()) == NodeState::Live
                 && mesh.count_backlog(node.id()) == 0
                 && node.acked >= get_joined(node.id())
-                && self
-                    .keys_due_ms
-                    .get(&node.id())
-                    .is_none_or(|&due_ms| mesh.now().0 + MAX_ENTRY_MS < due_ms)
+                && !are_keys_overdue(node.id())
         });
         self.responsive = responsive.map(|node| node.id()).collect();
         self.active = active().map(|node| node.id()).collect();

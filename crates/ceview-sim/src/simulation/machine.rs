@@ -475,7 +475,7 @@ impl Machine {
                 process.durable_head = head;
             }
             node.handle_write_result(
-                if is_full { Err("disk full".into()) } else { Ok(()) },
+                if is_full { Err(crate::FULL_DISK_ERROR.into()) } else { Ok(()) },
                 self.get_now(),
             );
         }
