@@ -16,3 +16,7 @@ replaces a test that expected the paused flow to change its peer.
 
 **Cost.** A client that means the next owner needs a name, a new association, or a pause of 3 minutes. Replies to a name keep its
 old address in their header.
+
+**A regression.** The promise check then failed: a server of the previous release loses its replies to an address with another
+owner, and flows to names had avoided that by following every renumber. Such a flow now starts again if its replies stop for 1 s while
+a peer has its source address. An outage in that state therefore changes its source too.

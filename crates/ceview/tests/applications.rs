@@ -377,6 +377,27 @@ fn response_arrives_before_the_reset_that_follows_it() {
     }
 }
 
+/// A kernel that has forgotten its closed socket also answers a keepalive with a reset.
+#[test]
+fn complete_stream_waits_for_its_reader_after_a_reset() {
+    let mesh = Mesh::start(&["tcp:80"]);
+    let ((mut client, mut server), upload) = (mesh.connect_to_service(), generate_bytes(600_000));
+    client.write_all(&upload).unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    // The server's agent closes its own direction once it has passed on the whole stream.
+    let ports = [server.peer_addr(), server.local_addr()].map(|it| it.unwrap().port());
+    let fin_wait = format!(":{:04X} 0100007F:{:04X} 0", ports[0], ports[1]);
+    let has_closed =
+        |table: String| ["4", "5"].iter().any(|it| table.contains(&(fin_wait.clone() + it)));
+    wait_until(|| has_closed(std::fs::read_to_string("/proc/net/tcp").unwrap()), |&it| it);
+    send_signal(mesh.client.get_pid(), Signal::TERM);
+    std::thread::sleep(Duration::from_secs(7));
+    let mut received = Vec::new();
+    server.read_to_end(&mut received).unwrap();
+    assert!(received == upload);
+    wait_for_reset(&server);
+}
+
 #[test]
 fn urgent_byte_stays_in_the_stream_and_delays_nothing() {
     let mesh = Mesh::start(&["tcp:80"]);

@@ -92,6 +92,12 @@ impl Sockets {
         self.stack().ping(address, 0).await
     }
 
+    /// Returns whether a peer has `address` now.
+    pub(super) async fn is_peer_address(&self, address: Ipv4Addr) -> bool {
+        let find_peer = move |node: &ceview_node::Node| node.data_plane()?.find_peer(address);
+        self.node.read_node(find_peer).await.flatten().is_some()
+    }
+
     fn update_address(&self) {
         // The borrow lasts across the update, so a stale address cannot overwrite a newer one.
         let state = self.node.state.borrow();

@@ -2,12 +2,13 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::task::ready;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest};
-use tokio::net::tcp::ReadHalf;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Barrier, SetOnce};
 
 use super::Sockets;
@@ -17,6 +18,7 @@ use crate::log_limit::log_limited;
 const CHUNK_SIZE: usize = 64 << 10;
 /// Limits how long a reset waits for a reader to take the data before it.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const DELIVERY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The first error of one of the two connections.
 type Failure = SetOnce<io::Error>;
@@ -103,7 +105,7 @@ pub(super) fn reset_on_close(stream: &tokio::net::TcpStream) {
 /// no data left.
 async fn copy_stream(
     (mut reader, read_failure): (impl StreamSource, &Failure),
-    (mut writer, write_failure): (impl AsyncWrite + Unpin, &Failure),
+    (mut writer, write_failure): (impl StreamSink, &Failure),
     both_ended: &Barrier,
 ) {
     let copy = async {
@@ -120,7 +122,13 @@ async fn copy_stream(
                 writer.write_all(&chunk).await?;
                 if chunk.is_empty() {
                     writer.shutdown().await?;
+                    let wait_for_late_failure = async {
+                        let error = reader.wait_for_failure().await;
+                        writer.wait_until_delivered().await;
+                        error
+                    };
                     tokio::select! {
+                        error = wait_for_late_failure => drop(read_failure.set(error)),
                         _ = both_ended.wait() => {}
                         _ = read_failure.wait() => {}
                     }
@@ -128,7 +136,10 @@ async fn copy_stream(
                 io::Result::Ok(())
             };
             let watch_reader = async {
-                let _ = read_failure.set(reader.wait_for_failure().await);
+                let error = reader.wait_for_failure().await;
+                if !reader.is_complete() {
+                    let _ = read_failure.set(error);
+                }
                 std::future::pending().await
             };
             tokio::select! {
@@ -148,7 +159,37 @@ async fn copy_stream(
     }
 }
 
+trait StreamSink: AsyncWrite + Unpin {
+    /// Waits until a reset would discard nothing, if [`splice_streams`] does not do that itself.
+    fn wait_until_delivered(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}
+
+impl StreamSink for &ceview_stack::TcpStream {}
+
+impl StreamSink for WriteHalf<'_> {
+    async fn wait_until_delivered(&self) {
+        while self.peer_addr().is_ok() && has_unacknowledged_data(self.as_ref()) {
+            tokio::time::sleep(DELIVERY_POLL_INTERVAL).await;
+        }
+    }
+}
+
+fn has_unacknowledged_data(stream: &tokio::net::TcpStream) -> bool {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int`.
+    let status = unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+    status == 0 && byte_count > 0
+}
+
 trait StreamSource {
+    /// Returns whether a failed source has its whole stream, which its sender takes for delivered.
+    /// The failure is then passed on after that stream, however slow its reader is.
+    fn is_complete(&self) -> bool {
+        false
+    }
+
     /// Allocates for each attempt, so that an idle connection holds no buffer.
     fn read_chunk(&mut self) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
 
@@ -157,6 +198,10 @@ trait StreamSource {
 }
 
 impl StreamSource for &ceview_stack::TcpStream {
+    fn is_complete(&self) -> bool {
+        self.is_error_after_end()
+    }
+
     async fn read_chunk(&mut self) -> io::Result<Vec<u8>> {
         poll_fn(|context| {
             let mut chunk = Vec::with_capacity(CHUNK_SIZE);

@@ -46,6 +46,8 @@ pub(super) struct Connection {
     is_established: bool,
     error: Option<SocketError>,
     error_waker: Option<Waker>,
+    /// `error` came after the peer's FIN, when all data was acknowledged.
+    pub is_error_after_end: bool,
     abort_at: Option<Instant>,
     /// Data has passed through the buffers since their memory was last released.
     has_used_buffers: bool,
@@ -75,6 +77,7 @@ impl Connection {
             is_established: false,
             error: None,
             error_waker: None,
+            is_error_after_end: false,
             abort_at: None,
             has_used_buffers: false,
             release_at: None,
@@ -187,6 +190,8 @@ impl Connection {
         let was_open = !matches!(previous_state, State::Closed | State::TimeWait | State::LastAck);
         // A reset returns a passive open to LISTEN.
         if was_open && (state == State::Closed || is_reset && state == State::Listen) {
+            self.is_error_after_end =
+                previous_state == State::CloseWait && self.adapter.get_socket().send_queue() == 0;
             let remote = self.tuple.remote;
             let (kind, reason) = match (is_reset, self.is_established) {
                 (true, false) => (ErrorKind::ConnectionRefused, "refused the connection"),

@@ -137,6 +137,12 @@ impl TcpStream {
         poll_fn(|context| self.poll_connection(context, Connection::poll_error)).await
     }
 
+    /// Returns whether the peer reset or left the connection after the end of its stream, with no
+    /// data lost in either direction.
+    pub fn is_error_after_end(&self) -> bool {
+        self.stack.lock().tcp.get_connection(self.id).is_error_after_end
+    }
+
     /// Discards unsent data and resets the connection.
     pub fn abort(&self) {
         let error = SocketError::new(ErrorKind::ConnectionAborted, "the connection was aborted");
@@ -221,7 +227,7 @@ impl AsyncWrite for &TcpStream {
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(self.update_connection(|connection| {
             connection.close();
-            connection.check_error()
+            if connection.is_error_after_end { Ok(()) } else { connection.check_error() }
         }))
     }
 }

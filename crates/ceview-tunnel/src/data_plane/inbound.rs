@@ -189,6 +189,7 @@ impl DataPlane {
             peer: &peer.record,
             rule_version: &self.rule_version,
             origins: &self.origins,
+            archived_uses: &self.usage.peers,
             now,
         };
         let conflict = self.former_owners.get(&packet.source).map_or(Ok(()), |owners| {

@@ -208,6 +208,7 @@ impl DataPlane {
             peer: &peer.record,
             rule_version: &self.rule_version,
             origins: &self.origins,
+            archived_uses: &self.usage.peers,
             now,
         };
         let verdict =

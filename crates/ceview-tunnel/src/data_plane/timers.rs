@@ -217,8 +217,14 @@ impl DataPlane {
             if let Some((state, peer)) = self.peers.get_mut(&peer_id).zip(view.peers.get(&peer_id))
             {
                 let (peer, rule_version) = (&peer.record, &self.rule_version);
-                let filter_context =
-                    FilterContext { view, peer, rule_version, origins: &self.origins, now };
+                let filter_context = FilterContext {
+                    view,
+                    peer,
+                    rule_version,
+                    origins: &self.origins,
+                    archived_uses: &self.usage.peers,
+                    now,
+                };
                 state.filter.reset_revoked(&filter_context, context.output);
             }
         }

@@ -16,7 +16,7 @@ pub(super) const MAX_ENTRIES_PER_CALL: usize = 4096;
 /// The uses of the filters that the data plane has discarded.
 pub(super) struct UsageArchive {
     started_at: Instant,
-    peers: HashMap<NodeId, ServiceHistory>,
+    pub peers: HashMap<NodeId, ServiceHistory>,
 }
 
 impl UsageArchive {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use ceview_model::{ICMP, TCP};
 
+use super::origins::is_server_port;
 use super::{AddressPair, Direction, FilterContext, FlowAddresses, ServiceKey};
 use crate::packet::{Port, SegmentKind, TcpFields, write_reset};
 use crate::{Event, FlowRefusal, Output, RefusalReason};
@@ -39,6 +40,11 @@ impl FlowPorts {
             SocketAddrV4::new(addresses.local, self.local_port as u16),
             SocketAddrV4::new(addresses.remote, self.remote_port as u16),
         )
+    }
+
+    /// Returns whether the ports suggest that a packet in `direction` comes from the server.
+    pub fn is_from_server(self, direction: Direction) -> bool {
+        is_server_port(self.get_service_port(direction.reverse()), self.get_service_port(direction))
     }
 
     /// Returns the port by which rules select this flow if it was opened in direction `origin`.
@@ -160,8 +166,10 @@ impl Flow {
         }
         let is_allowed = direction != self.origin && context.allows(direction, ports);
         if is_allowed {
-            // Between equal ports neither end is the client, and which sent first is chance.
-            self.is_reversed = !self.is_reversed && ports.local_port != ports.remote_port;
+            // Which end sent first is chance if the ports are equal, or if it was the server.
+            self.is_reversed = !self.is_reversed
+                && ports.local_port != ports.remote_port
+                && !ports.is_from_server(self.origin);
             (self.origin, self.verdict) = (direction, Verdict::Allowed);
         }
         is_allowed

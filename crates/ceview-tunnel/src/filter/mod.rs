@@ -27,7 +27,7 @@ use translation::{FlowAddresses, TunnelAddresses};
 pub(crate) use version::RuleVersion;
 
 use crate::packet::{Packet, Payload, Port, Segment, SegmentKind};
-use crate::{Event, FlowRefusal, Output, RefusalReason};
+use crate::{Event, FlowRefusal, HashMap, Output, RefusalReason};
 
 /// Each peer gets an equal share of this many entries, within `FLOW_LIMIT_RANGE`.
 const NODE_FLOW_BUDGET: usize = 1 << 24;
@@ -72,6 +72,8 @@ pub(crate) struct FilterContext<'a> {
     pub peer: &'a NodeRecord,
     pub rule_version: &'a RuleVersion,
     pub origins: &'a ConnectionOrigins,
+    /// The history of each peer's earlier filters.
+    pub archived_uses: &'a HashMap<NodeId, ServiceHistory>,
     pub now: Instant,
 }
 
@@ -406,6 +408,27 @@ impl Filter {
         }
     }
 
+    /// Returns whether a datagram that the rules allow in both directions is probably a reply: it
+    /// comes from a server's port, and this node has just started or has seen that service in use.
+    fn is_reply_of_lost_flow(
+        &self,
+        context: &FilterContext<'_>,
+        direction: Direction,
+        ports: FlowPorts,
+    ) -> bool {
+        let origin = direction.reverse();
+        let was_used = || {
+            let histories = [self.flows.history(), context.archived_uses.get(&context.peer.id)];
+            let mut former = histories.into_iter().flatten().flat_map(ServiceHistory::iter);
+            former.any(|(key, _)| key == ports.to_service_key(origin))
+                || self.flows.get(ports).iter().any(|flow| flow.origin == origin)
+        };
+        ports.is_from_server(direction)
+            && (context.now < context.origins.inherits_datagrams_until || was_used())
+            && context.allows(direction, ports)
+            && context.allows(origin, ports)
+    }
+
     fn open_flow(
         &mut self,
         context: &FilterContext<'_>,
@@ -427,6 +450,9 @@ impl Filter {
                         || context.origins.inherited.contains_key(&ends)) =>
             {
                 context.origins.find_origin(ends)
+            }
+            SegmentKind::Datagram if self.is_reply_of_lost_flow(context, direction, ports) => {
+                direction.reverse()
             }
             _ => direction,
         };

@@ -186,6 +186,25 @@ fn revoked_datagrams_do_not_pass_as_replies_to_their_server() {
 }
 
 #[test]
+fn datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry_was_lost() {
+    let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
+    let request = build_udp(get_client(), get_server(), b"request");
+    let reply = build_udp(get_server(), get_client(), b"reply");
+    for (is_restart, kept_rule) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut network = create_network(&rules);
+        assert_passes(&mut network, 0, &request);
+        match is_restart {
+            true => BOTH.iter().for_each(|&index| network.restart(index)),
+            false => network.run_for(seconds(400)),
+        }
+        assert_passes(&mut network, 1, &reply);
+        network.set_rules(BOTH, &rules[kept_rule..=kept_rule]);
+        assert_eq!(network.transfer(0, 1, &request).contains(&request), kept_rule == 0);
+        assert!(network.transfer(1, 0, &reply).contains(&reply), "is_restart={is_restart}");
+    }
+}
+
+#[test]
 fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
     let kept_rule = build_rule(0, 1, TCP, Some(443));
     let mut network = create_network(&[build_rule(0, 1, TCP, Some(22)), kept_rule.clone()]);

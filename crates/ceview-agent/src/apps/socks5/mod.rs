@@ -1,10 +1,12 @@
 //! A SOCKS5 proxy into the mesh.
 
+mod reply_watch;
 pub(super) mod wire;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use ceview_stack::Datagram;
 use foldhash::HashSet;
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpStream, UdpSocket};
 
+use self::reply_watch::ReplyWatch;
 use self::wire::{ReplyCode, Request};
 use super::Sockets;
 use super::credentials::Credentials;
@@ -157,11 +160,22 @@ impl Association {
                 None => std::future::pending().await,
             }
         };
+        let watch = &Mutex::new(ReplyWatch::default());
         let send_reply = |reply| async move {
+            *watch.lock() = ReplyWatch::Answered;
             association.relay_reply(reply).await;
             Ok(())
         };
-        let send_request = |payload: Vec<u8>| async move { flow.send(&payload).await };
+        let send_request = |payload: Vec<u8>| async move {
+            flow.send(&payload).await?;
+            let have_replies_stopped = watch.lock().record_request(Instant::now());
+            if have_replies_stopped && association.sockets.is_peer_address(local).await {
+                return Err(io::Error::other(format!(
+                    "source={local} has another owner, and gets no replies"
+                )));
+            }
+            Ok(())
+        };
         relay_datagrams(flow, payloads, send_request, receive_reply, send_reply).await
     }
 
