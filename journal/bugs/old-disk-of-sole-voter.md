@@ -8,21 +8,20 @@ rejoined with a forked log.
 **Cause.** Recovery asks the voters that the disk names, and this disk names none. A fork reuses log IDs, so Raft does not
 notice it.
 
-**Fix.** With one or two voters, each holds every commit, so a committed membership that one lacks proves a rollback.
-Operator files, nodes and peers carry a stamp of their newest membership. A client that is ahead is refused. A peer that is
-ahead stops the controller, which then restarts with that peer's whole state, or exits if it has saved a request since its
-start. The file `origin` holds its own creation time, and a copied directory waits.
+**Fix.** With one or two voters, a committed membership that all of them lack proves a rollback. Operator files, nodes and
+peers carry a stamp of their newest membership. A client that is ahead is refused. A peer that is ahead stops the controller,
+which then restarts with that peer's whole state, or exits if it has saved a request since its start. The file `origin` holds
+its own creation time, and a copied directory waits.
 
 **Test.** `crates/ceview/tests/controllers/old_disks.rs`. Each test failed before its fix, and the last one is expected to
 fail.
 
-**Cost.** Added fields in `Hello`, `ClusterInfo`, the greeting and the probe, one peer request, and a key in the operator
-file that 0.3.0 refuses. A cluster of one or two voters that is moved by copying waits until `origin` is deleted.
+**Cost.** Added fields in `Hello`, `ClusterInfo`, the greeting and the probe, one peer request, and a comment in the operator
+file. A cluster of one or two voters that is moved by copying waits until `origin` is deleted.
 
 **Limits and rejected ideas.** The first plan kept the log if the proof came before Raft started, and always exited
 otherwise. But an earlier process can have forked that log, and a fork of ticks alone needs no operator. Tokens keep their
 format, because agents of 0.3.0 refuse any other; their list of controllers is the stamp. What stays impossible: an image of
 the whole disk that no later controller reaches has the inputs of a real single controller, so it confirms requests to a
-client that knows no later membership. Two cases are not handled: a fork that itself issues as many IDs at a later index, and
-a non-voting controller whose forked log ends before the newest real membership. A longer one is detected, because it has
-applied another entry at that index.
+client that knows no later membership. A fork that such a client grows with `join` is not repaired either.
+`fork-displaces-current-controllers.md` has the faults of the first version.

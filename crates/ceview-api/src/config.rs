@@ -10,6 +10,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
+/// Starts the line of [`Config::membership`]. Release 0.3.0 would refuse it as a key.
+const MEMBERSHIP_PREFIX: &str = "# membership: ";
 
 /// Returns the bearer token for `secret`. Controllers store the hash of this text.
 pub fn format_operator_token(secret: &[u8; 32]) -> String {
@@ -90,8 +92,10 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = std::fs::read_to_string(path)
             .map_err(|source| ConfigError::Read { path: path.into(), source })?;
-        let config: Self =
+        let mut config: Self =
             toml::from_str(&text).map_err(|error| describe_syntax_error(path, &text, &error))?;
+        let membership = text.lines().find_map(|line| line.strip_prefix(MEMBERSHIP_PREFIX));
+        config.membership = membership.map(|stamp| stamp.trim().into());
         if config.version != FORMAT_VERSION {
             return Err(ConfigError::Invalid(format!(
                 "{path:?} has version={}, and this release reads version={FORMAT_VERSION}",
@@ -103,7 +107,9 @@ impl Config {
 
     /// Replaces the file at `path` atomically. Its mode is 0600, and root keeps its owner.
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        let text = toml::to_string_pretty(self).map_err(io::Error::other)?;
+        let keys = Self { membership: None, ..self.clone() };
+        let mut text = toml::to_string_pretty(&keys).map_err(io::Error::other)?;
+        text.extend(self.membership.iter().map(|stamp| format!("{MEMBERSHIP_PREFIX}{stamp}\n")));
         ceview_proto::replace_secret_file(path, |file| {
             if let Ok(previous) = path.metadata()
                 && previous.uid() != 0

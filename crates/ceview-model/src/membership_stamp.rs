@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 pub struct MembershipStamp {
     /// `None` if the holder knows only how many controllers there are.
     pub cluster_id: Option<u64>,
-    /// The index of the membership's log entry.
-    pub log_index: u64,
-    /// The highest controller ID that was issued up to that entry.
+    /// The number of issued IDs that await no promotion. Unlike a log index, it does not grow while
+    /// an old disk runs alone.
+    pub settled_count: u64,
+    /// The highest controller ID that was issued.
     pub max_controller_id: u64,
 }
 
@@ -26,7 +27,7 @@ impl MembershipStamp {
     /// different clusters are not comparable, because a restore issues IDs again.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
         (self.cluster_id.is_none() || self.cluster_id == other.cluster_id)
-            && (self.log_index > other.log_index
+            && (self.settled_count > other.settled_count
                 || self.max_controller_id > other.max_controller_id)
     }
 }
@@ -34,7 +35,7 @@ impl MembershipStamp {
 impl fmt::Display for MembershipStamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let cluster_id = self.cluster_id.unwrap_or(0);
-        write!(formatter, "{cluster_id:016x}-{}-{}", self.log_index, self.max_controller_id)
+        write!(formatter, "{cluster_id:016x}-{}-{}", self.settled_count, self.max_controller_id)
     }
 }
 
@@ -46,7 +47,7 @@ impl FromStr for MembershipStamp {
         let mut parse_next = |radix| u64::from_str_radix(parts.next().unwrap_or_default(), radix);
         Ok(Self {
             cluster_id: Some(parse_next(16)?),
-            log_index: parse_next(10)?,
+            settled_count: parse_next(10)?,
             max_controller_id: parse_next(10)?,
         })
     }

@@ -77,8 +77,11 @@ async fn run_negotiation<S: SessionSocket>(
             NegotiationStep::Admit if missing.is_some_and(|stamp| stamp.cluster_id.is_some()) => {
                 NegotiationStep::Reject(Rejection::Unavailable)
             }
-            // A token names no cluster. One that this replica knows is no newer than its log.
-            NegotiationStep::Reject(Rejection::Enrollment(_)) if missing.is_some() => {
+            // A token names no cluster. One that this replica knows is no newer than its log, and
+            // after a restore an unknown one is probably from the lost history.
+            NegotiationStep::Reject(Rejection::Enrollment(_))
+                if missing.is_some() && server.state.head().epoch == 0 =>
+            {
                 NegotiationStep::Reject(Rejection::Unavailable)
             }
             NegotiationStep::Admit => {

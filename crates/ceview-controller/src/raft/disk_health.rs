@@ -11,7 +11,8 @@ pub struct DiskHealth {
     pub error: Option<String>,
     /// When the oldest unfinished write was queued.
     pending_since: Option<Instant>,
-    recent_latencies: [Duration; 4],
+    /// The longest write since the last vote.
+    pub max_latency: Duration,
 }
 
 impl DiskHealth {
@@ -23,8 +24,7 @@ impl DiskHealth {
     pub fn record_success(&mut self, now: Instant) -> bool {
         let latency =
             if self.error.is_some() { Duration::ZERO } else { self.get_pending_time(now) };
-        self.recent_latencies.rotate_right(1);
-        (self.recent_latencies[0], self.pending_since) = (latency, None);
+        (self.max_latency, self.pending_since) = (self.max_latency.max(latency), None);
         self.error.take().is_some()
     }
 
@@ -32,9 +32,9 @@ impl DiskHealth {
         self.pending_since.map_or(Duration::ZERO, |time| now - time)
     }
 
-    /// Returns the longest duration of the recent writes, an unfinished one included.
+    /// Returns the longest duration of a write since the last vote, an unfinished one included.
     pub fn get_latency(&self, now: Instant) -> Duration {
-        self.recent_latencies.into_iter().fold(self.get_pending_time(now), Ord::max)
+        self.max_latency.max(self.get_pending_time(now))
     }
 
     pub fn describe_problem(&self, now: Instant) -> Option<String> {

@@ -78,6 +78,7 @@ impl Replica {
         let raft = self
             .raft
             .get()
+            .filter(|_| !self.stopping.is_cancelled())
             .ok_or_else(|| AdminError::NotSaved("the leader has restarted".into()))?;
         if let Some(error) =
             self.log.get_disk_error().filter(|_| !matches!(request, LeaderRequest::GetReadIndex))

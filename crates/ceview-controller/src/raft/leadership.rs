@@ -64,7 +64,9 @@ impl Replica {
             if std::mem::replace(&mut vote, current_vote) != current_vote {
                 voted_at = Instant::now();
             }
-            let is_election_over = voted_at.elapsed() >= self.estimate_election_time();
+            let applied = self.machine.read_cluster().last_applied;
+            let is_election_over = applied.map(|it| it.leader_id) == vote.map(|it| it.leader_id)
+                || voted_at.elapsed() >= self.estimate_election_time();
             raft.runtime_config().elect(
                 self.may_campaign() && is_election_over && (!self.is_lagging() || is_last_resort),
             );

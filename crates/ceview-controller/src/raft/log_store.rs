@@ -231,6 +231,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.contents.write().vote = Some(*vote);
+        self.disk.write().max_latency = Duration::ZERO;
         self.write_durably(LogWrite::SetVote(*vote)).await
     }
 

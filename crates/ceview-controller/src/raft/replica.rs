@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ceview_api::controllers::ControllerAddresses;
-use ceview_model::MembershipStamp;
 use ceview_rollout::FormatVersion;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
@@ -24,9 +23,9 @@ use super::messages::AdminError;
 use super::origin_file::OriginFile;
 use super::peer_connections::PeerConnections;
 use super::recovery;
-use super::rollback::MembershipReport;
+use super::rollback::{MembershipReport, RollbackProof};
 use super::state_machine::{CompactionLimits, StateMachine};
-use super::storage::Storage;
+use super::storage::{DISCARDED_FILE_NAME, Storage};
 use super::types::{ControllerId, LogId, StoredMembership, TypeConfig, Vote};
 use crate::credentials::Credentials;
 
@@ -93,8 +92,8 @@ pub struct ReplicaState {
     pub(super) connections: Arc<PeerConnections>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) recovery: Mutex<RecoveryPhase>,
-    /// A committed membership that proves that the disk is old.
-    pub(super) rollback_proof: SetOnce<MembershipStamp>,
+    pub(super) has_discarded_state: bool,
+    pub(super) rollback_proof: SetOnce<RollbackProof>,
     /// Set when the recovery allows it.
     pub(super) raft: SetOnce<Raft>,
     pub(super) leader: LeaderState,
@@ -129,6 +128,7 @@ impl Replica {
     ) -> Result<Self> {
         let id = storage.identity.controller_id;
         let log = LogStore::start(storage.log_file, storage.log)?;
+        let has_discarded_state = storage.directory.join(DISCARDED_FILE_NAME).exists();
         let stores = (storage.machine.clone(), log.clone());
         let connections = PeerConnections::new(
             storage.identity,
@@ -136,7 +136,7 @@ impl Replica {
             options.peer_source_ip,
             options.peer_addresses.clone(),
             credentials.clone(),
-            move || MembershipReport::new(id, &stores.0.read_cluster(), &stores.1),
+            move || MembershipReport::new(&stores.0.read_cluster(), &stores.1, has_discarded_state),
         );
         let replica = Self(Arc::new(ReplicaState {
             id,
@@ -148,6 +148,7 @@ impl Replica {
             connections: Arc::new(connections),
             credentials,
             recovery: RecoveryPhase::Probing(BTreeMap::new()).into(),
+            has_discarded_state,
             rollback_proof: SetOnce::new(),
             raft: SetOnce::new(),
             leader: LeaderState::new(),

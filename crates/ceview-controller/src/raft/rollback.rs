@@ -1,9 +1,10 @@
 //! Handles a disk from when the cluster had one or two voters (R20).
 //!
 //! Such a disk names no voter that must have a current one, so [`super::recovery`] cannot rely on
-//! it. But each of those voters takes part in every commit. A committed membership that its log
-//! lacks therefore proves a rollback, and the log may have forked since. A fork can reuse log IDs,
-//! which defeats Raft's log matching, so the controller discards its whole state.
+//! it. But the next membership cannot commit without one of those voters. A committed membership
+//! that all of them lack therefore proves a rollback, and the log may have forked since. A fork can
+//! reuse log IDs, which defeats Raft's log matching, so the controller discards its whole state. A
+//! controller whose membership has more voters never does.
 
 use std::time::Duration;
 
@@ -21,10 +22,10 @@ use super::replica::{RecoveryPhase, Replica};
 use super::snapshot::{ClusterState, decode_snapshot};
 use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
 use super::transfer::exchange_until_stalled;
-use super::types::{ControllerId, LogData, LogEntry, LogId, Membership, decode_command};
+use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command};
 
 /// With more voters, old disks on all of them would be half of a cluster of up to six.
-const MAX_UNANIMOUS_VOTER_COUNT: usize = 2;
+const MAX_SMALL_VOTER_COUNT: usize = 2;
 /// The peer first encodes its state.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -33,76 +34,99 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct MembershipReport {
     pub committed: MembershipStamp,
-    /// The last membership in its log, if no later one can commit without this controller.
+    /// The last membership in its log, if that has one or two voters.
     pub upper_bound: Option<MembershipStamp>,
+    /// Its state came from a peer, so it may have taken part in a fork before.
+    pub has_discarded_state: bool,
+}
+
+/// Why a controller discards its state.
+pub struct RollbackProof {
+    /// A committed membership that its log lacks.
+    missing: MembershipStamp,
+    /// Every voter of its membership lacked it too. Otherwise its log may only be behind.
+    is_certain: bool,
 }
 
 impl MembershipReport {
-    pub fn new(id: ControllerId, cluster: &ClusterState, log: &LogStore) -> Self {
-        let is_voter = |it: &Membership| it.get_joint_config().iter().all(|ids| ids.contains(&id));
-        let upper_bound = find_unanimous_stamp(cluster, log, is_voter);
-        Self { committed: cluster.get_membership_stamp(), upper_bound }
+    pub fn new(cluster: &ClusterState, log: &LogStore, has_discarded_state: bool) -> Self {
+        let pending = log.list_memberships_after(cluster.last_applied);
+        let last = pending.last().unwrap_or(&cluster.membership);
+        let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
+        let stamp = cluster.build_stamp(last, ids.fold(cluster.max_controller_id, Ord::max));
+        let upper_bound = (last.voter_ids().count() <= MAX_SMALL_VOTER_COUNT).then_some(stamp);
+        Self { committed: cluster.get_membership_stamp(), upper_bound, has_discarded_state }
     }
-}
 
-/// Returns the stamp of the last membership, if it has one or two voters and satisfies `condition`.
-fn find_unanimous_stamp(
-    cluster: &ClusterState,
-    log: &LogStore,
-    condition: impl FnOnce(&Membership) -> bool,
-) -> Option<MembershipStamp> {
-    let pending = log.list_memberships_after(cluster.last_applied);
-    let last = pending.last().unwrap_or(&cluster.membership);
-    let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
-    let stamp = MembershipStamp {
-        log_index: last.log_id().index().unwrap_or(0),
-        max_controller_id: ids.fold(cluster.max_controller_id, Ord::max).0,
-        ..cluster.get_membership_stamp()
-    };
-    (last.voter_ids().count() <= MAX_UNANIMOUS_VOTER_COUNT && condition(last.membership()))
-        .then_some(stamp)
+    fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
+        self.upper_bound.is_some_and(|bound| stamp.is_ahead_of(&bound))
+    }
 }
 
 impl Replica {
     pub(super) fn report_membership(&self) -> MembershipReport {
-        MembershipReport::new(self.id, &self.machine.read_cluster(), &self.log)
+        MembershipReport::new(&self.machine.read_cluster(), &self.log, self.has_discarded_state)
     }
 
     /// Returns whether a client that knows `stamp` must be refused, because the voters that this
     /// controller relies on could all have old disks.
     pub(crate) fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
-        find_unanimous_stamp(&self.machine.read_cluster(), &self.log, |_| true)
-            .is_some_and(|own| stamp.is_ahead_of(&own))
+        self.report_membership().lacks_membership(stamp)
     }
 
-    /// Stops this controller if `report`, or the ID of `peer`, proves that its own disk is old.
-    /// Otherwise returns whether the disk of `peer` is proven to be old.
-    pub(super) fn compare_memberships(
+    /// Stops this controller if `report`, or the ID of `peer`, shows that its log may have forked.
+    /// Otherwise returns whether that of `peer` may have.
+    pub(super) async fn compare_memberships(
         &self,
         peer: ControllerId,
         report: &MembershipReport,
     ) -> Result<bool> {
-        // In this order, `own` reflects at least `applied_index`.
-        let applied_index = self.machine.read_cluster().last_applied.index();
         let own = self.report_membership();
         let max_controller_id = report.committed.max_controller_id.max(peer.0);
-        let proof = MembershipStamp { max_controller_id, ..report.committed };
-        // A controller that followed a fork without voting has applied another entry at that index.
-        let is_forked = report.committed.is_ahead_of(&own.committed)
-            && applied_index >= Some(report.committed.log_index);
-        if is_forked || own.upper_bound.is_some_and(|bound| proof.is_ahead_of(&bound)) {
+        let missing = MembershipStamp { max_controller_id, ..report.committed };
+        // A fork that has issued IDs of its own is no evidence against anyone.
+        let is_peer_behind = report.lacks_membership(&own.committed);
+        if !is_peer_behind
+            && own.lacks_membership(&missing)
+            && let Some(proof) = self.find_rollback_proof(missing, peer, report).await
+        {
             self.rollback_proof.set(proof).ok();
             self.stopping.cancel();
             bail!("controller {peer} has a membership that this disk predates");
         }
-        Ok(report.upper_bound.is_some_and(|bound| own.committed.is_ahead_of(&bound)))
+        Ok(is_peer_behind)
     }
 
-    /// Stops Raft, and stores a peer's state for the next start. `proof` is the membership that the
-    /// log lacks, and `start_log` was the end of the log when this process started.
+    /// Returns `None` if this log is only behind. A fork needs every voter of its membership, so one
+    /// that has reached `missing` with its own log rules a fork out.
+    async fn find_rollback_proof(
+        &self,
+        missing: MembershipStamp,
+        peer: ControllerId,
+        peer_report: &MembershipReport,
+    ) -> Option<RollbackProof> {
+        let fetch_report = async |id| match id == peer {
+            true => Some(*peer_report),
+            false => self.fetch_probe(id).await.ok().map(|response| response.report),
+        };
+        let voters = Vec::from_iter(self.get_membership().voter_ids().filter(|&id| id != self.id));
+        let reports = futures::future::join_all(voters.into_iter().map(fetch_report)).await;
+        let is_current =
+            |it: &MembershipReport| !it.lacks_membership(&missing) && !it.has_discarded_state;
+        let is_behind =
+            reports.iter().flatten().any(is_current) || !self.lacks_membership(&missing);
+        let is_certain =
+            reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)));
+        // Release 0.3.0 names no cluster in a report, and cannot send its state.
+        (!is_behind && (is_certain || missing.cluster_id.is_some()))
+            .then_some(RollbackProof { missing, is_certain })
+    }
+
+    /// Stops Raft, and stores a peer's state for the next start. `start_log` was the end of the log
+    /// when this process started.
     pub(super) async fn discard_state(
         &self,
-        proof: &MembershipStamp,
+        proof: &RollbackProof,
         start_log: Option<LogId>,
     ) -> Result<()> {
         let problem = "its disk is from before the cluster grew";
@@ -112,7 +136,7 @@ impl Replica {
         if let Some(raft) = self.raft.get() {
             raft.shutdown().await?;
         }
-        let is_forked = self.has_saved_request_after(start_log).await?;
+        let is_forked = proof.is_certain && self.has_saved_request_after(start_log).await?;
         if is_forked {
             let message = format!(
                 "controller {0} may have saved requests that its cluster lacks, because {problem}. \
@@ -125,7 +149,7 @@ impl Replica {
                 .context(message.clone())?;
             bail!(message);
         }
-        let (cluster, snapshot) = self.fetch_current_state(proof, problem).await;
+        let (cluster, snapshot) = self.fetch_current_state(&proof.missing, problem).await;
         self.check_still_member(cluster.membership.get_node(&self.id).is_none())?;
         ensure!(
             cluster.membership.voter_ids().any(|voter| voter != self.id),

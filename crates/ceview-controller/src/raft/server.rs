@@ -60,7 +60,7 @@ async fn serve_connection(
         limit.try_acquire_permit(socket.peer_addr()?.ip()).context("too many handshakes")?;
     let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
     drop(permit);
-    let has_old_disk = replica.compare_memberships(greeting.sender, &greeting.report)?;
+    let has_old_disk = replica.compare_memberships(greeting.sender, &greeting.report).await?;
     let mut cluster = replica.machine.watch_cluster();
     let anchors = cluster.borrow().authority.get_trust_anchors();
     let serve = async {

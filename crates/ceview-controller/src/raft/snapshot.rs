@@ -34,10 +34,21 @@ pub struct ClusterState {
 
 impl ClusterState {
     pub fn get_membership_stamp(&self) -> MembershipStamp {
+        self.build_stamp(&self.membership, self.max_controller_id)
+    }
+
+    /// Returns the stamp of `membership`, up to which IDs through `max_id` were issued.
+    pub fn build_stamp(
+        &self,
+        membership: &StoredMembership,
+        max_id: ControllerId,
+    ) -> MembershipStamp {
+        let voting_count = membership.nodes().filter(|(_, member)| member.is_voting).count();
+        let pending_count = voting_count.saturating_sub(membership.voter_ids().count());
         MembershipStamp {
             cluster_id: Some(self.cluster_id),
-            log_index: self.membership.log_id().map_or(0, |log_id| log_id.index),
-            max_controller_id: self.max_controller_id.0,
+            settled_count: max_id.0.saturating_sub(pending_count as u64),
+            max_controller_id: max_id.0,
         }
     }
 }

@@ -111,7 +111,9 @@ impl Replica {
     /// Contacts every peer until the recovery rule decides. A fence is valid only `before_raft`.
     async fn find_constraints(&self, before_raft: bool) -> Result<Constraints> {
         let mut recovery = Recovery::new(self.id, self.answer_probe(self.id).probe);
-        let must_listen = before_raft && self.report_membership().upper_bound.is_some();
+        let must_listen = before_raft
+            && self.report_membership().upper_bound.is_some()
+            && self.get_membership().voter_ids().any(|id| id == self.id);
         let listening_time = self.options.election_timeout * LISTENING_TIMEOUT_COUNT;
         let origin = OriginFile::new(&self.directory);
         let mut is_unconfirmed_copy = must_listen && self.is_copy;
@@ -155,7 +157,7 @@ impl Replica {
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
-                    // The other of two voters holds every commit, unless its disk is old as well.
+                    // A fork needs both of two voters.
                     is_unconfirmed_copy &= response.is_copy || !response.probe.voters.contains(&id);
                     self.connections.record_membership(&response.membership);
                     recovery.record_probe(id, ticket, response.probe);
@@ -219,10 +221,13 @@ impl Replica {
     }
 
     async fn send_probe(&self, id: ControllerId) -> Result<Box<ProbeResponse>> {
+        let response = self.fetch_probe(id).await?;
+        self.compare_memberships(id, &response.report).await.map(|_| response)
+    }
+
+    pub(super) async fn fetch_probe(&self, id: ControllerId) -> Result<Box<ProbeResponse>> {
         match self.connections.call(id, &Request::Probe, PROBE_TIMEOUT).await? {
-            Response::Probe(response) => {
-                self.compare_memberships(id, &response.report).map(|_| response)
-            }
+            Response::Probe(response) => Ok(response),
             _ => bail!("controller {id} sent an unexpected response"),
         }
     }

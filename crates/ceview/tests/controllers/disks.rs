@@ -38,6 +38,21 @@ fn a_voter_whose_disk_hangs_is_reported_and_permits_no_removal_or_retirement() {
     cluster.run("controller retire-ca");
 }
 
+#[test]
+fn a_stall_of_the_disks_that_has_ended_delays_no_election() {
+    let mut cluster = Cluster::start(3);
+    cluster.run("controller transfer-leader 3");
+    cluster.wait_until_healthy();
+    run_with_hung_disk(&cluster, 0, || {
+        stop_thread(&cluster, 1, "raft-log");
+        wait_for_blocked_reason(&cluster, 1, "the disk has not answered");
+        cluster.send_signal(2, rustix::process::Signal::KILL);
+    });
+    cluster.wait_for_exit(2);
+    let client = cluster.connect(&[0, 1]).with_timeout(std::time::Duration::from_secs(15));
+    cluster.try_save_policy(&client, build_policy(1)).unwrap();
+}
+
 /// A library that makes each fsync of `log.tail`, which it recognizes by its size, take 2.1 s once
 /// the file `slow` exists.
 const SLOW_DISK_SOURCE: &str = r#"

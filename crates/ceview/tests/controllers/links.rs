@@ -20,7 +20,7 @@ fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream, latency: Duration
 }
 
 /// Returns the address of a slow link to `target`.
-fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
+pub fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
     let listener = TcpListener::bind((target.ip(), 0)).unwrap();
     socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
     let address = listener.local_addr().unwrap();

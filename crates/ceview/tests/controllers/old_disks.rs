@@ -2,10 +2,10 @@
 
 use std::fs::File;
 
-use ceview_api::{Client, Config};
+use ceview_api::{Client, Config, Operation, PolicyRequest};
 
 use crate::administration::Agent;
-use crate::cluster::{Cluster, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
+use crate::cluster::{Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
 
 /// Grows a cluster from `old_count` to `new_count` voters, and saves policy 1. Also returns the
 /// operator's configuration from before the growth.
@@ -198,6 +198,75 @@ fn a_non_voting_controller_that_followed_a_fork_rejoins_without_its_log() {
     });
     (2..4).for_each(|machine| cluster.spawn(machine));
     cluster.assert_policy(&[0, 1, 2, 3], 1);
+}
+
+#[test]
+fn a_fork_with_a_later_membership_entry_displaces_no_current_controller() {
+    let mut cluster = Cluster::start(1);
+    (1..3).for_each(|machine| assert_eq!(cluster.create(machine, "join"), machine as u64 + 1));
+    let old_config = cluster.load_config();
+    cluster.kill(&[0]);
+    copy_directory(&cluster.get_data_directory(0), &cluster.get_path("old-0"));
+    (0..3).for_each(|machine| cluster.spawn(machine));
+    cluster.wait_until_healthy();
+    cluster.save_policy(&[0], 1);
+    let index = cluster.wait_for_status(0, 1, |_| true).applied_index;
+    cluster.kill(&[0, 1, 2]);
+
+    start_from_old_image(&mut cluster, 0);
+    let client = wait_for_fork(&cluster, &old_config);
+    cluster.wait_for_status(0, 1, |status| status.applied_index > index);
+    cluster.kill(&[0]);
+    cluster.edit_config(0, |text| text.replace(":7100", ":7300"));
+    cluster.spawn(0);
+    wait_for_fork(&cluster, &old_config);
+    cluster.wait_for_status(0, 1, |status| status.blocked_reason.is_none());
+
+    (1..3).for_each(|machine| cluster.spawn(machine));
+    cluster.assert_policy(&[1, 2], 1);
+    assert_eq!(cluster.runtime.block_on(client.get_policy()).unwrap().text, build_policy(1));
+}
+
+#[test]
+fn the_second_voter_keeps_its_state_although_it_hears_of_the_growth_before_it_has_the_entry() {
+    let mut cluster = Cluster::start(1);
+    let latency = std::time::Duration::from_millis(40);
+    let address = crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), latency);
+    cluster.create(1, &format!("join --peer-address {address}"));
+    cluster.spawn(1);
+    cluster.wait_until_healthy();
+    cluster.run("controller transfer-leader 1");
+    cluster.create(2, "join");
+    // The promotion follows this entry, which needs seconds to reach controller 2.
+    let (client, text) = (cluster.connect(&[0]), build_policy(1) + &" ".repeat(450_000));
+    let operation = Operation::ApplyPolicy(PolicyRequest { text, ..Default::default() });
+    let write = cluster.runtime.spawn(async move { client.submit(&operation).await });
+    std::thread::sleep(10 * latency);
+    cluster.spawn(2);
+    cluster.runtime.block_on(write).unwrap().unwrap();
+    cluster.save_policy(&[2], 2);
+    cluster.kill(&[2]);
+    cluster.spawn(2);
+    cluster.wait_until_healthy();
+    assert!(!cluster.read_log(1).contains("before the cluster grew"));
+}
+
+#[test]
+fn a_restored_cluster_refuses_a_token_of_the_lost_history_for_good() {
+    let mut cluster = Cluster::start(1);
+    cluster.run("controller backup backup");
+    cluster.kill(&[0]);
+    cluster.grow_to(3);
+    let token = cluster.run("token create --tag tag:gateway");
+    // Release 0.3.0 refuses an unknown key.
+    let text = std::fs::read_to_string(cluster.get_path("operator.toml")).unwrap();
+    assert!(text.contains("\n# membership: ") && !text.contains("\nmembership"));
+    cluster.kill(&[0, 1, 2]);
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.create(0, "restore backup --accept-loss --config new.toml");
+    cluster.spawn(0);
+    let mut agent = spawn_agent(&cluster, "dock", &format!("--token {token}"));
+    assert_eq!(wait_until("the agent exits", || agent.0.try_wait().unwrap()).code(), Some(1));
 }
 
 /// A known issue: the controller has the files and the inputs of a real cluster of one.
