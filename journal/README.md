@@ -3,6 +3,8 @@
 Each file records one design decision: the problem, the options, their numbers and the wrong guesses. A file describes the
 code of its time; [docs/](../README.md#documentation) describes today's.
 
+[bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, the fix, its cost and its test. The testers are models.
+
 ## Changes and gates
 
 - [overlapping-credentials](overlapping-credentials.md): why old and new keys and addresses work at the same time
