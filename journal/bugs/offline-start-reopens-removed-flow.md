@@ -13,6 +13,9 @@ end those; `NAME~earlier` and `nodes~suspected` do.
 
 **Tests.** `removal_waits_for_a_stored_lease_after_an_acknowledgement_or_a_confirm_down` in `ceview-rollout`.
 
+**Failed attempts.** In 2 of 6,000 simulated schedules, the first version kept a revocation open for a revoked peer whose every
+instance had acknowledged it: `revoked_peer_that_had_acknowledged_holds_a_revocation_only_by_its_old_disk`.
+
 **Cost.** A removal between two such nodes, and the revocation of a peer of one, completes one lease later unless an
 operator confirms, even if all are online. Two old disks are indistinguishable from a site that lost power, so nothing
 shorter is safe. Up to 32 small records for each such node.

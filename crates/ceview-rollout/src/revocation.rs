@@ -60,7 +60,11 @@ impl Revocations {
     }
 
     pub fn forget_stopped_peers(&mut self, common: &Common) {
-        self.revoked_peers.retain(|&(_, peer)| common.members.is_leased(peer, common.now()));
+        self.revoked_peers.retain(|&(id, peer)| match common.version.precedes_version_5() {
+            true => common.members.is_leased(peer, common.now()),
+            // The peer may have been awaited only for an earlier instance.
+            false => common.members.may_enforce_older(peer, self.open[&id].1, common.now()),
+        });
     }
 
     /// Returns whether the nodes in `awaited` refuse the node of revocation `id`.

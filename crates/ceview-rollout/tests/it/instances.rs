@@ -444,3 +444,15 @@ fn node_rejoins_a_second_restore_whose_clock_is_behind_the_first() {
         connect_server(&mut fleet, 1, 0).unwrap();
     }
 }
+
+#[test]
+fn revoked_peer_that_had_acknowledged_holds_a_revocation_only_by_its_old_disk() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| it.offline_start_tags = ["tag:server".into()].into());
+    fleet.bring_online("server");
+    let id = fleet.submit(Action::Revoke("scanner".into()));
+    fleet.submit(Action::Revoke("server".into()));
+    assert!(!is_complete_after(&mut fleet, id, SETTLE_TIME));
+    confirm_down(&mut fleet, "server~earlier");
+    assert!(is_complete_after(&mut fleet, id, SETTLE_TIME));
+}
