@@ -58,14 +58,6 @@ async def interrupt_process(process: Process, kind: str) -> None:
         await process.stop(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
 
 
-async def confirm_earlier_process_down(cluster: Cluster, node: str) -> None:
-    """Follows the manual for a node that runs on a rolled-back disk, which may be a copy (R33).
-
-    The command finds nothing to confirm if the earlier lease has ended, or the agent is of 0.3.0.
-    """
-    await cluster.record_call("node", "confirm-down", f"{node}~earlier")
-
-
 def count_proxied_nodes(cluster: Cluster, proxy: str) -> int:
     addresses = (cluster.latest[node]["proxy"] or "" for node in PROXIED_NODES)
     return sum(address.startswith(f"{cluster.machines[proxy].host}:") for address in addresses)
@@ -294,8 +286,6 @@ class Faults:
         if kind not in ("empty_disk", "revoke"):
             agent.start()
             if await self._cluster.wait_until_forwarding(node):
-                if kind == "old_disk":
-                    await confirm_earlier_process_down(self._cluster, node)
                 return
             # A disk from before a completed rotation needs a replacement token.
             if kind != "old_disk":

@@ -7,7 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from random import Random
 
 from .cluster import Cluster, RunError
-from .faults import confirm_earlier_process_down, fill_disk, make_proxies_hostile
+from .faults import fill_disk, make_proxies_hostile
 from .fleet import FLOWS, PROXIED_NODES, VARIABLE_PORTS, Flow, Rule
 from .history import Fault, Observation, get_time
 from .middlebox import BEHAVIORS
@@ -153,8 +153,6 @@ class Script:
                 controller.send_signal(signal.SIGCONT)
         if not all(await asyncio.gather(*map(self._cluster.wait_until_forwarding, nodes))):
             raise RunError(f"one of {nodes} exited after its restart")
-        for node in ROLLED_BACK_NODES:
-            await confirm_earlier_process_down(self._cluster, node)
 
     async def _restart_owner_with_old_keys(self) -> None:
         """The controllers must refuse the retired identity key, which ends the agent."""
