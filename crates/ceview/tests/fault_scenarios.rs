@@ -7,8 +7,12 @@ use std::sync::Mutex;
 
 use lab_support::{assert_status, build_command};
 
+fn get_scenario_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)
+}
+
 fn list_scenarios(directory: &str) -> Vec<PathBuf> {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(directory);
+    let directory = get_scenario_path(directory);
     let mut paths = Vec::from_iter(directory.read_dir().unwrap().map(|it| it.unwrap().path()));
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
     paths.sort();
@@ -45,6 +49,17 @@ fn every_quick_fault_scenario_passes() {
     });
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{} scenarios failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// A known issue: the restored cluster cannot know the rules of the lost history.
+#[test]
+#[should_panic(expected = "Udp:7900): a probe sent at")]
+fn no_third_rule_set_is_in_force_after_a_restore() {
+    if let Some(failure) =
+        run_scenario(&get_scenario_path("known-issues/restore-third-rule-set.toml"))
+    {
+        panic!("{failure}");
+    }
 }
 
 #[test]

@@ -12,9 +12,13 @@ pub struct Agent(pub Child);
 
 impl Agent {
     pub fn spawn(cluster: &Cluster, options: &str) -> Self {
+        Self::spawn_on_port(cluster, 7200, options)
+    }
+
+    pub fn spawn_on_port(cluster: &Cluster, port: u16, options: &str) -> Self {
         let listen = cluster.get_ip(7);
         let arguments =
-            format!("agent --data-dir agent --name truck --listen {listen}:7200 {options}");
+            format!("agent --data-dir agent --name truck --listen {listen}:{port} {options}");
         Self(cluster.build_command(&arguments).stderr(Stdio::null()).spawn().unwrap())
     }
 

@@ -58,3 +58,22 @@ fn a_node_that_the_lost_history_revoked_returns_without_a_restart() {
     });
     wait_for_agent(&cluster);
 }
+
+/// A known issue: a revoked agent does not dial, and prompts go to the endpoints in the backup.
+#[test]
+#[should_panic(expected = "the agent still takes itself for revoked")]
+fn a_node_that_the_lost_history_revoked_returns_from_another_endpoint() {
+    let mut cluster = Cluster::start(1);
+    let agent = Agent::enroll(&cluster);
+    cluster.run("controller backup backup");
+    drop(agent);
+    let _agent = Agent::spawn_on_port(&cluster, 7201, "");
+    wait_for_agent(&cluster);
+    cluster.run("node revoke truck --wait complete");
+    wait_for_json(&cluster, "status --data-dir agent", |it| it["stop_reason"] == "revoked");
+    restore_backup(&mut cluster);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let status: Value =
+        serde_json::from_str(&cluster.run("status --data-dir agent --json")).unwrap();
+    assert_ne!(status["stop_reason"], "revoked", "the agent still takes itself for revoked");
+}

@@ -113,3 +113,19 @@ fn a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after
     wait_until(|| is_leaked(&client, "10.10.9.9"), |&is_leaked| !is_leaked);
     assert!(!is_leaked(&client, "10.10.0.2"));
 }
+
+/// A known issue: a controller does not reveal a node that no rule relates to the client.
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+#[should_panic(expected = "a packet for a node left by the uplink")]
+fn a_resolver_that_is_an_unrelated_node_gets_no_clear_text() {
+    let mut testbed = Testbed::start();
+    testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
+    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
+    restart_with_resolvers(&testbed, &mut client);
+    client.agent.wait_until_forwarding();
+    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
+    // Leaves time for the answer to the peering request.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!is_leaked(&client, "10.10.0.2"), "a packet for a node left by the uplink");
+}
