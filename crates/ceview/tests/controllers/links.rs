@@ -6,11 +6,15 @@ use std::time::{Duration, Instant};
 
 use crate::cluster::{Cluster, NODE_PORT, PEER_PORT, build_policy, wait_until};
 
-/// Copies `source` to `target` at up to 100 KB/s, and delays each read by `latency`.
-fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream, latency: Duration) {
+/// Copies `source` to `target` at up to 100 KB/s, and delays each read by `get_delay`.
+fn copy_slowly(
+    mut source: &TcpStream,
+    mut target: &TcpStream,
+    get_delay: impl Fn(&[u8]) -> Duration,
+) {
     let mut buffer = [0; 4000];
     while let Ok(length @ 1..) = source.read(&mut buffer) {
-        std::thread::sleep(latency);
+        std::thread::sleep(get_delay(&buffer[..length]));
         if target.write_all(&buffer[..length]).is_err() {
             break;
         }
@@ -20,7 +24,10 @@ fn copy_slowly(mut source: &TcpStream, mut target: &TcpStream, latency: Duration
 }
 
 /// Returns the address of a slow link to `target`.
-pub fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
+pub fn start_slow_link(
+    target: SocketAddr,
+    get_delay: impl Fn(&[u8]) -> Duration + Copy + Send + 'static,
+) -> SocketAddr {
     let listener = TcpListener::bind((target.ip(), 0)).unwrap();
     socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
     let address = listener.local_addr().unwrap();
@@ -28,8 +35,8 @@ pub fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(target) else { continue };
             let (reader, writer) = (server.try_clone().unwrap(), client.try_clone().unwrap());
-            std::thread::spawn(move || copy_slowly(&reader, &writer, latency));
-            std::thread::spawn(move || copy_slowly(&client, &server, latency));
+            std::thread::spawn(move || copy_slowly(&reader, &writer, get_delay));
+            std::thread::spawn(move || copy_slowly(&client, &server, get_delay));
         }
     });
     address
@@ -38,7 +45,7 @@ pub fn start_slow_link(target: SocketAddr, latency: Duration) -> SocketAddr {
 #[test]
 fn a_large_entry_is_saved_over_a_slow_link() {
     let mut cluster = Cluster::start(1);
-    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), Duration::ZERO);
+    let address = start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |_| Duration::ZERO);
     cluster.create(1, &format!("join --peer-address {address}"));
     cluster.spawn(1);
     cluster.wait_until_healthy();
@@ -51,7 +58,7 @@ fn a_large_entry_is_saved_over_a_slow_link() {
 fn a_distant_controller_is_promoted() {
     let mut cluster = Cluster::start(2);
     let address =
-        start_slow_link((cluster.get_ip(2), PEER_PORT).into(), Duration::from_millis(125));
+        start_slow_link((cluster.get_ip(2), PEER_PORT).into(), |_| Duration::from_millis(125));
     cluster.create(2, &format!("join --peer-address {address}"));
     cluster.spawn(2);
     assert!(cluster.wait_until_healthy().controllers[2].is_voter);

@@ -1,8 +1,11 @@
 //! Disks from when the cluster had one or two voters.
 
 use std::fs::File;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use ceview_api::{Client, Config, Operation, PolicyRequest};
+use ceview_api::controllers::ControllerRole;
+use ceview_api::{Client, Config};
 
 use crate::administration::Agent;
 use crate::cluster::{Cluster, PEER_PORT, SHORT_TIMEOUT, build_policy, copy_directory, wait_until};
@@ -230,24 +233,32 @@ fn a_fork_with_a_later_membership_entry_displaces_no_current_controller() {
 #[test]
 fn the_second_voter_keeps_its_state_although_it_hears_of_the_growth_before_it_has_the_entry() {
     let mut cluster = Cluster::start(1);
-    let latency = std::time::Duration::from_millis(40);
-    let address = crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), latency);
+    // While armed, the link stops each connection at a TLS data record of a membership's size.
+    static IS_ARMED: AtomicBool = AtomicBool::new(false);
+    let address = crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |bytes| {
+        let has_membership =
+            bytes[0] == u8::from(rustls::ContentType::ApplicationData) && bytes.len() >= 250;
+        if has_membership && IS_ARMED.load(Ordering::SeqCst) {
+            Duration::MAX
+        } else {
+            Duration::ZERO
+        }
+    });
     cluster.create(1, &format!("join --peer-address {address}"));
     cluster.spawn(1);
     cluster.wait_until_healthy();
     cluster.run("controller transfer-leader 1");
     cluster.create(2, "join");
-    // The promotion follows this entry, which needs seconds to reach controller 2.
-    let (client, text) = (cluster.connect(&[0]), build_policy(1) + &" ".repeat(450_000));
-    let operation = Operation::ApplyPolicy(PolicyRequest { text, ..Default::default() });
-    let write = cluster.runtime.spawn(async move { client.submit(&operation).await });
-    std::thread::sleep(10 * latency);
+    cluster.save_policy(&[1], 1);
+    IS_ARMED.store(true, Ordering::SeqCst);
     cluster.spawn(2);
-    cluster.runtime.block_on(write).unwrap().unwrap();
+    cluster.wait_for_status(2, 3, |status| status.role == ControllerRole::Follower);
     cluster.save_policy(&[2], 2);
+    // Its new connections greet controller 2 with the committed promotion.
+    cluster.save_policy(&[2], 3);
     cluster.kill(&[2]);
     cluster.spawn(2);
-    cluster.wait_until_healthy();
+    cluster.wait_for_status(2, 2, |_| true);
     assert!(!cluster.read_log(1).contains("before the cluster grew"));
 }
 
