@@ -7,15 +7,18 @@ policy was narrowed.
 
 **Cause.** For a segment without a flow, the filter took the first direction that a rule allowed.
 
-**Fix.** The direction no longer depends on the rules. A `--tun` agent reads it from conntrack at its start, where the kernel has
-tracked the handshake. Otherwise a connection is inbound if its local port has a listener, or is below 32,768 while the remote one
-is not. An entry that the peer's segment creates is corrected by the application's first answer.
+**Fix.** A `--tun` agent reads the direction from conntrack at its start, where the kernel has tracked the handshake. Otherwise a
+connection is inbound if its local port has a listener, and outbound if only its remote port is below 32,768. An entry that the
+peer's segment creates is corrected by the application's first answer.
 
-Without conntrack, two cases get the wrong direction: a connection on a high port whose listener has closed, and one from a low
-port to a high one. They follow the rule for the other direction. Turning conntrack on for every `--tun` machine would fix them,
-and was rejected because its table would limit all of that machine's connections.
+Any other connection counts as outbound if a rule allows that, and else as inbound. A first version decided those by their ports
+alone, and a model tester showed that it ended allowed FTP connections.
+
+Without conntrack, a connection whose listener has closed can thus still get the wrong direction. Turning conntrack on for every
+`--tun` machine would fix that, and was rejected because its table would limit all of that machine's connections.
 
 **Tests.** `resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened` and
-`an_accepted_connection_keeps_its_direction_after_a_restart`, which failed without the fix.
+`an_accepted_connection_keeps_its_direction_after_a_restart`, which failed without the fix, and
+`connection_without_a_listener_resumes_in_the_direction_that_is_allowed`.
 
 **Cost.** One dump of the sockets and of the conntrack table at the start.

@@ -20,3 +20,6 @@ old address in their header.
 **A regression.** The promise check then failed: a server of the previous release loses its replies to an address with another
 owner, and flows to names had avoided that by following every renumber. Such a flow now starts again if its replies stop for 1 s while
 a peer has its source address. An outage in that state therefore changes its source too.
+
+A model tester found a second one: a flow stayed with its node after two renames gave its name to another. Each datagram to a name
+checks the name's node again (`socks_flow_follows_its_name_to_another_node`).

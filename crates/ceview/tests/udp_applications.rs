@@ -118,6 +118,18 @@ fn socks_flow_keeps_its_peer_and_a_new_one_reaches_the_next_owner() {
 }
 
 #[test]
+fn socks_flow_follows_its_name_to_another_node() {
+    let mesh = Mesh::start();
+    let client = mesh.connect_socks("first");
+    client.exchange_with(&mesh.services[0]);
+    for (name, new_name) in [("first", "spare"), ("second", "first")] {
+        mesh.cluster.run_ok(&["node", "rename", name, new_name]);
+    }
+    mesh.client.wait_for_status(|status| status["peers"].to_string().contains("spare"));
+    client.exchange_with(&mesh.services[1]);
+}
+
+#[test]
 fn forward_resolves_its_name_again_after_its_peering_has_ended() {
     let mesh = Mesh::start();
     let client = mesh.connect_forward();

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use ceview_model::NodeId;
 use ceview_stack::{Driver, Flow, SocketError, Stack, TcpListener, TcpStream, UdpSocket};
 
 use super::target::parse_target;
@@ -92,10 +93,10 @@ impl Sockets {
         self.stack().ping(address, 0).await
     }
 
-    /// Returns whether a peer has `address` now.
-    pub(super) async fn is_peer_address(&self, address: Ipv4Addr) -> bool {
+    /// Returns the peer that has `address` now.
+    pub(super) async fn find_peer(&self, address: Ipv4Addr) -> Option<NodeId> {
         let find_peer = move |node: &ceview_node::Node| node.data_plane()?.find_peer(address);
-        self.node.read_node(find_peer).await.flatten().is_some()
+        self.node.read_node(find_peer).await.flatten()
     }
 
     fn update_address(&self) {

@@ -41,7 +41,7 @@ pub(super) type Payloads = mpsc::Receiver<Payload>;
 pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target: HostPort) {
     let listener = Arc::new(listener);
     let receive = || receive_request(&listener);
-    let start_session = |client, payloads| {
+    let start_session = |client, mut payloads| {
         let (listener, sockets, target) = (listener.clone(), sockets.clone(), target.clone());
         async move {
             let remote = SocketAddrV4::new(sockets.resolve(&target.host).await?, target.port);
@@ -51,7 +51,7 @@ pub(super) async fn forward_port(listener: UdpListener, sockets: Sockets, target
             let (mesh, listener) = (&mesh, &listener);
             relay_datagrams(
                 flow,
-                payloads,
+                &mut payloads,
                 |payload| async move { flow.send(&payload).await },
                 || async move { Ok(mesh.recv_from().await?.payload) },
                 |reply| async move { listener.send_to(&reply, client).await },
@@ -71,7 +71,7 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
         Ok((datagram.payload, (datagram.destination, datagram.source)))
     };
     let get_peer = |(_, client): &(Ipv4Addr, SocketAddrV4)| Some(*client.ip());
-    let start_session = |(local, client), payloads| {
+    let start_session = |(local, client), mut payloads| {
         let (listener, target) = (listener.clone(), target.clone());
         async move {
             let _permit = reserve_descriptor_for(get_peer(&(local, client)))?;
@@ -79,7 +79,7 @@ pub(super) async fn expose_port(listener: ceview_stack::UdpSocket, target: HostP
             let (service, target) = (&connect_service(&target).await?, &target);
             relay_datagrams(
                 flow,
-                payloads,
+                &mut payloads,
                 |payload| async move { send_to_service(service, target, &payload).await },
                 || async move { Ok(receive_datagram(service).await?.0) },
                 |reply| async move { flow.send(&reply).await },
@@ -176,7 +176,7 @@ fn queue_payload(sender: &mpsc::Sender<Payload>, bytes: Vec<u8>) {
 /// Relays until an error, the end of `flow` or the idle timeout. A closed port loses one datagram.
 pub(super) async fn relay_datagrams<Reply, SendRequest, ReceiveReply, SendReply>(
     flow: &UdpFlow<'_>,
-    mut payloads: Payloads,
+    payloads: &mut Payloads,
     send_request: impl Fn(Vec<u8>) -> SendRequest,
     receive_reply: impl Fn() -> ReceiveReply,
     send_reply: impl Fn(Reply) -> SendReply,

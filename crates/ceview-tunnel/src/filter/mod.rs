@@ -101,6 +101,13 @@ impl FilterContext<'_> {
             && self.allows(Direction::Inbound, ports)
     }
 
+    /// Returns the origin of a TCP connection whose entry was lost. The rules decide only between
+    /// origins that the machine cannot rule out.
+    fn find_origin(&self, ports: FlowPorts, addresses: AddressPair) -> Direction {
+        let origins = self.origins.list_origins(ports.to_ends(addresses));
+        origins.iter().copied().find(|&origin| self.allows(origin, ports)).unwrap_or(origins[0])
+    }
+
     fn get_addresses(&self) -> TunnelAddresses {
         TunnelAddresses { own: self.view.local.addresses, peer: self.peer.addresses }
     }
@@ -449,7 +456,7 @@ impl Filter {
                     && (direction == Direction::Outbound
                         || context.origins.inherited.contains_key(&ends)) =>
             {
-                context.origins.find_origin(ends)
+                context.find_origin(ports, addresses.application)
             }
             SegmentKind::Datagram if self.is_reply_of_lost_flow(context, direction, ports) => {
                 direction.reverse()
@@ -530,7 +537,7 @@ fn continue_flow(
         && flow.is_unconfirmed()
         && matches!(kind, SegmentKind::Tcp(tcp) if !tcp.is_reset)
     {
-        flow.set_origin(context, ports, context.origins.find_origin(ports.to_ends(input)));
+        flow.set_origin(context, ports, context.find_origin(ports, input));
     }
     let is_allowed = match kind {
         SegmentKind::Datagram => flow.admit_datagram(context, ports, direction),

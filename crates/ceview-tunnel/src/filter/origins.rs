@@ -16,7 +16,8 @@ pub struct ConnectionOrigins {
     /// The connections that are older than the data plane, by local and remote end. The value says
     /// whether the remote end opened one, if that was recorded.
     pub inherited: BTreeMap<(SocketAddrV4, SocketAddrV4), Option<bool>>,
-    pub listening_ports: BTreeSet<u16>,
+    /// `None` without a kernel interface.
+    pub listening_ports: Option<BTreeSet<u16>>,
     /// Until then, a datagram can belong to a flow that is older than the data plane.
     pub(super) inherits_datagrams_until: Instant,
 }
@@ -30,17 +31,26 @@ impl ConnectionOrigins {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             inherited: BTreeMap::new(),
-            listening_ports: BTreeSet::new(),
+            listening_ports: None,
             inherits_datagrams_until: now + DATAGRAM_TIMEOUT,
         }
     }
 
-    /// Returns the direction in which an existing connection was opened.
-    pub(super) fn find_origin(&self, ends: (SocketAddrV4, SocketAddrV4)) -> Direction {
+    /// Returns the directions in which an existing connection can have been opened, likeliest first.
+    pub(super) fn list_origins(&self, ends: (SocketAddrV4, SocketAddrV4)) -> &'static [Direction] {
+        use Direction::{Inbound, Outbound};
         let (local_port, remote_port) = (ends.0.port(), ends.1.port());
-        let is_inbound = self.inherited.get(&ends).copied().flatten().unwrap_or_else(|| {
-            self.listening_ports.contains(&local_port) || is_server_port(local_port, remote_port)
-        });
-        if is_inbound { Direction::Inbound } else { Direction::Outbound }
+        let has_listener = match &self.listening_ports {
+            Some(ports) => ports.contains(&local_port),
+            None => is_server_port(local_port, remote_port),
+        };
+        match self.inherited.get(&ends).copied().flatten() {
+            Some(true) => &[Inbound],
+            Some(false) => &[Outbound],
+            None if has_listener => &[Inbound],
+            None if is_server_port(remote_port, local_port) => &[Outbound],
+            // A listener can close after its accept.
+            None => &[Outbound, Inbound],
+        }
     }
 }

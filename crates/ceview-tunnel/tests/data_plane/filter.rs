@@ -359,6 +359,19 @@ fn resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened(
 }
 
 #[test]
+fn connection_without_a_listener_resumes_in_the_direction_that_is_allowed() {
+    for (client_port, restarted) in [(40_000, 1), (20_000, 0)] {
+        let mut network = create_network(&[build_rule(0, 1, TCP, None)]);
+        let ends = [(get_client().0, client_port), (get_server().0, 50_000)];
+        assert_passes(&mut network, 0, &build_tcp(ends[0], ends[1], "S", 100, None));
+        network.restart(restarted);
+        network[restarted].data_plane.get_origins_mut().listening_ports = Some([].into());
+        let segment = build_tcp(ends[restarted], ends[1 - restarted], "", 101, Some(101));
+        assert_passes(&mut network, restarted, &segment);
+    }
+}
+
+#[test]
 fn peer_that_opens_many_flows_evicts_no_connection() {
     let mut network = Network::new_star(1, 3);
     network.add_peer(1, 2);

@@ -138,9 +138,30 @@ impl Association {
         }
     }
 
-    /// Relays one flow, which keeps its addresses and its peer (R16). A `target` that fails to
-    /// resolve drops its queue.
-    async fn run_session(self: Arc<Self>, target: HostPort, payloads: Payloads) -> io::Result<()> {
+    /// Relays one flow for each node that `target` names in turn. A failed lookup drops the queue.
+    async fn run_session(
+        self: Arc<Self>,
+        target: HostPort,
+        mut payloads: Payloads,
+    ) -> io::Result<()> {
+        let unsent = Mutex::new(None);
+        loop {
+            let result = self.relay_flow(&target, &mut payloads, &unsent).await;
+            if unsent.lock().is_none() {
+                return result;
+            }
+        }
+    }
+
+    /// Relays a flow, which keeps its addresses and its peer (R16). If its name goes to another node,
+    /// it ends and leaves that node's first datagram in `unsent`.
+    async fn relay_flow(
+        &self,
+        target: &HostPort,
+        payloads: &mut Payloads,
+        unsent: &Mutex<Option<Vec<u8>>>,
+    ) -> io::Result<()> {
+        let first_payload = unsent.lock().take();
         let (address, own_socket) = match target.host.parse() {
             Ok(address) => {
                 self.wait_for_peering(address).await;
@@ -150,7 +171,7 @@ impl Association {
             // owner of its address.
             Err(_) => (self.sockets.resolve(&target.host).await?, Some(self.sockets.bind_udp(0)?)),
         };
-        let (own_socket, association) = (own_socket.as_ref(), &self);
+        let (own_socket, peer_id) = (own_socket.as_ref(), self.sockets.find_peer(address).await);
         let (local, remote) =
             (self.sockets.stack().get_address()?, SocketAddrV4::new(address, target.port));
         let flow = &own_socket.unwrap_or(&self.mesh).open_flow(local, remote);
@@ -163,19 +184,29 @@ impl Association {
         let watch = &Mutex::new(ReplyWatch::default());
         let send_reply = |reply| async move {
             *watch.lock() = ReplyWatch::Answered;
-            association.relay_reply(reply).await;
+            self.relay_reply(reply).await;
             Ok(())
         };
         let send_request = |payload: Vec<u8>| async move {
+            if own_socket.is_some()
+                && self.sockets.find_peer(self.sockets.resolve(&target.host).await?).await
+                    != peer_id
+            {
+                *unsent.lock() = Some(payload);
+                return Err(io::Error::other(format!("target={target} names another node")));
+            }
             flow.send(&payload).await?;
             let have_replies_stopped = watch.lock().record_request(Instant::now());
-            if have_replies_stopped && association.sockets.is_peer_address(local).await {
+            if have_replies_stopped && self.sockets.find_peer(local).await.is_some() {
                 return Err(io::Error::other(format!(
                     "source={local} has another owner, and gets no replies"
                 )));
             }
             Ok(())
         };
+        if let Some(payload) = first_payload {
+            flow.send(&payload).await?;
+        }
         relay_datagrams(flow, payloads, send_request, receive_reply, send_reply).await
     }
 

@@ -225,7 +225,7 @@ impl Interface {
     ) -> std::io::Result<()> {
         let listeners =
             bindings.iter().filter(|it| it.listener.protocol == TCP && !it.address.is_loopback());
-        origins.listening_ports = listeners.map(|it| it.listener.port).collect();
+        origins.listening_ports = Some(listeners.map(|it| it.listener.port).collect());
         if !self.has_listed_connections {
             let addresses = self.routing.read_state()?.installed.addresses;
             let sockets = list_receiving_connections()?.into_iter().map(|it| (it, None));
