@@ -15,6 +15,8 @@ end those; `NAME~earlier` and `nodes~suspected` do.
 
 **Failed attempts.** In 2 of 6,000 simulated schedules, the first version kept a revocation open for a revoked peer whose every
 instance had acknowledged it: `revoked_peer_that_had_acknowledged_holds_a_revocation_only_by_its_old_disk`.
+A second model tester showed that a restore forgot the renewals of the lost history. It now suspects a new lease of each such node:
+`removal_waits_for_a_stored_lease_that_the_lost_history_renewed`.
 
 **Cost.** A removal between two such nodes, and the revocation of a peer of one, completes one lease later unless an
 operator confirms, even if all are online. Two old disks are indistinguishable from a site that lost power, so nothing

@@ -12,3 +12,6 @@ Test: `only_a_new_token_makes_a_node_trust_a_retired_authority_again`.
 
 Cost: one more file in the data directory. The start that creates it counts its token as seen, so an agent that is upgraded only
 after such a restore needs a second token. An old token that the agent has never seen counts as new.
+
+Open: if the restore also has only new addresses, the node cannot tell its token from that of another cluster, and must be replaced. The test
+`a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address` is expected to fail.

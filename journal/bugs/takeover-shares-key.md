@@ -15,5 +15,14 @@ owner has confirmed.
 `displaced_instance_can_take_its_node_back_until_a_rotation` and `sessions_of_an_earlier_instance_hold_no_rotation` in
 `ceview-rollout`.
 
-**Cost.** One added state field. A copy that cannot write its disk, or that has the instance ID of the original, still
+**Failed attempts.** A second model tester found three lockouts in the first version:
+
+- A machine that always starts from one image lost its key at the 18th start, as the oldest displaced one. A key that was just proved is
+  now evicted last: `machine_that_always_starts_from_one_image_keeps_its_node`.
+- A restore ignored displaced keys, and forgot the key from before a lost takeover: `copies_of_one_image_keep_their_node_across_a_restore`.
+  That key now gives access until the next rotation, even if the lost history had rotated it away.
+- A copy with an unwritable disk never resynced if it was cut off or ran 0.3.0. The controller now says whether keys are optional, and
+  asks no agent that cannot decline: `takeover_requires_no_keys_of_a_node_that_is_cut_off_or_cannot_decline`.
+
+**Cost.** One added state field. A copy that runs 0.3.0, that cannot write its disk, or that has the instance ID of the original, still
 shares the key.

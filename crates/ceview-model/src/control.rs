@@ -124,6 +124,9 @@ pub enum ControllerMessage {
         /// The identity keys that the controller has for the node, which must not erase them.
         #[serde(with = "crate::encoding::added")]
         committed_keys: Vec<IdentityKey>,
+        /// A node that cannot store keys may answer `key_request` without an offer.
+        #[serde(with = "crate::encoding::added")]
+        are_keys_optional: bool,
     },
     /// Replaces the node's view. A node refuses one from an earlier epoch, or from an earlier
     /// generation of its own epoch.

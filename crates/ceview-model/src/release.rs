@@ -24,6 +24,8 @@ pub enum Capability {
     /// Since 0.4.0: relays verify tags that cover a frame's payload, and answer keepalives on request.
     /// A controller withholds it until the state is upgraded, because a node uses every relay.
     RelayVersion2 = 28,
+    /// Since 0.4.0: an agent obeys `ResyncRequired::are_keys_optional`.
+    OptionalKeys = 29,
 }
 
 /// A set of [`Capability`] values, which may include those of a later release.
@@ -43,7 +45,8 @@ impl Capabilities {
         .with(Capability::EarlyAcks)
         .with(Capability::LostEnrollments)
         .with(Capability::KeySteps)
-        .with(Capability::RelayVersion2);
+        .with(Capability::RelayVersion2)
+        .with(Capability::OptionalKeys);
 
     pub const fn with(self, capability: Capability) -> Self {
         Self(self.0 | 1 << capability as u8)

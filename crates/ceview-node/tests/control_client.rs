@@ -443,6 +443,7 @@ fn resync_keys_survive_a_lost_connection_and_a_lagging_replica() {
     harness.connect();
     harness.receive(ControllerMessage::ResyncRequired {
         committed_keys: Vec::new(),
+        are_keys_optional: false,
         reason: ResyncReason::CutOff,
         epoch: Some(0),
         key_request: Some(Generation(8)),
@@ -624,6 +625,7 @@ fn key_chain_includes_an_offered_key_that_no_view_named() {
             key_request,
             epoch: Some(0),
             committed_keys: Vec::new(),
+            are_keys_optional: false,
         });
         harness.persist();
     }
@@ -711,6 +713,7 @@ fn node_that_has_reached_a_restored_cluster_refuses_the_earlier_epoch_after_a_re
         key_request: None,
         epoch: Some(5),
         committed_keys: Vec::new(),
+        are_keys_optional: false,
     };
     let update = Update { from: build_head(1), to: build_head(1), deltas: Vec::new() };
     for answer in [ControllerMessage::Reject(Rejection::LostEnrollment), resync] {
@@ -747,6 +750,7 @@ fn interrupted_resyncs_never_erase_the_committed_key() {
             key_request: Some(Generation(request)),
             epoch: Some(0),
             committed_keys: vec![committed_key],
+            are_keys_optional: false,
         });
         harness.persist();
         // The controllers commit only the first offer, and the node never gets a snapshot.

@@ -1,9 +1,10 @@
 //! Finds the IPv4 addresses behind the controllers' host names, which no node may get (R27).
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use ceview_model::control::ClusterInfo;
+use ceview_proto::find_source_address;
 use ceview_rollout::Mesh;
 use futures::future::join_all;
 use tokio::net::lookup_host;
@@ -48,18 +49,13 @@ impl ControllerAddresses {
                 !ip.is_loopback() && mesh.get_range().is_none_or(|range| !range.contains(ip))
             };
             let remotes = remotes.filter(|remote| is_underlay(remote.ip()));
-            let ip = remotes.filter_map(find_source_address).find(is_underlay)?;
-            Some(SocketAddrV4::new(ip, own.port()))
+            let sources = remotes.filter_map(|remote| find_source_address(remote.into()).ok());
+            sources
+                .filter_map(|ip| to_ipv4((ip, own.port()).into()))
+                .find(|it| is_underlay(it.ip()))
         });
         self.resolved.iter().copied().chain(own_address).collect()
     }
-}
-
-/// It sends nothing.
-fn find_source_address(remote: SocketAddrV4) -> Option<Ipv4Addr> {
-    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    socket.connect(remote).ok()?;
-    Some(*to_ipv4(socket.local_addr().ok()?)?.ip())
 }
 
 fn to_ipv4(address: SocketAddr) -> Option<SocketAddrV4> {

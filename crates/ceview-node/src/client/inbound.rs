@@ -112,7 +112,13 @@ impl ControlClient {
             }
             (
                 Phase::AwaitingWelcome,
-                Message::ResyncRequired { reason, key_request, epoch, committed_keys },
+                Message::ResyncRequired {
+                    reason,
+                    key_request,
+                    epoch,
+                    committed_keys,
+                    are_keys_optional,
+                },
             ) => {
                 let epoch = epoch.or(self.view().map(|it| it.head.epoch)).unwrap_or_default();
                 self.validate_epoch(epoch)?;
@@ -125,7 +131,6 @@ impl ControlClient {
                     ResyncReason::NewEpoch => {}
                 }
                 let key_request = key_request.map(|generation| KeyRequest { epoch, generation });
-                let are_keys_optional = reason == ResyncReason::NewInstance;
                 self.phase =
                     Phase::PreparingResync { key_request, committed_keys, are_keys_optional };
                 ClientEvent::ResyncRequired(reason)

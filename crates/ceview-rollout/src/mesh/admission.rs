@@ -65,7 +65,7 @@ impl AdmissionRequest {
         let owner =
             current_owner.or_else(|| mesh.rotations.find_displaced_owner(&self.proven_keys));
         let succession = if owner.is_none() { self.verify_succession(mesh) } else { None };
-        let Some(node_id) = owner.or_else(|| keys.find_owner(&succession?.0)) else {
+        let Some(node_id) = owner.or_else(|| mesh.find_restored_owner(&succession?.0)) else {
             return self.admit_unknown_key(mesh);
         };
         let node = &mesh.common.members[node_id];
@@ -105,13 +105,19 @@ impl AdmissionRequest {
             (true, ..) => (ResyncReason::OldDisk, None),
         };
         let is_displaced = current_owner.is_none() && owner.is_some();
-        let needs_keys = is_displaced || succession.is_none() && mesh.is_takeover(node, instance);
+        let are_keys_optional = key_request.is_none()
+            && !is_displaced
+            && succession.is_none()
+            && mesh.is_takeover(node, instance)
+            && self.hello.release.capabilities.contains(Capability::OptionalKeys);
+        let needs_keys = is_displaced || are_keys_optional;
         let key_request = key_request.or(needs_keys.then_some(mesh.head().generation));
         let message = ControllerMessage::ResyncRequired {
             reason,
             key_request,
             epoch: Some(mesh.head().epoch),
             committed_keys: keys.iter_identity_keys(node_id).collect(),
+            are_keys_optional,
         };
         let resync =
             Resync { incarnation: node.incarnation, instance, succession, ..Resync::default() };

@@ -116,7 +116,7 @@ impl Mesh {
             (node.is_active(), &resync.held_keys, resync.offer.as_ref());
         let is_takeover = resync.succession.is_none() && self.is_takeover(node, resync.instance);
         if let Some(succession) = resync.succession {
-            self.adopt_successor_keys(draft, node_id, succession);
+            self.adopt_successor_keys(draft, node_id, succession, resync.instance);
         }
         let is_held = |key| held_keys.contains(&key);
         let has_keys = |mesh: &Self| mesh.iter_identity_keys(node_id).any(is_held);
@@ -194,6 +194,7 @@ impl Mesh {
         }
         if !common.version.precedes_version_5() {
             common.members.suspect_lost_nodes(now, &common.settings);
+            common.members.suspect_lost_leases(now, &common.settings);
         }
         self.rotations.start_recovery_epoch(generation);
         self.released_ranges = Arc::default();

@@ -59,6 +59,7 @@ impl Mesh {
     pub(super) fn find_restored_owner(&self, key: &IdentityKey) -> Option<NodeId> {
         let members = &self.common.members;
         let owner = self.rotations.keys().find_owner(key);
+        let owner = owner.or_else(|| self.rotations.find_displaced_owner(&[*key]));
         owner.filter(|&owner| members[owner].acked < members.recovery().first_generation())
     }
 
@@ -68,8 +69,14 @@ impl Mesh {
         draft: &mut Draft,
         node_id: NodeId,
         (predecessor, keys): (IdentityKey, PublicKeys),
+        instance: InstanceId,
     ) {
-        if self.find_restored_owner(&predecessor) == Some(node_id) {
+        if self.find_restored_owner(&predecessor) != Some(node_id) {
+            return;
+        }
+        if self.is_takeover(&self.common.members[node_id], instance) {
+            self.rotations.adopt_takeover(draft, node_id, (predecessor, keys), &self.common);
+        } else {
             self.rotations.adopt_keys(draft, node_id, keys, &self.common);
         }
     }

@@ -53,9 +53,7 @@ impl Rotations {
             return false;
         }
         let rotation = phase.get_rotation();
-        let mut displaced = self.displaced_keys.get(&node_id).cloned().unwrap_or_default();
-        displaced.push(keys.identity);
-        displaced.drain(..displaced.len().saturating_sub(MAX_DISPLACED_KEY_COUNT));
+        let displaced = self.list_displaced_keys(node_id, held_keys);
         let phase = older.or(newer).map_or(KeyPhase::Stable, |old_keys| KeyPhase::Resynced {
             old_keys,
             generation: common.generations.get_next_generation(),
@@ -71,6 +69,31 @@ impl Rotations {
         }
         self.draft_record_keys(draft, node_id, common);
         true
+    }
+
+    /// Like [`Self::adopt_keys`], for an instance that took the node over in a lost history.
+    pub fn adopt_takeover(
+        &mut self,
+        draft: &mut Draft,
+        node_id: NodeId,
+        (predecessor, keys): (IdentityKey, PublicKeys),
+        common: &Common,
+    ) {
+        let displaced = self.list_displaced_keys(node_id, &[predecessor]);
+        self.adopt_keys(draft, node_id, keys, common);
+        if self.keys.get_phase(node_id).get_rotation().is_none() {
+            self.displaced_keys.insert(node_id, displaced);
+        }
+    }
+
+    /// Returns the displaced keys of `node_id` once its current one is among them. `held_keys` are
+    /// evicted last, because a machine that starts from one image has the same key each time.
+    fn list_displaced_keys(&self, node_id: NodeId, held_keys: &[IdentityKey]) -> Vec<IdentityKey> {
+        let mut displaced = self.displaced_keys.get(&node_id).cloned().unwrap_or_default();
+        displaced.push(self.get_node_keys(node_id).keys.identity);
+        displaced.sort_by_key(|key| held_keys.contains(key));
+        displaced.drain(..displaced.len().saturating_sub(MAX_DISPLACED_KEY_COUNT));
+        displaced
     }
 
     /// Stops waiting for the sessions that an earlier instance keeps on the old key of its node.

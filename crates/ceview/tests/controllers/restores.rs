@@ -14,11 +14,20 @@ fn restore_backup(cluster: &mut Cluster) {
 }
 
 #[track_caller]
-fn wait_for_json(cluster: &Cluster, command: &str, is_expected: impl Fn(&Value) -> bool) {
+fn wait_for_json(cluster: &Cluster, command: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
     wait_until(&format!("`{command}` has the expected output"), || {
         let output = cluster.build_command(command).arg("--json").output().unwrap();
         serde_json::from_slice(&output.stdout).ok().filter(&is_expected)
-    });
+    })
+}
+
+fn retire_authority_after_backup(cluster: &Cluster) {
+    for command in ["backup backup", "rotate-ca", "status --wait", "retire-ca", "status --wait"] {
+        cluster.run(&format!("controller {command}"));
+    }
+    wait_for_json(cluster, "events", |it| it.to_string().contains("announce 1 trust anchor"));
+    // A rotation makes the node write its header, which has the anchors.
+    cluster.run("key rotate --all --wait complete --wait-timeout 60s");
 }
 
 #[test]
@@ -27,12 +36,7 @@ fn only_a_new_token_makes_a_node_trust_a_retired_authority_again() {
     let old_option = format!("--token {}", cluster.run("token create --tag gateway"));
     let agent = Agent::spawn(&cluster, &old_option);
     wait_for_agent(&cluster);
-    for command in ["backup backup", "rotate-ca", "status --wait", "retire-ca", "status --wait"] {
-        cluster.run(&format!("controller {command}"));
-    }
-    wait_for_json(&cluster, "events", |it| it.to_string().contains("announce 1 trust anchor"));
-    // A rotation makes the node write its header, which has the anchors.
-    cluster.run("key rotate --all --wait complete --wait-timeout 60s");
+    retire_authority_after_backup(&cluster);
     drop(agent);
     restore_backup(&mut cluster);
 
@@ -76,4 +80,25 @@ fn a_node_that_the_lost_history_revoked_returns_from_another_endpoint() {
     let status: Value =
         serde_json::from_str(&cluster.run("status --data-dir agent --json")).unwrap();
     assert_ne!(status["stop_reason"], "revoked", "the agent still takes itself for revoked");
+}
+
+/// A known issue: nothing tells such a token from that of another cluster.
+#[test]
+#[should_panic(expected = "not issued by this cluster's authority")]
+fn a_new_token_makes_a_node_trust_a_retired_authority_at_a_new_address() {
+    let mut cluster = Cluster::start(1);
+    let agent = Agent::enroll(&cluster);
+    retire_authority_after_backup(&cluster);
+    drop(agent);
+    cluster.kill(&[0]);
+    std::fs::remove_file(cluster.get_path("operator.toml")).unwrap();
+    cluster.create(1, "restore backup --accept-loss");
+    cluster.spawn(1);
+    cluster.run("controller status --wait");
+    let token = cluster.run("token create --tag gateway");
+    let _agent = Agent::spawn(&cluster, &format!("--token {token}"));
+    let status = wait_for_json(&cluster, "status --data-dir agent", |status| {
+        status["stop_reason"].is_null() || status["error"].to_string().contains("authority")
+    });
+    assert!(status["stop_reason"].is_null(), "{}", status["error"]);
 }

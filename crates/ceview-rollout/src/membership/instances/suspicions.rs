@@ -61,6 +61,18 @@ impl Members {
         self.recovery.lost_lease_end = self.recovery.lost_lease_end.max(lease_end);
     }
 
+    /// Records that the lost history may have renewed the lease of any suspected instance, and any
+    /// lease that a disk stores. The members' own leases must have been extended.
+    pub fn suspect_lost_leases(&mut self, now: ClusterTime, settings: &Settings) {
+        for node_id in self.list_ids(Node::is_member) {
+            let Node { instances, lease, .. } = &mut self.nodes[node_id];
+            for instance in instances.suspected.iter_mut().filter(|it| now < it.lease_expires_at) {
+                instance.lease_expires_at = instance.lease_expires_at.max(lease.expires_at);
+            }
+            self.suspect_stored_lease(node_id, Generation(0), now, settings);
+        }
+    }
+
     /// Records that every node that the last restore lost has stopped.
     pub fn end_lost_nodes(&mut self) {
         self.recovery.lost_lease_end = ClusterTime::default();

@@ -107,3 +107,73 @@ fn sessions_of_an_earlier_instance_hold_no_rotation() {
     }
     assert_eq!(fleet.get_state(id), ChangeState::Complete);
 }
+
+#[test]
+fn machine_that_always_starts_from_one_image_keeps_its_node() {
+    let mut fleet = build_site();
+    for index in 2..40 {
+        fleet.take_offline("server");
+        let [image, fresh] = [0, index].map(get_server_keys);
+        connect_process(&mut fleet, (index.into(), index.into()), image, fresh).unwrap();
+    }
+}
+
+#[test]
+fn copies_of_one_image_keep_their_node_across_a_restore() {
+    let [image, in_backup, last] = [0, 10, 11].map(get_server_keys);
+    for has_backup_a_takeover in [false, true] {
+        let mut fleet = build_site();
+        if has_backup_a_takeover {
+            fleet.take_offline("server");
+            connect_process(&mut fleet, (2, 2), image, in_backup).unwrap();
+            fleet.run_for(SETTLE_TIME);
+        }
+        restore(&mut fleet);
+        connect_server(&mut fleet, 3, 1).unwrap();
+        fleet.take_offline("server");
+        connect_process(&mut fleet, (4, 4), image, last).unwrap();
+    }
+}
+
+#[test]
+fn takeover_requires_no_keys_of_a_node_that_is_cut_off_or_cannot_decline() {
+    for can_decline in [true, false] {
+        let mut fleet = build_site();
+        ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+        let request = fleet.make_policy_request(&KEEP_HTTPS);
+        let deadline = Some(Duration::from_secs(1));
+        fleet.submit(Action::ApplyPolicy(PolicyRequest { deadline, ..request }));
+        fleet.run_for(SETTLE_TIME);
+        assert!(matches!(fleet.get_node_state("server"), NodeState::CutOff(_)));
+        let mut release = Release::CURRENT;
+        if !can_decline {
+            release.capabilities = release.capabilities.without(Capability::OptionalKeys);
+        }
+        let hello = Hello { release, instance: InstanceId(2), ..Hello::default() };
+        let request = AdmissionRequest::new(hello, get_server_keys(0).identity);
+        let Admission::Resync { message, .. } = request.admit(&fleet.mesh, REPLICA) else {
+            panic!("expected a resync");
+        };
+        let ControllerMessage::ResyncRequired { key_request, are_keys_optional, .. } = message
+        else {
+            panic!("message={message:?}");
+        };
+        assert_eq!([key_request.is_some(), are_keys_optional], [can_decline; 2]);
+    }
+}
+
+#[test]
+fn removal_waits_for_a_stored_lease_that_the_lost_history_renewed() {
+    let mut fleet = build_site();
+    fleet.edit_settings(|it| {
+        it.offline_start_tags = ["tag:server".into(), "tag:scanner".into()].into()
+    });
+    ["scanner", "server"].iter().for_each(|name| fleet.bring_online(name));
+    ["scanner", "server"].iter().for_each(|name| fleet.take_offline(name));
+    fleet.run_for(LEASE - SETTLE_TIME);
+    fleet.operate(Action::StartRecoveryEpoch).unwrap();
+    ["scanner", "server", "nodes~lost"].iter().for_each(|name| confirm_down(&mut fleet, name));
+    let id = fleet.apply_grants(&KEEP_HTTPS);
+    assert!(!is_complete_after(&mut fleet, id, LEASE - SETTLE_TIME));
+    assert!(is_complete_after(&mut fleet, id, LEASE));
+}
