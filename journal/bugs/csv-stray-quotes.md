@@ -7,10 +7,14 @@
 **Cause.** The `csv` crate accepts any quoting, and the check counted only whether a row's quotes were even.
 
 **Fix.** A quoted cell that contains a separator or a line break must end with its closing quote, in the header too. Two stray quotes
-can also form valid CSV, so a row is refused if its first and last line each have a valid name when read as rows.
-A first version compared their numbers of separators with the header's. A model tester showed that it missed short rows and quoted
-separators, and refused a two-line postal address.
+can also form valid CSV, so a row is refused if any line besides that of its name reads as a row: it has a separator, and a valid
+name or all cells. Where a space follows each separator inside the cell and none outside, the line needs both.
 
-**Test.** `stray_quotes_drop_no_row_or_cell`.
+**Failed attempts.** Model testers broke two versions that read only the first and last line. Counting their separators missed short
+rows and quoted separators, and refused a two-line postal address. Requiring a valid name in both missed a padded or misspelled last
+row, and refused a wrapped heading.
 
-**Cost.** A real multi-line cell of that shape is refused, with its line.
+**Tests.** `stray_quotes_drop_no_row_or_cell` and `wrapped_headings_and_postal_addresses_are_accepted`.
+
+**Cost.** A real multi-line cell of that shape, such as one with the line `80,443`, is refused with its line number. A joined row that
+is padded, and also short or misspelled, still reads as text, like `Hamburg, Germany`. So does one without any separator.

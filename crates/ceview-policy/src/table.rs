@@ -41,12 +41,12 @@ pub(crate) fn read_table<const N: usize>(
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
     let layout = Layout {
         name_index: indexes[0].expect("the first column is the required name"),
-        has_padding: header.iter().skip(1).any(|cell| cell.starts_with(' ')),
+        column_count: header.len(),
     };
-    rows.check_quotes(layout, true)?;
+    rows.check_quotes(layout, &header)?;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
-        rows.check_quotes(layout, false)?;
+        rows.check_quotes(layout, &record)?;
         if record.iter().eq(&header) {
             continue;
         }
@@ -68,8 +68,7 @@ pub(crate) fn read_table<const N: usize>(
 #[derive(Clone, Copy)]
 struct Layout {
     name_index: usize,
-    /// A space follows the delimiters.
-    has_padding: bool,
+    column_count: usize,
 }
 
 /// The non-empty rows of a file.
@@ -110,18 +109,11 @@ impl<'a> Rows<'a> {
     }
 
     /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
-    /// drop rows or cells unnoticed. Refuses the last row if it can have such a quote.
-    fn check_quotes(&self, layout: Layout, is_header: bool) -> Result<(), CsvError> {
+    /// drop rows or cells unnoticed. Refuses `record`, the last row, if it can have such a quote.
+    fn check_quotes(&self, layout: Layout, record: &StringRecord) -> Result<(), CsvError> {
         let row = &self.text[self.offset..self.reader.position().byte() as usize];
         let row = row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS);
-        let mut lines = row.split(LINE_BREAKS);
-        // Two stray quotes are valid CSV if the second one ends its cell.
-        let joins_rows = lines.next().zip(lines.next_back()).is_some_and(|(first, last)| {
-            let (before_quote, after_quote) = first.rsplit_once('"').unwrap_or_default();
-            (is_header || self.has_node_name(&[before_quote, after_quote].concat(), layout))
-                && self.has_node_name(last, layout)
-        });
-        if !joins_rows && !has_unclosed_quote(row, self.delimiter) {
+        if !self.has_joined_rows(row, record, layout) && !has_unclosed_quote(row, self.delimiter) {
             return Ok(());
         }
         let message = match row.contains(LINE_BREAKS) {
@@ -131,17 +123,42 @@ impl<'a> Rows<'a> {
         Err(self.build_error(message.into()))
     }
 
-    /// Returns whether `line`, as a row of its own, has a valid name. A delimiter before a space is
-    /// punctuation, unless the header has the same.
-    fn has_node_name(&self, line: &str, layout: Layout) -> bool {
-        let line = match layout.has_padding {
-            true => line.to_owned(),
-            false => line.replace(&format!("{} ", self.delimiter), " "),
+    /// Two stray quotes are valid CSV if the second one ends its cell. Returns whether `row`, the
+    /// text of `record`, has a line that reads as a row, besides the line of its name.
+    fn has_joined_rows(&self, row: &str, record: &StringRecord, layout: Layout) -> bool {
+        if !row.contains(LINE_BREAKS) {
+            return false;
+        }
+        let is_padded =
+            |text: &str| text.split(self.delimiter).skip(1).all(|it| it.starts_with(' '));
+        let iter_multiline_cells = || record.iter().filter(|cell| cell.contains(LINE_BREAKS));
+        // A space follows each delimiter inside the multi-line cells, and none between the cells.
+        let is_prose = iter_multiline_cells().any(|cell| cell.contains(self.delimiter))
+            && iter_multiline_cells().all(is_padded)
+            && !record.iter().skip(1).any(|cell| cell.starts_with(' '));
+        let is_row = |line: &str| {
+            let mut cells = StringRecord::new();
+            Rows::new(line, self.delimiter as u8).read(&mut cells);
+            let name = cells.get(layout.name_index).unwrap_or_default().trim();
+            let has_all_cells = cells.len() >= record.len().min(layout.column_count);
+            let has_name = validate_name(&name.to_ascii_lowercase()).is_ok();
+            match is_prose {
+                true => has_all_cells && has_name && is_padded(line),
+                false => has_all_cells || has_name,
+            }
         };
-        let mut record = StringRecord::new();
-        Rows::new(&line, self.delimiter as u8).read(&mut record);
-        let name = record.get(layout.name_index).unwrap_or_default();
-        validate_name(&name.trim().to_ascii_lowercase()).is_ok()
+        let name_line_index = record
+            .iter()
+            .take(layout.name_index)
+            .flat_map(|cell| cell.matches(LINE_BREAKS))
+            .count();
+        let lines = row.split(LINE_BREAKS).enumerate();
+        let mut other_lines = lines
+            .filter(|&(index, line)| index != name_line_index && line.contains(self.delimiter));
+        other_lines.any(|(index, line)| match line.rsplit_once('"') {
+            Some((before, after)) if index == 0 => is_row(&[before, after].concat()),
+            _ => is_row(line),
+        })
     }
 
     fn build_error(&self, message: String) -> CsvError {

@@ -63,6 +63,14 @@ fn stray_quotes_drop_no_row_or_cell() {
         ("name,tags,note\na,\"x,y\",\"spare\nb,x,\nc,x,screen 7\"\n", 2),
         ("name,tags,note,owner\na,x,\"spare\nb,x,screen 7\"\n", 2),
         ("name,site,tags,note\na,\"Hamburg, DE\",x,\"\nb,Bremen,x,\"\n", 2),
+        ("name,tags,note\na,x,\"spare\nb,x,y\nc, x,screen 7\"\nd,x,y\n", 2),
+        ("name,tags,note\na,x,\"spare\nb,x,y\nc_3,x,screen 7\"\nd,x,y\n", 2),
+        ("name,tags,note\na,x,\"spare\nb,x,y\nend of list\"\n", 2),
+        ("name,tags,note\na,x,\"spare\nb_2,x,screen 7\"\n", 2),
+        ("name,tags,note\na,x,\"spare\nb, x, screen 7\"\n", 2),
+        ("name,note,tags\na,\"spare,x\nb, screen 7\",x\n", 2),
+        ("note,name,tags\n\"Dock 4,a_1,x\n19\",b,x\n", 2),
+        ("size,name,tags,note,site,room\n7,a,x,\"spare\n19\",b,x\n", 2),
         ("name,note,tags\na,\"Dock 4,x", 2),
         ("name,note,tags,size\na,\"Dock 4,x,19\" rack\n", 2),
     ] {
@@ -75,6 +83,19 @@ fn stray_quotes_drop_no_row_or_cell() {
         {
             assert_eq!(read_inventory(&text), read_inventory("name,tags\na,x"), "text={text:?}");
         }
+    }
+}
+
+#[test]
+fn wrapped_headings_and_postal_addresses_are_accepted() {
+    for text in [
+        "\"Asset\nnumber\",name,tags\n1,a,x\n",
+        "\"Asset\r\nnumber\",name,tags\r\n1,a,x\r\n",
+        "name,tags,\"Asset\nnumber\"\na,x,1\n",
+        "name, tags, site\na,x,\"Dock 4\nHamburg, Germany\"\n",
+        "name,tags,site\na,x,\"Dock 4\nHamburg\nGermany\"\n",
+    ] {
+        assert_eq!(read_inventory(text), read_inventory("name,tags\na,x"), "text={text:?}");
     }
 }
 
