@@ -15,4 +15,4 @@ it.
 **Failed attempts.** Keeping the notice was not enough: with real processes it had never been sent.
 
 **Cost.** None. A node that had no session at its cut-off, or lost that datagram, shares no key with a rotated peer, and
-learns only from a controller.
+learns only from a controller. `cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key` shows that, and is expected to fail.

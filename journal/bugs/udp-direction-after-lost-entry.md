@@ -7,11 +7,10 @@ to the client's direction then blocked every reply. Removing that direction ende
 
 **Cause.** The filter took the first sender for the client.
 
-**Fix.** If both directions are allowed, a datagram from a port below 32,768 to one above counts as a reply, in an agent's first 3
-minutes or if that service was used before. Replies from such a port are never blocked. Two low or two high ports still follow the
-first sender.
+**Fix.** If both directions are allowed, a datagram from a port below 32,768 to one above counts as a reply, for 3 minutes after a
+restart or if that flow was seen before. Two low or two high ports still follow the first sender. A first version
+[also judged new flows by their ports](udp-client-with-low-port.md).
 
 **Tests.** `datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry_was_lost`, which failed without the fix.
 
-**Cost.** A flow that really opens from a low port to a high one in those 3 minutes loses its replies if the rule for the other
-direction is removed.
+**Cost.** A flow that really opens from a low port to a high one in those 3 minutes gets the wrong direction.

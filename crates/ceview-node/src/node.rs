@@ -111,6 +111,10 @@ impl Node {
             peers_by_name: None,
         };
         node.create_data_plane(now);
+        // Only a node with a stored view has a data plane here.
+        if let Some(origins) = node.get_origins_mut() {
+            origins.record_restart(now.instant);
+        }
         node
     }
 

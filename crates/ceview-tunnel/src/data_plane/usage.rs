@@ -32,9 +32,7 @@ impl UsageArchive {
         if self.peers.len() == self.peers.capacity() && !self.peers.contains_key(&peer_id) {
             self.peers.retain(|_, it| it.iter().any(|(_, at)| at + UsageQuery::MAX_AGE > now));
         }
-        let history = self.peers.entry(peer_id).or_default();
-        filter.iter_uses(now).for_each(|(key, used_at, _)| history.record_use(key, used_at));
-        history.forgotten_until = history.forgotten_until.max(filter.get_forgotten_until());
+        filter.archive_flows(self.peers.entry(peer_id).or_default());
     }
 }
 

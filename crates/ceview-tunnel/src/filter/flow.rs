@@ -166,10 +166,8 @@ impl Flow {
         }
         let is_allowed = direction != self.origin && context.allows(direction, ports);
         if is_allowed {
-            // Which end sent first is chance if the ports are equal, or if it was the server.
-            self.is_reversed = !self.is_reversed
-                && ports.local_port != ports.remote_port
-                && !ports.is_from_server(self.origin);
+            // Which end sent first is chance if the ports are equal.
+            self.is_reversed = !self.is_reversed && ports.local_port != ports.remote_port;
             (self.origin, self.verdict) = (direction, Verdict::Allowed);
         }
         is_allowed

@@ -282,6 +282,14 @@ impl Filter {
         present.chain(former.map(|(key, used_at)| (key, used_at, false)))
     }
 
+    /// Adds each present or former flow to `history`.
+    pub fn archive_flows(&self, history: &mut ServiceHistory) {
+        self.flows.iter().for_each(|(ports, flow)| history.record_flow(ports, flow));
+        if let Some(former) = self.flows.history() {
+            history.merge_history(former);
+        }
+    }
+
     /// Returns the time up to which [`Self::iter_uses`] may be incomplete.
     pub fn get_forgotten_until(&self) -> Option<Instant> {
         self.flows.history()?.forgotten_until
@@ -416,7 +424,7 @@ impl Filter {
     }
 
     /// Returns whether a datagram that the rules allow in both directions is probably a reply: it
-    /// comes from a server's port, and this node has just started or has seen that service in use.
+    /// comes from a server's port, and this node has just restarted or has seen that flow before.
     fn is_reply_of_lost_flow(
         &self,
         context: &FilterContext<'_>,
@@ -426,8 +434,7 @@ impl Filter {
         let origin = direction.reverse();
         let was_used = || {
             let histories = [self.flows.history(), context.archived_uses.get(&context.peer.id)];
-            let mut former = histories.into_iter().flatten().flat_map(ServiceHistory::iter);
-            former.any(|(key, _)| key == ports.to_service_key(origin))
+            histories.into_iter().flatten().any(|history| history.has_datagram_flow(ports, origin))
                 || self.flows.get(ports).iter().any(|flow| flow.origin == origin)
         };
         ports.is_from_server(direction)

@@ -29,11 +29,12 @@ pub(super) fn is_server_port(port: u16, other_port: u16) -> bool {
 
 impl ConnectionOrigins {
     pub(crate) fn new(now: Instant) -> Self {
-        Self {
-            inherited: BTreeMap::new(),
-            listening_ports: None,
-            inherits_datagrams_until: now + DATAGRAM_TIMEOUT,
-        }
+        Self { inherited: BTreeMap::new(), listening_ports: None, inherits_datagrams_until: now }
+    }
+
+    /// States that the node ran before `now`, so its applications can have datagram flows.
+    pub fn record_restart(&mut self, now: Instant) {
+        self.inherits_datagrams_until = now + DATAGRAM_TIMEOUT;
     }
 
     /// Returns the directions in which an existing connection can have been opened, likeliest first.

@@ -129,9 +129,7 @@ fn retain_flows(
     flows.retain(|flow| {
         let is_kept = is_kept(flow);
         if !is_kept {
-            history
-                .get_or_insert_default()
-                .record_use(ports.to_service_key(flow.origin), flow.used_at);
+            history.get_or_insert_default().record_flow(ports, flow);
         }
         is_kept
     });

@@ -1,5 +1,6 @@
 //! The stateful filter (R7).
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, Selector, TCP, UDP};
@@ -204,6 +205,71 @@ fn datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry
     }
 }
 
+/// Opens a UDP flow from node 0 after `prepare`, and then keeps only the rule for flows from
+/// `kept_source`. Returns whether a request and a reply then pass.
+fn narrow_datagram_flow(
+    [client_port, server_port]: [u16; 2],
+    kept_source: usize,
+    prepare: impl FnOnce(&mut Network),
+) -> [bool; 2] {
+    let rules = [build_rule(0, 1, UDP, None), build_rule(1, 0, UDP, None)];
+    let (client, server) = ((get_client().0, client_port), (get_server().0, server_port));
+    let packets = [build_udp(client, server, b"request"), build_udp(server, client, b"reply")];
+    let exchange_packets = |network: &mut Network| {
+        [0, 1].map(|sender| {
+            network.transfer(sender, 1 - sender, &packets[sender]).contains(&packets[sender])
+        })
+    };
+    let mut network = create_network(&rules);
+    prepare(&mut network);
+    assert_eq!(exchange_packets(&mut network), [true; 2]);
+    network.set_rules(BOTH, &rules[kept_source..=kept_source]);
+    exchange_packets(&mut network);
+    exchange_packets(&mut network)
+}
+
+#[test]
+fn datagram_flow_from_a_low_port_follows_the_rule_of_its_first_sender() {
+    for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
+        for uptime in [0, 185] {
+            let prepare = |network: &mut Network| network.run_for(seconds(uptime));
+            let actual = narrow_datagram_flow([5060, 47_808], kept_source, prepare);
+            assert_eq!(actual, expected, "kept_source={kept_source} uptime={uptime}");
+        }
+        let serve_other_client = |network: &mut Network| {
+            let request = build_udp((get_server().0, 40_000), (get_client().0, 5060), b"request");
+            assert_passes(network, 1, &request);
+            network.run_for(seconds(400));
+        };
+        assert_eq!(narrow_datagram_flow([5060, 47_808], kept_source, serve_other_client), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a request passes without its rule")]
+fn datagram_flow_between_equal_ports_ends_with_its_rule() {
+    let [has_request, _] = narrow_datagram_flow([123, 123], 1, |_| {});
+    assert!(!has_request, "a request passes without its rule");
+}
+
+#[test]
+#[should_panic(expected = "a request passes without its rule")]
+fn datagram_flow_from_a_low_port_ends_with_its_rule_after_both_nodes_restart() {
+    let restart_both =
+        |network: &mut Network| BOTH.iter().for_each(|&index| network.restart(index));
+    let [has_request, _] = narrow_datagram_flow([5060, 47_808], 1, restart_both);
+    assert!(!has_request, "a request passes without its rule");
+}
+
+#[test]
+#[should_panic(expected = "the reply to an allowed request is blocked")]
+fn datagram_flow_from_a_low_port_keeps_its_replies_after_a_restart() {
+    let [has_request, has_reply] =
+        narrow_datagram_flow([5060, 47_808], 0, |network| network.restart(0));
+    assert!(has_request);
+    assert!(has_reply, "the reply to an allowed request is blocked");
+}
+
 #[test]
 fn idle_revoked_connection_is_reset_at_both_ends_and_others_are_not() {
     let kept_rule = build_rule(0, 1, TCP, Some(443));
@@ -369,6 +435,28 @@ fn connection_without_a_listener_resumes_in_the_direction_that_is_allowed() {
         let segment = build_tcp(ends[restarted], ends[1 - restarted], "", 101, Some(101));
         assert_passes(&mut network, restarted, &segment);
     }
+}
+
+#[test]
+#[should_panic(expected = "the connection outlives its rule")]
+fn untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart() {
+    let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
+    let mut network = create_network(&rules);
+    // As in active FTP, the connection goes from a low port to a listener that accepts only once.
+    let (client, server) = ((get_client().0, 20), (get_server().0, 50_000));
+    assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
+    assert_passes(&mut network, 1, &build_tcp(server, client, "S", 500, Some(101)));
+    network.restart(1);
+    let origins = network[1].data_plane.get_origins_mut();
+    origins.listening_ports = Some([].into());
+    let ends = [server, client].map(|(address, port)| SocketAddrV4::new(address, port));
+    origins.inherited.insert(ends.into(), None);
+    let segment = build_tcp(client, server, "", 101, Some(501));
+    assert_passes(&mut network, 1, &build_tcp(server, client, "", 501, Some(101)));
+    assert_passes(&mut network, 0, &segment);
+    network.set_rules(&[1], &rules[1..]);
+    let received = network.transfer(0, 1, &segment);
+    assert!(!received.contains(&segment), "the connection outlives its rule");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Key rotation (R11-R13).
 
+use std::time::Duration;
+
 use ceview_model::{NodeId, Operation};
 use ceview_tunnel::{DropReason, RefusalReason};
 use rand::RngExt;
@@ -234,15 +236,30 @@ fn time_in_suspend_counts_toward_the_age_of_a_session() {
     }
 }
 
-#[test]
-fn cut_off_notice_outlasts_the_key_of_the_peer_that_sent_it() {
-    let mut network = Network::new_pair(7);
-    network.echo_for(millis(100));
+/// Node 0 rotates its key and cuts node 1 off. Node 1 then sends for `duration`. Returns its first refusal.
+fn dial_after_cut_off(mut network: Network, duration: Duration) -> Option<RefusalReason> {
     let [accept, switch, retire] = network.generate_key(0);
     network.apply(0, vec![accept, switch]);
     network.run_for(seconds(10));
     network.apply(0, vec![Operation::SetCutOff(NodeId(1), true), retire]);
     network.run_for(seconds(3600));
-    network.run_echoes(&[(1, 0)], millis(20), millis(100), |_, _| {});
-    assert_eq!(network[1].take_refusals().first(), Some(&RefusalReason::LocalCutOff));
+    network.run_echoes(&[(1, 0)], millis(20), duration, |_, _| {});
+    network[1].take_refusals().first().copied()
+}
+
+#[test]
+fn cut_off_notice_outlasts_the_key_of_the_peer_that_sent_it() {
+    let mut network = Network::new_pair(7);
+    network.echo_for(millis(100));
+    assert_eq!(dial_after_cut_off(network, millis(100)), Some(RefusalReason::LocalCutOff));
+}
+
+#[test]
+#[should_panic(expected = "the cut-off node gets no refusal")]
+fn cut_off_node_without_a_session_is_told_by_a_peer_with_a_new_key() {
+    let refusal = dial_after_cut_off(Network::new_pair(7), seconds(30));
+    assert!(
+        refusal == Some(RefusalReason::LocalCutOff),
+        "the cut-off node gets no refusal for its cut-off: {refusal:?}"
+    );
 }

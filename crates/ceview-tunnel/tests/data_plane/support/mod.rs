@@ -178,7 +178,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             datagram_count: 0,
         };
-        (0..node_count).for_each(|index| network.restart(index));
+        (0..node_count).for_each(|index| network.start_node(index));
         network
     }
 
@@ -198,6 +198,11 @@ impl Network {
 
     /// Replaces the node's data plane, which loses its sessions and flows.
     pub fn restart(&mut self, index: usize) {
+        self.start_node(index);
+        self.nodes[index].data_plane.get_origins_mut().record_restart(self.now);
+    }
+
+    fn start_node(&mut self, index: usize) {
         let unix_time = seconds(1_800_000_000) + (self.now - self.started_at);
         let config =
             ceview_tunnel::Config { entropy: Entropy::Seeded(self.rng.random()), unix_time };
