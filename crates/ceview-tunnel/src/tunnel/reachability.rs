@@ -40,6 +40,9 @@ const OWN_RELAY_DELAY: Duration = Duration::from_secs(2);
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 /// Replaces `OWN_RELAY_DELAY` when a working path fails, because P3 then limits the gap.
 const LOST_PATH_RELAY_DELAY: Duration = Duration::from_millis(700);
+/// After this much silence, the relays take turns in place of the node's own. A peer that publishes
+/// no relay can be behind a NAT that it has not detected, where only the relay at its site reaches it.
+const RELAY_ROTATION_DELAY: Duration = Duration::from_secs(3);
 
 /// A relayed message does not replace a direct path that worked this recently.
 const DIRECT_PREFERENCE_TIME: Duration = Duration::from_millis(400);
@@ -74,6 +77,8 @@ pub(super) struct Reachability {
     last_relayed_send_at: Option<Instant>,
     /// The relay explains the peer's silence, so the probe takes every relay without delay.
     has_relay_failed: bool,
+    /// The retry rounds since the peer's silence reached `RELAY_ROTATION_DELAY`.
+    relay_rotation_count: u8,
     hole_punches: Backoff,
     last_inbound_packet_at: Option<Instant>,
     /// When an inbound stream counts as stalled, which can mean that the local NAT has rebound.
@@ -213,7 +218,7 @@ impl Reachability {
         let probe = self.probe.take();
         (self.unanswered_since, self.last_request_at, self.probes_at) = (None, None, None);
         let has_relay_failed = std::mem::take(&mut self.has_relay_failed);
-        self.checks_relay_at = None;
+        (self.checks_relay_at, self.relay_rotation_count) = (None, 0);
         if let Some(probe) = probe.as_ref().filter(|probe| !probe.is_background) {
             self.is_traffic_one_way =
                 probe.pings.round <= 1 && self.path == Some(path) && !has_relay_failed;
@@ -303,14 +308,14 @@ impl Reachability {
             Some(_) => OWN_RELAY_DELAY.min(LOST_PATH_RELAY_DELAY + get_overload_interval(context)),
             None => OWN_RELAY_DELAY,
         };
-        let own_relay = relays
-            .get_home()
-            .filter(|_| is_exhaustive && self.is_silent_for(delay, context.node.now));
+        let fallback = (is_exhaustive && self.is_silent_for(delay, context.node.now))
+            .then(|| relays.find_relay_after_home(self.relay_rotation_count.into()))
+            .flatten();
         // A firewall can make two nodes need a relay although neither publishes one.
         let needs_relay = home.is_some() || self.path.is_some_and(Path::is_relayed);
         let standbys = (relays.iter_relays())
-            .filter(|&relay| needs_all_relays && needs_relay && Some(relay) != home.or(own_relay));
-        let relayed = (standbys.chain(home.or(own_relay)))
+            .filter(|&relay| needs_all_relays && needs_relay && Some(relay) != home.or(fallback));
+        let relayed = (standbys.chain(home.or(fallback)))
             .filter(|_| scope != PathScope::Direct)
             .map(|relay| Path::Relayed { relay, peer_id });
         let direct = context.peer.endpoints.direct.iter().copied().map(Path::Direct);
@@ -335,6 +340,10 @@ impl Reachability {
         if self.is_silent_for(ROUTE_CHECK_DELAY, now) {
             shared.relays.check_route_after_silence(silent_since, now);
         }
+        self.relay_rotation_count = match self.is_silent_for(RELAY_ROTATION_DELAY, now) {
+            true => self.relay_rotation_count.wrapping_add(1),
+            false => 0,
+        };
         if self.is_silent_for(FAILURE_DELAY, now) {
             shared.relays.record_failure(peer.record.id, now);
         }

@@ -1,5 +1,6 @@
 //! A node stays reachable through a relay after faults that no packet of its own reveals.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ceview_model::{Capabilities, UDP};
@@ -13,6 +14,8 @@ use crate::support::{
 
 const SERVER: usize = 0;
 const GATEWAY: usize = 1;
+const GATEWAY_PUBLIC_IP: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+const SERVER_PUBLIC_IP: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
 const MAX_GAP: Duration = seconds(2);
 
 fn block_udp(network: &mut Network) {
@@ -114,6 +117,102 @@ fn a_node_whose_home_is_behind_the_same_nat_is_reachable() {
         network[GATEWAY].local_relay = Some(RELAY);
     });
     assert_eq!(network.echo_for(seconds(5)).lost_count, 0);
+}
+
+/// Puts `RELAY` behind the gateway's NAT, which passes none of the gateway's UDP datagrams.
+fn add_site_without_udp(network: &mut Network) {
+    add_two_nats(network);
+    network[GATEWAY].local_relay = Some(RELAY);
+    network.is_blocked = |sent| sent.source.ip() == GATEWAY_PUBLIC_IP;
+}
+
+/// Makes the gateway's relay neither the home nor the standby of the server.
+fn create_site_network() -> Network {
+    let mut network = create_network(false, add_site_without_udp);
+    network.restart(SERVER);
+    network.connect_controller(SERVER, RELAYS[1], &[RELAYS[2], RELAYS[1], RELAY], false);
+    network.run_for(seconds(100));
+    let datagrams = network.capture_datagrams(|network| network.run_for(seconds(10)));
+    let gateway = network[GATEWAY].socket_address;
+    assert!(datagrams.iter().all(|it| it.destination != RELAY || it.source == gateway));
+    network
+}
+
+/// The second round starts after the sessions and the links to other relays have expired.
+fn assert_connects_twice(network: &mut Network, pair: (usize, usize)) {
+    for round in 0..2 {
+        let report = network.run_echoes(&[pair], millis(100), seconds(20), |_, _| {});
+        assert!(report.max_gap < seconds(6), "no path: round={round} {report:?}");
+        let report = network.run_echoes(&[pair], millis(100), seconds(200), |_, _| {});
+        assert_eq!(report.lost_count, 0, "round={round}");
+        network.run_for(seconds(600));
+    }
+}
+
+#[test]
+fn a_node_that_only_the_relay_at_its_site_reaches_is_reachable() {
+    assert_connects_twice(&mut create_site_network(), (SERVER, GATEWAY));
+}
+
+#[test]
+fn a_node_with_udp_only_within_its_site_reaches_a_remote_relay_over_tls() {
+    assert_connects_twice(&mut create_site_network(), (GATEWAY, SERVER));
+}
+
+/// An open bug: a node behind NAT whose home answers over UDP dials no other relay over TLS.
+#[test]
+#[should_panic(expected = "no path: round=0")]
+fn a_node_is_reachable_although_the_relay_at_its_site_has_no_udp_either() {
+    let network = &mut create_site_network();
+    network.is_blocked = |sent| {
+        sent.source.ip() == GATEWAY_PUBLIC_IP
+            || (sent.source.ip() == SERVER_PUBLIC_IP && sent.destination == RELAY)
+    };
+    assert_connects_twice(network, (SERVER, GATEWAY));
+}
+
+#[test]
+fn a_node_that_starts_during_an_outage_of_its_site_is_reachable_afterwards() {
+    let network = &mut create_site_network();
+    let sends_remote_query = |network: &mut Network| {
+        let datagrams = network.capture_datagrams(|network| network.run_for(seconds(1)));
+        datagrams.iter().any(|it| it.source.ip() == GATEWAY_PUBLIC_IP)
+    };
+    // The outage ends just after a query to a remote relay.
+    assert!((0..200).any(|_| sends_remote_query(network)));
+    network.is_blocked = |_| false;
+    assert_connects_twice(network, (SERVER, GATEWAY));
+}
+
+#[test]
+fn a_relay_at_a_loopback_address_delivers_from_any_address_of_its_machine() {
+    const DELIVERY_TYPE: u8 = 0x85;
+    let home = SocketAddr::from(([127, 0, 1, 1], RELAY.port()));
+    for (ip, port, is_accepted) in [
+        ([192, 0, 2, 1], home.port(), true),
+        ([127, 0, 0, 1], home.port(), true),
+        ([192, 0, 2, 1], home.port() + 1, false),
+        ([192, 0, 2, 2], home.port(), false),
+    ] {
+        let mut network = Network::new_pair(1);
+        block_udp(&mut network);
+        network.restart_relay(home);
+        network.connect_controller(SERVER, home, &[home], false);
+        network.connect_relay(GATEWAY);
+        network.run_for(seconds(5));
+        let datagrams = network.capture_datagrams(|network| {
+            network.run_echoes(&[(GATEWAY, SERVER)], millis(100), millis(100), |_, _| {});
+        });
+        let delivery = datagrams.iter().find(|it| it.bytes[0] == DELIVERY_TYPE).unwrap();
+        let source = SocketAddr::from((ip, port));
+        let datagrams = network.capture_datagrams(|network| {
+            network.inject(source, delivery.destination, &delivery.bytes);
+            network.run_for(millis(100));
+        });
+        let has_answered = datagrams.iter().any(|it| it.destination == home);
+        assert_eq!(has_answered, is_accepted, "source={source}");
+        assert!(datagrams.iter().all(|it| it.destination != source), "source={source}");
+    }
 }
 
 #[test]

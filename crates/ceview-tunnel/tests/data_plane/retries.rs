@@ -63,6 +63,26 @@ fn traffic_for_absent_peers_takes_every_relay_only_within_the_budget() {
 }
 
 #[test]
+fn traffic_for_an_absent_public_hub_takes_one_relay_in_each_round() {
+    const FORWARD_TYPE: u8 = 0x83;
+    const INITIATION_SIZE: usize = 148;
+    let mut network = create_network();
+    network[0].is_reachable = false;
+    let pairs = [(LEAF_COUNT, 0)];
+    network.run_echoes(&pairs, seconds(1), seconds(25), |_, _| {});
+    let datagrams = network.capture_datagrams(|network| {
+        network.run_echoes(&pairs, seconds(1), seconds(30), |_, _| {});
+    });
+    let initiations = datagrams.iter().filter(|it| it.bytes.len() >= INITIATION_SIZE);
+    let direct_count = initiations.clone().filter(|it| it.bytes.len() == INITIATION_SIZE).count();
+    let relayed_count = initiations.filter(|it| it.bytes[0] == FORWARD_TYPE).count();
+    assert!(
+        (1..=direct_count).contains(&relayed_count),
+        "direct_count={direct_count} relayed_count={relayed_count}"
+    );
+}
+
+#[test]
 fn returning_peers_are_reached_within_two_seconds_whichever_end_sends() {
     for outage_s in [4, 14, 35] {
         for is_hub_client in [false, true] {

@@ -144,6 +144,12 @@ impl Link {
         self.is_keepalive_expedited = true;
     }
 
+    /// Returns whether payloads wait for a query that has been open for `duration`.
+    pub fn is_blocked_for(&self, duration: Duration, now: Instant) -> bool {
+        !self.waiting.is_empty()
+            && self.selector.get_query_time().is_some_and(|at| now >= at + duration)
+    }
+
     pub fn discard_waiting_packets(&mut self) {
         self.waiting.remove_packets();
     }

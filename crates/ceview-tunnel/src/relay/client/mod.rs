@@ -150,10 +150,6 @@ impl RelayClient {
         std::mem::take(&mut self.needs_connection_check)
     }
 
-    pub fn get_home(&self) -> Option<SocketAddr> {
-        self.home
-    }
-
     /// Returns how the node reaches its home relay, or `None` while that has not answered.
     pub fn get_home_hop(&self) -> Option<Hop> {
         let link = self.find_home_link()?;
@@ -163,6 +159,12 @@ impl RelayClient {
     /// Iterates over the relays among which each peer behind NAT has its standby.
     pub fn iter_relays(&self) -> impl Iterator<Item = SocketAddr> {
         self.table.iter()
+    }
+
+    /// Returns the relay that is `offset` entries after the home relay, in cyclic order.
+    pub fn find_relay_after_home(&self, offset: usize) -> Option<SocketAddr> {
+        let home_index = self.table.iter().position(|relay| Some(relay) == self.home)?;
+        self.table.iter().nth((home_index + offset) % self.table.iter().count())
     }
 
     /// Returns the relay through which to reach `peer`, unless its own addresses should suffice.
@@ -188,7 +190,10 @@ impl RelayClient {
 
     /// Returns the relay that sent a delivery from `source`, or `None` if the node uses no such relay.
     pub fn accept_delivery(&mut self, source: Hop, now: Instant) -> Option<SocketAddr> {
-        let relay = self.table.resolve_address(source.get_address()).primary;
+        let address = source.get_address();
+        let relay = (self.table.find_addresses(address).map(|it| it.primary))
+            .or_else(|| self.find_loopback_relay(address))
+            .unwrap_or(address);
         match self.links.iter_mut().find(|link| link.get_relay() == relay) {
             Some(link) => link.record_delivery(source, now),
             None => return self.table.find_addresses(relay).map(|_| relay),
@@ -359,6 +364,9 @@ impl RelayClient {
                     && !self.local_addresses.contains(&binding.public_address);
                 let public_address = is_translated.then_some(binding.public_address);
                 self.translation.record_answer(link.get_relay(), public_address);
+                if link.selector.route != Route::Tls {
+                    self.translation.record_udp_answer(link.get_relay());
+                }
             }
             is_valid
         });
@@ -403,6 +411,15 @@ impl RelayClient {
     /// Returns the home relay. The standby takes its place until the node has reached a controller.
     fn get_primary(&self) -> Option<SocketAddr> {
         self.home.or(self.standby.relay)
+    }
+
+    /// Returns the relay on this machine that has the port of `source`, if that is an address of this
+    /// machine. Until the node sends it a frame, the relay does not know which address it has resolved.
+    fn find_loopback_relay(&self, source: SocketAddr) -> Option<SocketAddr> {
+        let is_local = source.ip().is_loopback()
+            || self.local_addresses.iter().any(|local| local.ip() == source.ip());
+        (self.table.iter())
+            .find(|relay| is_local && relay.ip().is_loopback() && relay.port() == source.port())
     }
 
     fn find_home_link(&self) -> Option<&Link> {

@@ -108,10 +108,15 @@ impl RelayClient {
             }
             let keepalive_interval =
                 (is_own && is_behind_nat).then(|| intervals.get_keepalive(link.selector.route));
-            // Another relay that is silent while the home relay answers over UDP is down.
+            // Another relay that is silent while the home relay answers over UDP is down, unless the
+            // home is at this node's site and the site's firewall passes no UDP.
+            let may_be_filtered = !is_behind_nat
+                && !self.translation.has_answered_over_udp(relay)
+                && link.is_blocked_for(HOME_FAILURE_DELAY + backlog_delay, now);
             let may_use_tls = Some(relay) == primary
                 || (self.is_home_silent && Some(relay) == self.standby.relay)
-                || (self.route == Route::Tls && self.table.find_addresses(relay).is_some());
+                || ((self.route == Route::Tls || may_be_filtered)
+                    && self.table.find_addresses(relay).is_some());
             let worst_route = if may_use_tls { Route::Tls } else { Route::FallbackUdp };
             // Without a connection, dials take the place of keepalives.
             let max_query_interval = keepalive_interval
