@@ -14,4 +14,5 @@ nodes connect directly if those do not pass.
 the fix.
 
 **Cost.** By arithmetic, bulk traffic over a TLS relay takes 2.3 times the packets and 5% more bytes. A node on such a path
-connects 2 s later.
+connects 2 s later. A model tester uploaded 800 kbit/s of datagrams over a TLS relay, with 1% loss, a round trip of 100 ms and
+CUBIC. Of 4,000 datagrams, 2,156 and 2,392 arrived, against 3,733 and 3,864 in release 0.3.0. Without loss, all arrived in both.

@@ -80,7 +80,25 @@ fn a_path_that_drops_full_segments_carries_generations_and_relayed_traffic() {
 #[ignore = "needs root and iproute2"]
 async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {
     enter_new_namespace();
-    let absent_hosts = add_absent_hosts();
+    assert_socket_stays_usable(&add_absent_hosts());
+}
+
+/// An open bug: `NeighborFilter` looks up a datagram's destination, and not its next hop.
+#[tokio::test]
+#[ignore = "needs root and iproute2"]
+#[should_panic(expected = "the send buffer is full")]
+async fn datagrams_for_absent_next_hops_leave_the_tunnel_socket_usable() {
+    enter_new_namespace();
+    let add_route = |(next_hop, host): (SocketAddr, u8)| {
+        run_script(&format!("ip route add 192.168.10.{host} via {}", next_hop.ip()));
+        SocketAddr::from(([192, 168, 10, host], 9000))
+    };
+    assert_socket_stays_usable(&Vec::from_iter(
+        add_absent_hosts().into_iter().zip(2..).map(add_route),
+    ));
+}
+
+fn assert_socket_stays_usable(absent_hosts: &[SocketAddr]) {
     let socket = OperatingSystem.bind_udp((Ipv4Addr::UNSPECIFIED, 0).into(), 0).unwrap();
     let live_peer = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let count_refused = |destination| {
@@ -89,7 +107,10 @@ async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {
     for round in 0..200 {
         let discarded_count: usize = absent_hosts.iter().copied().map(count_refused).sum();
         let refused_count = count_refused(live_peer.local_addr().unwrap());
-        assert_eq!(refused_count, 0, "round={round} discarded_count={discarded_count}");
+        assert_eq!(
+            refused_count, 0,
+            "the send buffer is full: round={round} discarded_count={discarded_count}"
+        );
     }
 }
 

@@ -82,6 +82,20 @@ fn a_node_without_udp_replaces_connections_that_stall_repeatedly() {
 }
 
 #[test]
+fn repeated_losses_of_every_mapping_do_not_lengthen_the_gap() {
+    for (is_metered, limit) in [(false, MAX_GAP), (true, seconds(14))] {
+        let network = &mut create_network(is_metered, block_udp);
+        network.echo_for(seconds(1));
+        for loss_index in 0..12 {
+            network.run_for(seconds(3) + millis(630) * loss_index);
+            stall_streams(network);
+            let gap = network.echo_for(seconds(20)).max_gap;
+            assert!(gap < limit, "is_metered={is_metered} loss_index={loss_index} gap={gap:?}");
+        }
+    }
+}
+
+#[test]
 fn a_link_whose_delay_varies_causes_few_dials() {
     let network = &mut create_network(true, block_udp);
     network[GATEWAY].dial_count = 0;

@@ -19,6 +19,9 @@ const MAX_TIMEOUT_EXPONENT: u32 = 4;
 const TIMEOUT_RESET_INTERVAL_COUNT: u32 = 150;
 /// The timeouts of several links within this time have one cause.
 const TIMEOUT_COUNT_INTERVAL: Duration = Duration::from_secs(2);
+/// A timeout within this time of the previous one counts even if its connection ends, because a
+/// congested link must not replace its connections without pause.
+const MIN_CONNECTION_LOSS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Unanswered payloads count once in each interval, and cause a query from this count on. The last
 /// packet of one exchange and the first of the next stay below it.
@@ -38,13 +41,23 @@ pub(super) enum KeepaliveFailure {
 pub(super) struct TimeoutBackoff {
     count: u32,
     counted_at: Option<Instant>,
+    /// The end of a connection would remove the newest timeout from `count`.
+    is_provisional: bool,
 }
 
 impl TimeoutBackoff {
     pub fn record_timeout(&mut self, now: Instant) {
         if self.counted_at.is_none_or(|at| now >= at + TIMEOUT_COUNT_INTERVAL) {
+            self.is_provisional =
+                self.counted_at.is_none_or(|at| now >= at + MIN_CONNECTION_LOSS_INTERVAL);
             (self.count, self.counted_at) = (self.count + 1, Some(now));
         }
+    }
+
+    /// Records the end of an open connection, which shows that a recent timeout was not premature.
+    pub fn record_connection_loss(&mut self, now: Instant) {
+        let is_recent = self.counted_at.is_some_and(|at| now < at + MIN_CONNECTION_LOSS_INTERVAL);
+        self.count -= u32::from(std::mem::take(&mut self.is_provisional) && is_recent);
     }
 
     pub fn update_factor(&mut self, keepalive_interval: Duration, now: Instant) -> u32 {

@@ -203,6 +203,9 @@ impl RelayClient {
 
     pub fn handle_stream_end(&mut self, remote: SocketAddr, now: Instant) {
         for link in self.links.iter_mut().filter(|it| it.selector.stream_address == remote) {
+            if link.selector.has_open_stream() {
+                self.timeouts.record_connection_loss(now);
+            }
             link.handle_stream_end(now);
             self.needs_poll = true;
         }
