@@ -17,4 +17,5 @@ fork.
 **Test.** `a_fork_with_a_later_membership_entry_displaces_no_current_controller` and
 `the_second_voter_keeps_its_state_although_it_hears_of_the_growth_before_it_has_the_entry`.
 
-**Cost.** A controller that is only behind, and cannot reach those voters, restarts with a peer's state.
+**Cost.** A controller that is only behind, and cannot reach those voters, restarted with a peer's state. That could
+end the majority: see `lagging-voter-discards-state.md`.

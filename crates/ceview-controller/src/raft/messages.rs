@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::recovery::Probe;
 use super::rollback::MembershipReport;
-use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
+use super::types::{ControllerId, LogEntry, LogId, Member, StoredMembership, TypeConfig, Vote};
 use crate::usage_queries::{UsageRequest, UsageResponse};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
@@ -97,6 +97,9 @@ pub enum Request {
     ReadState {
         offset: u64,
     },
+    ReadEntry {
+        index: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +120,8 @@ pub enum Response {
     Unmigrated {
         last_log: Option<LogId>,
     },
+    /// `None` if the index is outside the log.
+    Entry(Option<LogEntry>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -92,6 +92,8 @@ pub struct ReplicaState {
     pub(super) connections: Arc<PeerConnections>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) recovery: Mutex<RecoveryPhase>,
+    /// The first `min_log` of the recovery. Any later entry was proposed while this process ran.
+    pub(super) recovered_log: SetOnce<Option<LogId>>,
     pub(super) has_discarded_state: bool,
     pub(super) rollback_proof: SetOnce<RollbackProof>,
     /// Set when the recovery allows it.
@@ -149,6 +151,7 @@ impl Replica {
             credentials,
             recovery: RecoveryPhase::Probing(BTreeMap::new()).into(),
             has_discarded_state,
+            recovered_log: SetOnce::new(),
             rollback_proof: SetOnce::new(),
             raft: SetOnce::new(),
             leader: LeaderState::new(),

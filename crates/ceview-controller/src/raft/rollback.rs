@@ -88,7 +88,7 @@ impl Replica {
         let is_peer_behind = report.lacks_membership(&own.committed);
         if !is_peer_behind
             && own.lacks_membership(&missing)
-            && let Some(proof) = self.find_rollback_proof(missing, peer, report).await
+            && let Some(proof) = self.find_rollback_proof(missing, peer, report).await?
         {
             self.rollback_proof.set(proof).ok();
             self.stopping.cancel();
@@ -98,13 +98,14 @@ impl Replica {
     }
 
     /// Returns `None` if this log is only behind. A fork needs every voter of its membership, so one
-    /// that has reached `missing` with its own log rules a fork out.
+    /// that has reached `missing` with its own log rules a fork out. If a voter cannot tell, the
+    /// log of `peer` decides. An error leaves the question open, and must close the connection.
     async fn find_rollback_proof(
         &self,
         missing: MembershipStamp,
         peer: ControllerId,
         peer_report: &MembershipReport,
-    ) -> Option<RollbackProof> {
+    ) -> Result<Option<RollbackProof>> {
         let fetch_report = async |id| match id == peer {
             true => Some(*peer_report),
             false => self.fetch_probe(id).await.ok().map(|response| response.report),
@@ -118,8 +119,60 @@ impl Replica {
         let is_certain =
             reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)));
         // Release 0.3.0 names no cluster in a report, and cannot send its state.
-        (!is_behind && (is_certain || missing.cluster_id.is_some()))
-            .then_some(RollbackProof { missing, is_certain })
+        if is_behind || (!is_certain && missing.cluster_id.is_none()) {
+            return Ok(None);
+        }
+        if !is_certain && let Some(&recovered_log) = self.recovered_log.get() {
+            let last_log = self.log.get_last_log_id();
+            let is_prefix = self.is_current_prefix(peer, recovered_log, last_log).await?;
+            ensure!(self.log.get_last_log_id() == last_log, "the log changed during a comparison");
+            if is_prefix {
+                return Ok(None);
+            }
+            ensure!(
+                self.lacks_membership(&peer_report.committed),
+                "controller {peer} has not applied the membership that added it"
+            );
+        }
+        Ok(Some(RollbackProof { missing, is_certain }))
+    }
+
+    /// Returns whether the log of `peer` continues this one, which ends at `last_log`, from an entry
+    /// after `recovered_log`. The cluster then grew while this process ran, so it has forgotten no
+    /// vote or acknowledgement. An earlier entry would also match on an old disk.
+    ///
+    /// A fork can repeat any entry except a command, whose stamp has the random `clock_id` of the
+    /// process that proposed it. So the comparison goes back to the last command.
+    async fn is_current_prefix(
+        &self,
+        peer: ControllerId,
+        recovered_log: Option<LogId>,
+        last_log: Option<LogId>,
+    ) -> Result<bool> {
+        for index in (0..last_log.next_index()).rev() {
+            let entry = self.read_entry(index).await?;
+            let Some(entry) = entry.filter(|it| Some(it.log_id) > recovered_log) else { break };
+            if self.fetch_entry(peer, index).await?.as_ref() != Some(&entry) {
+                break;
+            }
+            if matches!(entry.payload, EntryPayload::Normal(LogData::Mesh { .. })) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) async fn read_entry(&self, index: u64) -> Result<Option<LogEntry>> {
+        Ok(self.log.clone().try_get_log_entries(index..index.saturating_add(1)).await?.pop())
+    }
+
+    async fn fetch_entry(&self, id: ControllerId, index: u64) -> Result<Option<LogEntry>> {
+        let mut connection = self.connections.connect(id, Purpose::Call).await?;
+        let request = Request::ReadEntry { index };
+        match exchange_until_stalled(&mut connection, &request, FETCH_TIMEOUT).await? {
+            Response::Entry(entry) => Ok(entry),
+            _ => bail!("controller {id} sent an unexpected response"),
+        }
     }
 
     /// Stops Raft, and stores a peer's state for the next start. `start_log` was the end of the log

@@ -119,7 +119,12 @@ async fn serve_calls(
     let mut connection = io.into_connection();
     let mut snapshot_bytes = Vec::new();
     while let Some(request) = connection.receive().await? {
-        if has_old_disk && !matches!(request, Request::Probe | Request::ReadState { .. }) {
+        if has_old_disk
+            && !matches!(
+                request,
+                Request::Probe | Request::ReadState { .. } | Request::ReadEntry { .. }
+            )
+        {
             return Ok(connection.send(&Response::Refused(OLD_DISK_MESSAGE.into())).await?);
         }
         // A caller that gives up closes the connection, which cancels its request here.
@@ -180,6 +185,7 @@ async fn handle_request(
             let rest = snapshot_bytes.get(offset as usize..).unwrap_or_default();
             Response::SnapshotChunk(rest[..rest.len().min(SNAPSHOT_CHUNK_BYTES)].to_vec().into())
         }
+        Request::ReadEntry { index } => Response::Entry(replica.read_entry(index).await?),
         Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
     })
 }

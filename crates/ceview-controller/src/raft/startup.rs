@@ -43,6 +43,7 @@ impl Replica {
     pub(super) async fn start_raft(&self) -> Result<&Raft> {
         let start = Instant::now();
         let constraints = self.find_constraints(true).await?;
+        self.recovered_log.set(constraints.min_log).ok();
         let mut log = self.log.clone();
         if let Some(vote) = constraints.vote.filter(|&vote| Some(vote) != log.get_vote()) {
             log.save_vote(&vote).await?;

@@ -1,5 +1,6 @@
 //! Disks from when the cluster had one or two voters.
 
+use std::convert::identity;
 use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -230,36 +231,103 @@ fn a_fork_with_a_later_membership_entry_displaces_no_current_controller() {
     assert_eq!(cluster.runtime.block_on(client.get_policy()).unwrap().text, build_policy(1));
 }
 
-#[test]
-fn the_second_voter_keeps_its_state_although_it_hears_of_the_growth_before_it_has_the_entry() {
+/// Returns three voters. Controller 2 has policy 1, and lacks the promotion of controller 3 and
+/// policy 2 until the returned flag is cleared.
+fn start_with_lagging_voter(
+    edit_third_config: impl FnOnce(String) -> String,
+) -> (Cluster, &'static AtomicBool) {
     let mut cluster = Cluster::start(1);
     // While armed, the link stops each connection at a TLS data record of a membership's size.
-    static IS_ARMED: AtomicBool = AtomicBool::new(false);
-    let address = crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), |bytes| {
-        let has_membership =
-            bytes[0] == u8::from(rustls::ContentType::ApplicationData) && bytes.len() >= 250;
-        if has_membership && IS_ARMED.load(Ordering::SeqCst) {
-            Duration::MAX
-        } else {
-            Duration::ZERO
-        }
-    });
+    let is_armed: &AtomicBool = Box::leak(Box::default());
+    let address =
+        crate::links::start_slow_link((cluster.get_ip(1), PEER_PORT).into(), move |bytes| {
+            let has_membership =
+                bytes[0] == u8::from(rustls::ContentType::ApplicationData) && bytes.len() >= 250;
+            if has_membership && is_armed.load(Ordering::SeqCst) {
+                Duration::MAX
+            } else {
+                Duration::ZERO
+            }
+        });
     cluster.create(1, &format!("join --peer-address {address}"));
     cluster.spawn(1);
     cluster.wait_until_healthy();
     cluster.run("controller transfer-leader 1");
     cluster.create(2, "join");
     cluster.save_policy(&[1], 1);
-    IS_ARMED.store(true, Ordering::SeqCst);
+    cluster.edit_config(2, edit_third_config);
+    is_armed.store(true, Ordering::SeqCst);
     cluster.spawn(2);
     cluster.wait_for_status(2, 3, |status| status.role == ControllerRole::Follower);
     cluster.save_policy(&[2], 2);
+    (cluster, is_armed)
+}
+
+#[test]
+fn the_second_voter_keeps_its_state_although_it_hears_of_the_growth_before_it_has_the_entry() {
+    let (mut cluster, _) = start_with_lagging_voter(identity);
     // Its new connections greet controller 2 with the committed promotion.
     cluster.save_policy(&[2], 3);
     cluster.kill(&[2]);
     cluster.spawn(2);
     cluster.wait_for_status(2, 2, |_| true);
     assert!(!cluster.read_log(1).contains("before the cluster grew"));
+}
+
+fn assert_failover(mut cluster: Cluster, is_armed: &AtomicBool) {
+    let index = cluster.wait_for_status(2, 3, |_| true).applied_index;
+    cluster.kill(&[0]);
+    is_armed.store(false, Ordering::SeqCst);
+    cluster.wait_for_status(2, 2, |status| status.applied_index >= index);
+    assert!(!cluster.read_log(1).contains("before the cluster grew"), "it discarded its state");
+    cluster.assert_policy(&[1, 2], 2);
+    cluster.save_policy(&[1, 2], 3);
+}
+
+#[test]
+fn a_voter_that_lacks_a_promotion_forms_a_majority_with_the_new_voter() {
+    let (cluster, is_armed) = start_with_lagging_voter(identity);
+    assert_failover(cluster, is_armed);
+}
+
+/// A known issue: no running controller has the entry that would rule out a fork.
+#[test]
+#[should_panic(expected = "it discarded its state")]
+fn a_voter_that_lacks_a_compacted_promotion_forms_a_majority_with_the_new_voter() {
+    let (cluster, is_armed) =
+        start_with_lagging_voter(|text| text.replace("entries = 20000", "entries = 4"));
+    // The first snapshot may precede the promotion, and the third follows the second's purge.
+    let read_snapshot = || std::fs::read(cluster.get_data_directory(2).join("snapshot")).unwrap();
+    for _ in 0..3 {
+        let previous = read_snapshot();
+        wait_until("controller 3 has a new snapshot", || {
+            cluster.save_policy(&[2], 1);
+            cluster.save_policy(&[2], 2);
+            (read_snapshot() != previous).then_some(())
+        });
+    }
+    assert_failover(cluster, is_armed);
+}
+
+#[test]
+fn a_forked_voter_discards_its_log_although_the_other_voter_is_unreachable() {
+    let (mut cluster, old_config) = grow_cluster(2, 5);
+    let all = Vec::from_iter(0..5);
+    cluster.kill(&all);
+    (0..2).for_each(|machine| start_from_old_image(&mut cluster, machine));
+    let client = wait_for_fork(&cluster, &old_config);
+    let get_applied_index = || {
+        let mut status = cluster.runtime.block_on(client.get_cluster_status()).unwrap();
+        status.controllers.remove(1).status.map(|it| it.applied_index)
+    };
+    let index = wait_until("controller 2 answers", get_applied_index);
+    wait_until("the fork has a command", || get_applied_index().filter(|&it| it > index + 2));
+    cluster.kill(&[0]);
+    (2..5).for_each(|machine| cluster.spawn(machine));
+    let path = cluster.get_data_directory(1).join("discarded.backup");
+    wait_until("controller 2 discards its state", || path.exists().then_some(()));
+    cluster.spawn(0);
+    cluster.assert_policy(&all, 1);
 }
 
 #[test]
