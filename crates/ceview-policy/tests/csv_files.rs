@@ -131,3 +131,10 @@ fn exported_cells_are_never_formulas() {
     let rows = ["=1+1", " @SUM(A1)", "-2", "+2", "\tx", "a,=b"].map(|cell| [cell.to_owned()]);
     assert_eq!(write_table(["c"], rows), "c\n'=1+1\n' @SUM(A1)\n'-2\n'+2\n'\tx\n\"a,=b\"\n");
 }
+
+/// A known issue: this is also a valid note of two lines.
+#[test]
+#[should_panic(expected = "row b was dropped")]
+fn stray_quotes_drop_no_row_without_a_delimiter() {
+    assert!(read_inventory("name,tags,note\na,x,\"spare\nb\"\n").is_err(), "row b was dropped");
+}
