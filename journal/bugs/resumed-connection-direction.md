@@ -20,6 +20,7 @@ Without conntrack, a connection whose listener has closed can thus still get the
 **Tests.** `resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened` and
 `an_accepted_connection_keeps_its_direction_after_a_restart`, which failed without the fix, and
 `connection_without_a_listener_resumes_in_the_direction_that_is_allowed`.
-`untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart` shows what remains, and is expected to fail.
+`untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart` showed what remained, until the agent
+[stored each flow's direction](flow-direction-is-guessed.md).
 
 **Cost.** One dump of the sockets and of the conntrack table at the start.

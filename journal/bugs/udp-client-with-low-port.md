@@ -13,12 +13,7 @@ view, or if the history with that peer has both the service and the client's por
 
 **Tests.** `datagram_flow_from_a_low_port_follows_the_rule_of_its_first_sender`, which failed without the fix.
 
-**Open.** Where an entry can have been lost, a low-port client's first datagram looks like a streaming server's next one. Never
-blocking replies on such an entry would let that server's revoked clients through again, so it was not tried. Equal ports keep
-their replies too. These tests are expected to fail:
-
-- `datagram_flow_from_a_low_port_ends_with_its_rule_after_both_nodes_restart`
-- `datagram_flow_from_a_low_port_keeps_its_replies_after_a_restart`
-- `datagram_flow_between_equal_ports_ends_with_its_rule`
+**Later.** Where an entry could have been lost, such a client still looked like a streaming server. A
+[record of each flow's first sender](flow-direction-is-guessed.md) has replaced the list of client ports.
 
 **Cost.** Up to 152 bytes for each peer's history. A node that enrolls again with an empty data directory follows the first sender.

@@ -13,4 +13,5 @@ restart or if that flow was seen before. Two low or two high ports still follow 
 
 **Tests.** `datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry_was_lost`, which failed without the fix.
 
-**Cost.** A flow that really opens from a low port to a high one in those 3 minutes gets the wrong direction.
+**Cost.** A flow that really opens from a low port to a high one in those 3 minutes got the wrong direction, until the agent
+[stored each flow's direction](flow-direction-is-guessed.md).

@@ -24,6 +24,7 @@ use crate::clock::{read_clocks, read_now};
 use crate::control::Dialer;
 use crate::host_state::HostState;
 use crate::instance::{compute_instance_id, compute_lock_id};
+use crate::origin_file::OriginFile;
 use crate::scheduler::Scheduler;
 use crate::store::{Mutation, Store, flatten_reply};
 use crate::task::NodeTask;
@@ -117,6 +118,12 @@ impl Host {
         if token.is_none() && stored.header.keys.is_empty() {
             return Err(AgentError::MissingToken { name });
         }
+        let origin_file = (config.platform.stores_flow_origins())
+            .then(|| Box::new(OriginFile::new(self.data_directory(), &name)));
+        let stored_origins = match origin_file.as_ref().map(|file| file.read_log()) {
+            Some(read) => read.await.unwrap_or_default(),
+            None => Vec::new(),
+        };
         let socket = config.platform.bind_udp(config.listen, stored.header.listen_port).map_err(
             |error| AgentError::Bind { address: config.listen, cause: error.to_string() },
         )?;
@@ -143,9 +150,13 @@ impl Host {
             fallback_controllers,
             seed: rand::random(),
         };
-        let node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
+        let mut node = Node::new(client, link, Entropy::System, read_now(), read_clocks().unix_ms);
+        if let Some(origins) = node.get_origins_mut() {
+            origins.load_log(&stored_origins);
+        }
         let task = Box::new(NodeTask::new(
             node,
+            origin_file,
             self.0.clone(),
             config,
             socket,

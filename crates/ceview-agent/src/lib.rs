@@ -20,6 +20,7 @@ mod host_state;
 mod instance;
 pub mod local;
 mod log_limit;
+mod origin_file;
 mod packet_batch;
 mod packet_port;
 pub mod platform;

@@ -38,6 +38,7 @@ use crate::command::Command;
 use crate::control::ControlSockets;
 use crate::hooks::NodeEvent;
 use crate::host_state::HostState;
+use crate::origin_file::OriginFile;
 use crate::platform::{DatagramSocket, DiskWrite};
 use crate::scheduler::{Events, Slot, Task};
 use crate::store::{Mutation, WriteResult, flatten_reply};
@@ -111,6 +112,7 @@ pub struct NodeTask {
     /// When `timer` fires, or `None` if it has fired.
     timer_deadline: Option<Instant>,
     write: Option<DiskWrite>,
+    origin_file: Option<Box<OriginFile>>,
     lookups: Vec<Lookup>,
     started_at: Instant,
     interface: Option<Box<Interface>>,
@@ -130,6 +132,7 @@ pub struct NodeTask {
 impl NodeTask {
     pub fn new(
         node: Node,
+        origin_file: Option<Box<OriginFile>>,
         host: Arc<HostState>,
         config: NodeConfig,
         socket: Box<dyn DatagramSocket>,
@@ -156,6 +159,7 @@ impl NodeTask {
             timer: Box::pin(tokio::time::sleep_until(now.into())),
             timer_deadline: Some(now),
             write: None,
+            origin_file,
             lookups: Vec::new(),
             started_at: now,
             interface: None,
@@ -234,8 +238,13 @@ impl NodeTask {
             self.send_messages(turn.now);
         }
         self.schedule_crypto();
+        if let Some((file, origins)) = self.origin_file.as_mut().zip(self.node.get_origins_mut()) {
+            file.poll_writes(&mut self.wakers.get_context(Source::Store), &mut origins.log);
+        }
         if let Some(deadline) = self.shutdown_deadline {
-            let is_complete = self.node.client().is_shutdown_complete() && self.write.is_none();
+            let is_complete = self.node.client().is_shutdown_complete()
+                && self.write.is_none()
+                && self.origin_file.as_ref().is_none_or(|file| !file.is_writing());
             if is_complete || deadline <= turn.now.instant {
                 self.exit = Some(Ok(()));
             }

@@ -111,10 +111,6 @@ impl Node {
             peers_by_name: None,
         };
         node.create_data_plane(now);
-        // Only a node with a stored view has a data plane here.
-        if let Some(origins) = node.get_origins_mut() {
-            origins.record_restart(now.instant);
-        }
         node
     }
 
@@ -465,6 +461,7 @@ impl Node {
             self.run_unchecked(now, output, |plane, context| {
                 plane.set_forwarding(context, is_forwarding);
                 if has_restarted {
+                    plane.get_origins_mut().record_restart(now.instant);
                     plane.reconnect_peers(context.view);
                 }
             });

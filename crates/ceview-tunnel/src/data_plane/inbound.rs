@@ -200,6 +200,7 @@ impl DataPlane {
         let verdict = conflict.and_then(|()| {
             state.filter.check_packet(&filter_context, output, Direction::Inbound, &packet)
         });
+        state.filter.record_new_origin(&mut self.origins.log, peer_id, now);
         let (addresses, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(DropReason::IngressDenied),

@@ -213,6 +213,7 @@ impl DataPlane {
         };
         let verdict =
             state.filter.check_packet(&filter_context, context.output, Direction::Outbound, packet);
+        state.filter.record_new_origin(&mut self.origins.log, peer_id, now);
         let (AddressPair { local: source, remote: destination }, remote_port) = match verdict {
             Ok(translation) => translation,
             Err(Denial::NotAllowed) => return Err(Failure::Refused(RefusalReason::DeniedByPolicy)),

@@ -53,6 +53,7 @@ impl DataPlane {
             self.peerings.poll_timeout(),
             self.suspensions.poll_timeout(),
             self.idle.poll_timeout(),
+            self.origins.log.poll_timeout(),
             self.confirmations.poll_timeout(),
             self.revocation_sweep.due_at,
             self.refresh_sweep.due_at,
@@ -73,6 +74,7 @@ impl DataPlane {
         self.sweep_tunnels(context);
         self.sweep_revocations(context);
         self.scan_usage(now);
+        self.rotate_origin_log(now);
         self.reset_expired_suspensions(context);
         let Self { shared, peerings, .. } = self;
         let counters = &mut shared.counters;
@@ -201,6 +203,16 @@ impl DataPlane {
         }
         if context.view.peers.contains_key(&peer_id) {
             self.idle.record_use(peer_id, context.now);
+        }
+    }
+
+    fn rotate_origin_log(&mut self, now: Instant) {
+        let log = &mut self.origins.log;
+        if log.poll_timeout().is_some() {
+            let active = self.peers.iter().map(|(&peer_id, state)| (peer_id, &state.filter));
+            let filters = Vec::from_iter(active.chain(self.suspensions.iter_filters()));
+            log.start_generation(filters.iter().map(|(_, filter)| filter.count_flows()).sum());
+            filters.into_iter().for_each(|(peer_id, it)| it.record_origins(log, peer_id, now));
         }
     }
 

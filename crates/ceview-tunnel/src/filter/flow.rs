@@ -47,6 +47,11 @@ impl FlowPorts {
         is_server_port(self.get_service_port(direction.reverse()), self.get_service_port(direction))
     }
 
+    /// Returns whether a later packet's verdict can depend on which end opened the flow.
+    pub fn needs_origin(self) -> bool {
+        self.protocol == TCP || self.protocol != ICMP && self.local_port != self.remote_port
+    }
+
     /// Returns the port by which rules select this flow if it was opened in direction `origin`.
     pub fn get_service_port(self, origin: Direction) -> u16 {
         match origin {
@@ -75,7 +80,7 @@ pub(super) struct Flow {
     /// The application's last packet came from another address than the one in use.
     pub is_bound: bool,
     /// The flow was opened against `origin`, and revoked. Its datagrams are no replies.
-    is_reversed: bool,
+    pub is_reversed: bool,
     verdict: Verdict,
     /// The version under which `verdict` was computed.
     rule_version: u64,
@@ -109,6 +114,11 @@ impl Flow {
             rule_version: context.rule_version.get_number(),
             tcp: TcpState::default(),
         }
+    }
+
+    /// Returns the direction in which the flow was opened, even if it has been reversed since.
+    pub fn get_first_origin(&self) -> Direction {
+        if self.is_reversed { self.origin.reverse() } else { self.origin }
     }
 
     /// Returns whether the flow can still carry data.

@@ -3,6 +3,7 @@
 mod flow;
 mod fragments;
 mod history;
+mod origin_log;
 mod origins;
 mod port_aliases;
 mod table;
@@ -19,6 +20,7 @@ pub(crate) use flow::DATAGRAM_TIMEOUT;
 use flow::{Flow, FlowPorts};
 use fragments::FragmentTable;
 pub(crate) use history::{ServiceHistory, ServiceKey};
+pub use origin_log::{OriginLog, OriginWrite};
 pub use origins::ConnectionOrigins;
 use port_aliases::PortAliases;
 use table::FlowTable;
@@ -104,7 +106,8 @@ impl FilterContext<'_> {
     /// Returns the origin of a TCP connection whose entry was lost. The rules decide only between
     /// origins that the machine cannot rule out.
     fn find_origin(&self, ports: FlowPorts, addresses: AddressPair) -> Direction {
-        let origins = self.origins.list_origins(ports.to_ends(addresses));
+        let recorded = self.origins.log.find_origin(self.peer.id, ports);
+        let origins = self.origins.list_origins(ports.to_ends(addresses), recorded);
         origins.iter().copied().find(|&origin| self.allows(origin, ports)).unwrap_or(origins[0])
     }
 
@@ -141,6 +144,8 @@ pub(crate) struct Filter {
     flows: FlowTable,
     fragments: FragmentTable,
     aliases: PortAliases,
+    /// The flow that the last packet opened, until [`Self::record_new_origin`] takes it.
+    new_origin: Option<(FlowPorts, Direction)>,
 }
 
 impl Filter {
@@ -149,6 +154,7 @@ impl Filter {
             flows: FlowTable::new(hasher),
             fragments: FragmentTable::default(),
             aliases: PortAliases::default(),
+            new_origin: None,
         }
     }
 
@@ -210,6 +216,22 @@ impl Filter {
             Direction::Outbound => self.aliases.find_wire_ports(addresses.wire, ports),
         };
         Ok((addresses.get_output(direction), output_ports.map(|ports| ports.remote_port)))
+    }
+
+    /// Must follow each [`Self::check_packet`].
+    pub fn record_new_origin(&mut self, log: &mut OriginLog, peer: NodeId, now: Instant) {
+        if let Some((ports, origin)) = self.new_origin.take() {
+            log.record_origin(peer, ports, origin, now);
+        }
+    }
+
+    /// Adds every flow whose origin is known to `log`.
+    pub fn record_origins(&self, log: &mut OriginLog, peer: NodeId, now: Instant) {
+        for (ports, flow) in self.flows.iter() {
+            if ports.needs_origin() && !flow.is_unconfirmed() {
+                log.record_origin(peer, ports, flow.get_first_origin(), now);
+            }
+        }
     }
 
     /// Finds the flow that the outbound `packet` fits best, and returns also when it was last used.
@@ -423,23 +445,26 @@ impl Filter {
         }
     }
 
-    /// Returns whether a datagram that the rules allow in both directions is probably a reply: it
-    /// comes from a server's port, and this node has just restarted or has seen that flow before.
+    /// Returns whether a datagram without an entry belongs to a flow that its receiver opened. Ports
+    /// decide only if that flow's record can be lost, and the rules allow it.
     fn is_reply_of_lost_flow(
         &self,
         context: &FilterContext<'_>,
         direction: Direction,
         ports: FlowPorts,
     ) -> bool {
-        let origin = direction.reverse();
+        let (origins, origin) = (context.origins, direction.reverse());
+        let has_restarted = context.now < origins.inherits_datagrams_until;
+        if let Some(recorded) = origins.log.find_origin(context.peer.id, ports) {
+            // A revoked flow frees its ports by a pause, but not by a restart.
+            return recorded == origin && (has_restarted || context.allows(origin, ports));
+        }
         let was_used = || {
             let histories = [self.flows.history(), context.archived_uses.get(&context.peer.id)];
-            histories.into_iter().flatten().any(|history| history.has_datagram_flow(ports, origin))
-                || self.flows.get(ports).iter().any(|flow| flow.origin == origin)
+            histories.into_iter().flatten().any(|it| it.has_service(ports.to_service_key(origin)))
         };
         ports.is_from_server(direction)
-            && (context.now < context.origins.inherits_datagrams_until || was_used())
-            && context.allows(direction, ports)
+            && (has_restarted && !origins.has_stored_log || origins.log.has_rotated() && was_used())
             && context.allows(origin, ports)
     }
 
@@ -454,6 +479,8 @@ impl Filter {
     ) -> Result<FlowAddresses, Denial> {
         let addresses = self.select_addresses(context, direction, ports, input)?;
         let ends = ports.to_ends(addresses.application);
+        let is_reply = matches!(kind, SegmentKind::Datagram)
+            && self.is_reply_of_lost_flow(context, direction, ports);
         let origin = match kind {
             SegmentKind::EchoReply => return Err(Denial::NotAllowed),
             // A connection whose entry was lost resumes if the local end is known to have it. Any
@@ -465,7 +492,10 @@ impl Filter {
             {
                 context.find_origin(ports, addresses.application)
             }
-            SegmentKind::Datagram if self.is_reply_of_lost_flow(context, direction, ports) => {
+            _ if is_reply
+                && context.allows(direction, ports)
+                && context.allows(direction.reverse(), ports) =>
+            {
                 direction.reverse()
             }
             _ => direction,
@@ -474,7 +504,13 @@ impl Filter {
             return Err(Denial::NotAllowed);
         }
         let mut flow = Flow::new(context, origin, addresses);
+        flow.is_reversed = is_reply && origin == direction;
         flow.observe(context.now, direction, kind);
+        if ports.needs_origin()
+            && (!flow.is_unconfirmed() || context.origins.inherited.contains_key(&ends))
+        {
+            self.new_origin = Some((ports, flow.get_first_origin()));
+        }
         let peer = context.peer;
         if flow.origin == Direction::Outbound
             && input.remote == peer.addresses.original()

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Instant;
 
-use super::{DATAGRAM_TIMEOUT, Direction};
+use foldhash::fast::FixedState;
+
+use super::{DATAGRAM_TIMEOUT, Direction, OriginLog};
 
 /// Linux and the userspace stack give clients their ports from here on.
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
-/// What the machine knows about its TCP connections. The rules cannot stand in for that, because they
+/// What the machine knows about its flows' origins. The rules cannot stand in for that, because they
 /// may allow both directions, or only the wrong one.
 #[derive(Debug)]
 pub struct ConnectionOrigins {
@@ -18,6 +20,9 @@ pub struct ConnectionOrigins {
     pub inherited: BTreeMap<(SocketAddrV4, SocketAddrV4), Option<bool>>,
     /// `None` without a kernel interface.
     pub listening_ports: Option<BTreeSet<u16>>,
+    pub log: OriginLog,
+    /// `log` has the flows of the node's last run.
+    pub(super) has_stored_log: bool,
     /// Until then, a datagram can belong to a flow that is older than the data plane.
     pub(super) inherits_datagrams_until: Instant,
 }
@@ -28,24 +33,40 @@ pub(super) fn is_server_port(port: u16, other_port: u16) -> bool {
 }
 
 impl ConnectionOrigins {
-    pub(crate) fn new(now: Instant) -> Self {
-        Self { inherited: BTreeMap::new(), listening_ports: None, inherits_datagrams_until: now }
+    pub(crate) fn new(hasher: FixedState, now: Instant) -> Self {
+        Self {
+            inherited: BTreeMap::new(),
+            listening_ports: None,
+            log: OriginLog::new(hasher),
+            has_stored_log: false,
+            inherits_datagrams_until: now,
+        }
     }
 
-    /// States that the node ran before `now`, so its applications can have datagram flows.
+    /// Takes the result of the last run's [`OriginLog::take_write`] calls.
+    pub fn load_log(&mut self, bytes: &[u8]) {
+        self.has_stored_log = self.log.load_records(bytes);
+    }
+
+    /// States that the node forwards from `now` and has run before, so its applications can have
+    /// datagram flows.
     pub fn record_restart(&mut self, now: Instant) {
         self.inherits_datagrams_until = now + DATAGRAM_TIMEOUT;
     }
 
     /// Returns the directions in which an existing connection can have been opened, likeliest first.
-    pub(super) fn list_origins(&self, ends: (SocketAddrV4, SocketAddrV4)) -> &'static [Direction] {
+    pub(super) fn list_origins(
+        &self,
+        ends: (SocketAddrV4, SocketAddrV4),
+        recorded: Option<Direction>,
+    ) -> &'static [Direction] {
         use Direction::{Inbound, Outbound};
         let (local_port, remote_port) = (ends.0.port(), ends.1.port());
         let has_listener = match &self.listening_ports {
             Some(ports) => ports.contains(&local_port),
             None => is_server_port(local_port, remote_port),
         };
-        match self.inherited.get(&ends).copied().flatten() {
+        match self.inherited.get(&ends).copied().flatten().or(recorded.map(|it| it == Inbound)) {
             Some(true) => &[Inbound],
             Some(false) => &[Outbound],
             None if has_listener => &[Inbound],

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use ceview_model::{ICMP, Identity, NodeId, Operation, Rule, Selector, TCP, UDP};
-use ceview_tunnel::{DropReason, RefusalReason};
+use ceview_tunnel::{DropReason, OriginWrite, RefusalReason};
 use etherparse::icmpv4::DestUnreachableHeader;
 use etherparse::{IcmpEchoHeader, Icmpv4Type};
 use rand::rngs::StdRng;
@@ -191,18 +191,97 @@ fn datagram_flow_keeps_its_direction_when_its_server_sends_first_after_its_entry
     let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
     let request = build_udp(get_client(), get_server(), b"request");
     let reply = build_udp(get_server(), get_client(), b"reply");
-    for (is_restart, kept_rule) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+    for case in 0..8 {
+        let kept_rule = case & 1;
         let mut network = create_network(&rules);
         assert_passes(&mut network, 0, &request);
-        match is_restart {
-            true => BOTH.iter().for_each(|&index| network.restart(index)),
-            false => network.run_for(seconds(400)),
+        match case >> 1 {
+            0 => BOTH.iter().for_each(|&index| network.restart(index)),
+            1 => BOTH.iter().for_each(|&index| network.restart_without_origins(index)),
+            2 => network.run_for(seconds(400)),
+            _ => evict_origin_records(&mut network),
         }
         assert_passes(&mut network, 1, &reply);
         network.set_rules(BOTH, &rules[kept_rule..=kept_rule]);
         assert_eq!(network.transfer(0, 1, &request).contains(&request), kept_rule == 0);
-        assert!(network.transfer(1, 0, &reply).contains(&reply), "is_restart={is_restart}");
+        assert!(network.transfer(1, 0, &reply).contains(&reply), "case={case}");
     }
+}
+
+/// Opens enough short UDP flows from node 1 to fill both generations of each origin log.
+fn evict_origin_records(network: &mut Network) {
+    for round in 0..8 {
+        network.run_for(seconds(400));
+        for port in 2000..22_000 {
+            let (source, destination) = ((get_server().0, port), (get_client().0, 1000 + round));
+            network.send(1, &build_udp(source, destination, b""));
+            network.run_for(millis(u64::from(port < 2100)));
+        }
+        network.run_for(seconds(1));
+        network[0].inbox.clear();
+    }
+}
+
+#[test]
+fn datagram_flow_keeps_its_direction_whatever_its_ports_and_whichever_end_resumes_it() {
+    for ports in [[5060, 47_808], [5060, 7000], [40_000, 50_000]] {
+        for (kept_source, expected) in [(0, [true, true]), (1, [false, true])] {
+            for restarted in [&[][..], &[0], &[1], BOTH] {
+                let resume_at_server = |network: &mut Network| {
+                    let (client, server) = ((get_client().0, ports[0]), (get_server().0, ports[1]));
+                    assert_passes(network, 0, &build_udp(client, server, b"request"));
+                    network.run_for(seconds(400));
+                    restarted.iter().for_each(|&index| network.restart(index));
+                    assert_passes(network, 1, &build_udp(server, client, b"reply"));
+                };
+                let actual = narrow_datagram_flow(ports, kept_source, resume_at_server);
+                assert_eq!(actual, expected, "ports={ports:?} restarted={restarted:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn revoked_datagram_flow_stays_revoked_after_restarts_until_it_pauses() {
+    let rules = [build_rule(0, 1, UDP, Some(22)), build_rule(1, 0, UDP, None)];
+    let request = build_udp(get_client(), get_server(), b"request");
+    let reply = build_udp(get_server(), get_client(), b"reply");
+    let mut network = create_network(&rules);
+    assert_passes(&mut network, 0, &request);
+    network.set_rules(BOTH, &rules[1..]);
+    for _ in 0..2 {
+        BOTH.iter().for_each(|&index| network.restart(index));
+        network[0].inbox.clear();
+        assert_passes(&mut network, 1, &reply);
+        assert_blocked_at_both_ends(&mut network, 0, &request);
+    }
+    network.run_for(seconds(400));
+    network[0].inbox.clear();
+    assert_passes(&mut network, 1, &reply);
+    assert_passes(&mut network, 0, &request);
+}
+
+#[test]
+fn stored_origin_log_is_bounded_and_survives_a_truncated_append() {
+    let mut network = create_network(&[build_rule(0, 1, UDP, None), build_rule(1, 0, UDP, None)]);
+    let take_write = |it: &mut Network| it[0].data_plane.get_origins_mut().log.take_write();
+    let Some(OriginWrite::Replace(mut stored)) = take_write(&mut network) else { panic!() };
+    let (client, server) = ((get_client().0, 5060), (get_server().0, 7000));
+    assert_passes(&mut network, 1, &build_udp(server, client, b""));
+    let Some(OriginWrite::Append(record)) = take_write(&mut network) else { panic!() };
+    assert_eq!(record, [1, UDP, 0xc4, 0x27, 0xd8, 0x36, 1, 1], "the stored format has changed");
+    assert_passes(&mut network, 1, &build_udp(server, client, b""));
+    assert!(take_write(&mut network).is_none());
+
+    stored.extend(record.iter().chain(&record[..3]));
+    network.restart_without_origins(0);
+    network[0].data_plane.get_origins_mut().load_log(&stored);
+    let Some(OriginWrite::Replace(reloaded)) = take_write(&mut network) else { panic!() };
+    assert_eq!(reloaded.len(), stored.len() - 3);
+
+    evict_origin_records(&mut network);
+    let Some(OriginWrite::Replace(rotated)) = take_write(&mut network) else { panic!() };
+    assert!(!rotated.windows(6).any(|key| key == &record[..6]));
 }
 
 /// Opens a UDP flow from node 0 after `prepare`, and then keeps only the rule for flows from
@@ -252,8 +331,23 @@ fn datagram_flow_between_equal_ports_ends_with_its_rule() {
     assert!(!has_request, "a request passes without its rule");
 }
 
+/// The filters see the same packets as in the previous test, so at most one of the two can pass.
+#[test]
+fn symmetric_peer_keeps_its_answers_when_only_its_own_rule_remains() {
+    let [has_answer, has_query] = narrow_datagram_flow([123, 123], 1, |_| {});
+    assert!(has_query && has_answer);
+}
+
 #[test]
 #[should_panic(expected = "a request passes without its rule")]
+fn unrecorded_datagram_flow_from_a_low_port_ends_with_its_rule() {
+    let upgrade_both =
+        |network: &mut Network| BOTH.iter().for_each(|&it| network.restart_without_origins(it));
+    let [has_request, _] = narrow_datagram_flow([5060, 47_808], 1, upgrade_both);
+    assert!(!has_request, "a request passes without its rule");
+}
+
+#[test]
 fn datagram_flow_from_a_low_port_ends_with_its_rule_after_both_nodes_restart() {
     let restart_both =
         |network: &mut Network| BOTH.iter().for_each(|&index| network.restart(index));
@@ -262,7 +356,6 @@ fn datagram_flow_from_a_low_port_ends_with_its_rule_after_both_nodes_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the reply to an allowed request is blocked")]
 fn datagram_flow_from_a_low_port_keeps_its_replies_after_a_restart() {
     let [has_request, has_reply] =
         narrow_datagram_flow([5060, 47_808], 0, |network| network.restart(0));
@@ -405,11 +498,12 @@ fn connection_survives_the_loss_of_either_entry() {
 fn resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened() {
     let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
     let segments = [build_client_segment(), build_server_segment()];
-    for case in 0..8 {
-        let [restarted, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2];
+    for case in 0..16 {
+        let [restarted, first_sender, kept_rule] = [case & 1, case >> 1 & 1, case >> 2 & 1];
+        let restart = [Network::restart, Network::restart_without_origins][case >> 3];
         let mut network = create_network(&rules);
         open_connection(&mut network);
-        network.restart(restarted);
+        restart(&mut network, restarted);
         // The first segment to the restarted node only renews the session.
         network.transfer(first_sender, 1 - first_sender, &segments[first_sender]);
         for sender in [first_sender, 1 - first_sender] {
@@ -419,7 +513,7 @@ fn resumed_connection_follows_the_rule_for_the_direction_in_which_it_was_opened(
         for _ in 0..2 {
             let received = network.transfer(restarted, 1 - restarted, &segments[restarted]);
             assert_eq!(received.contains(&segments[restarted]), kept_rule == 0, "case={case}");
-            network.restart(restarted);
+            restart(&mut network, restarted);
         }
     }
 }
@@ -430,7 +524,7 @@ fn connection_without_a_listener_resumes_in_the_direction_that_is_allowed() {
         let mut network = create_network(&[build_rule(0, 1, TCP, None)]);
         let ends = [(get_client().0, client_port), (get_server().0, 50_000)];
         assert_passes(&mut network, 0, &build_tcp(ends[0], ends[1], "S", 100, None));
-        network.restart(restarted);
+        network.restart_without_origins(restarted);
         network[restarted].data_plane.get_origins_mut().listening_ports = Some([].into());
         let segment = build_tcp(ends[restarted], ends[1 - restarted], "", 101, Some(101));
         assert_passes(&mut network, restarted, &segment);
@@ -438,7 +532,6 @@ fn connection_without_a_listener_resumes_in_the_direction_that_is_allowed() {
 }
 
 #[test]
-#[should_panic(expected = "the connection outlives its rule")]
 fn untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart() {
     let rules = [build_rule(0, 1, TCP, None), build_rule(1, 0, TCP, None)];
     let mut network = create_network(&rules);
@@ -446,6 +539,8 @@ fn untracked_connection_without_a_listener_ends_with_its_rule_after_a_restart() 
     let (client, server) = ((get_client().0, 20), (get_server().0, 50_000));
     assert_passes(&mut network, 0, &build_tcp(client, server, "S", 100, None));
     assert_passes(&mut network, 1, &build_tcp(server, client, "S", 500, Some(101)));
+    network.set_rules(BOTH, &[&rules[..], &[build_rule(1, 0, UDP, None)]].concat());
+    evict_origin_records(&mut network);
     network.restart(1);
     let origins = network[1].data_plane.get_origins_mut();
     origins.listening_ports = Some([].into());

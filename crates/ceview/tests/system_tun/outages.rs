@@ -73,20 +73,28 @@ fn a_connection_that_was_revoked_meanwhile_fails_after_a_restart() {
 #[test]
 #[ignore = "needs root, iproute2 and nftables"]
 fn an_accepted_connection_keeps_its_direction_after_a_restart() {
-    for has_listener in [true, false] {
+    for evidence in ["listener", "conntrack", "file"] {
         let (testbed, client, mut server) = start_pair();
-        if !has_listener {
+        if evidence == "conntrack" {
             // Its NAT makes the kernel track connections.
             add_container(&server);
         }
         let listener = server.namespace.run(|| TcpListener::bind("0.0.0.0:65000")).unwrap();
         let stream = client.namespace.run(|| connect_tcp(([10, 10, 0, 2], 65000)));
         let mut accepted = listener.accept().unwrap().0;
-        let _listener = has_listener.then_some(listener);
+        let _listener = (evidence == "listener").then_some(listener);
+        let path = server.agent.data_directory.join("server.flows");
+        let encoded_port = [0xe8, 0xfb, 0x03];
+        let read_log = || std::fs::read(&path).unwrap_or_default();
+        wait_until(read_log, |log| log.windows(3).any(|it| it == encoded_port));
+        server.agent.kill();
+        if evidence != "file" {
+            std::fs::remove_file(path).unwrap();
+        }
         server.namespace.run(|| server.agent.restart());
         for policy in [ONE_WAY_POLICY, &ONE_WAY_POLICY.replace('*', "tcp:7")] {
             accepted.write_all(b"1").unwrap();
-            assert_eq!(read_array(&stream).unwrap(), *b"1", "has_listener={has_listener}");
+            assert_eq!(read_array(&stream).unwrap(), *b"1", "evidence={evidence}");
             testbed.cluster.apply_policy(policy, "complete");
         }
         assert_failed(&[(stream, accepted)]);

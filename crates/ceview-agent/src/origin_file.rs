@@ -1,0 +1,119 @@
+//! Stores a node's [`OriginLog`], from which its next run learns which end opened each flow.
+//!
+//! No packet waits for a write, and none is synced: the machine's flows end with its page cache.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use ceview_tunnel::{OriginLog, OriginWrite};
+use futures::future::BoxFuture;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::log_limit::log_limited;
+
+/// Lets one write cover a burst of new flows.
+const WRITE_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+enum WriteState {
+    Idle,
+    Writing(BoxFuture<'static, io::Result<()>>),
+    Failed(BoxFuture<'static, ()>),
+}
+
+pub struct OriginFile {
+    path: PathBuf,
+    state: WriteState,
+}
+
+impl OriginFile {
+    pub fn new(data_directory: &Path, node_name: &str) -> Self {
+        Self { path: data_directory.join(format!("{node_name}.flows")), state: WriteState::Idle }
+    }
+
+    /// Fails for a file that is not writable, because that may lack the flows of the last run.
+    pub fn read_log(&self) -> impl Future<Output = io::Result<Vec<u8>>> + use<> {
+        let path = self.path.clone();
+        let read = spawn_blocking(move || {
+            let mut bytes = Vec::new();
+            File::options().read(true).write(true).open(path)?.read_to_end(&mut bytes)?;
+            Ok(bytes)
+        });
+        async { read.await? }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        matches!(self.state, WriteState::Writing(_))
+    }
+
+    /// Stores the changes of `log`, one write at a time.
+    pub fn poll_writes(&mut self, context: &mut Context<'_>, log: &mut OriginLog) {
+        loop {
+            self.state = match &mut self.state {
+                WriteState::Idle => {
+                    let Some(write) = log.take_write() else { return };
+                    let path = self.path.clone();
+                    WriteState::Writing(Box::pin(async {
+                        spawn_blocking(move || write_or_remove(&path, write)).await??;
+                        sleep(WRITE_INTERVAL).await;
+                        Ok(())
+                    }))
+                }
+                WriteState::Writing(write) => match write.as_mut().poll(context) {
+                    Poll::Pending => return,
+                    Poll::Ready(Ok(())) => WriteState::Idle,
+                    Poll::Ready(Err(error)) => {
+                        let path = self.path.display();
+                        log_limited!(debug, %path, %error, "cannot store the flows' directions");
+                        log.handle_write_failure();
+                        WriteState::Failed(Box::pin(sleep(RETRY_INTERVAL)))
+                    }
+                },
+                WriteState::Failed(delay) => match delay.as_mut().poll(context) {
+                    Poll::Pending => return,
+                    Poll::Ready(()) => WriteState::Idle,
+                },
+            };
+        }
+    }
+}
+
+/// Removes the file at `path` if `write` fails, so that the next run does not take it for complete.
+fn write_or_remove(path: &Path, write: OriginWrite) -> io::Result<()> {
+    let temporary_path = path.with_extension("flows-new");
+    let result = match write {
+        OriginWrite::Append(bytes) => {
+            File::options().append(true).open(path).and_then(|mut file| file.write_all(&bytes))
+        }
+        OriginWrite::Replace(bytes) => {
+            (File::options().write(true).create(true).truncate(true).mode(0o600))
+                .open(&temporary_path)
+                .and_then(|mut file| file.write_all(&bytes))
+                .and_then(|()| fs::rename(&temporary_path, path))
+        }
+    };
+    result.inspect_err(|_| drop([path, &temporary_path].map(fs::remove_file)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_write_leaves_no_incomplete_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = OriginFile::new(directory.path(), "node");
+        write_or_remove(&file.path, OriginWrite::Replace(vec![1])).unwrap();
+        write_or_remove(&file.path, OriginWrite::Append(vec![2])).unwrap();
+        assert_eq!(file.read_log().await.unwrap(), [1, 2]);
+        fs::create_dir(directory.path().join("node.flows-new")).unwrap();
+        write_or_remove(&file.path, OriginWrite::Replace(vec![3])).unwrap_err();
+        write_or_remove(&file.path, OriginWrite::Append(vec![4])).unwrap_err();
+        file.read_log().await.unwrap_err();
+    }
+}
