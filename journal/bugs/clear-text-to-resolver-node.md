@@ -8,6 +8,13 @@ A model tester found it on release 0.3.0. All traffic for that node left by the 
 a node would strand a machine whose real one is there. In a range that an uplink shares, only a current peer counts, so that moving
 the peer frees the carrier's resolver.
 
-**What remains.** Packets leave until the first answer, and for a node that no rule relates to this one: a controller does not reveal that it exists.
+**Second fix.** Packets still left until the first answer, and for a node that no rule relates to this one. A resolver now leaves the
+tunnel only once a controller says that it is no node, or once it answers a DNS query from the agent's UDP socket. Without that probe, a real
+resolver with an unrelated node's address would be lost. `a_resolver_that_is_an_unrelated_node_gets_no_clear_text` failed before.
+
+**Cost.** A node learns whether an address that it reports as a resolver is assigned. A real resolver in the range waits for one round trip.
+
+**What remains.** A silent resolver can be a node, or a real one that needs TLS. A node that has reached no named controller for 10 s
+therefore tries it. One that was already outside the tunnel stays there until a controller answers.
 
 **Test.** `a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after_its_revocation`.

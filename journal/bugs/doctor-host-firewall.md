@@ -10,5 +10,8 @@ that.
 
 Test: `doctor_fails_only_for_a_host_firewall_that_drops_replies`.
 
+The first version missed a firewall that dropped only TCP. The check now also sends a SYN, which the node answers with a reset
+(`doctor_notices_a_host_firewall_that_drops_only_tcp`).
+
 Cost: each run causes one refused peering request, and counts as a drop in `ceview status`. An input chain that accepts some ports
 and no replies also fails the check, although those ports work.

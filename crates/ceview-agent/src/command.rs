@@ -25,6 +25,7 @@ pub(crate) enum Command {
     Fail(Box<AgentError>),
     GetStatus(oneshot::Sender<StatusReport>),
     GetDoctorSubject(oneshot::Sender<doctor::Subject>),
+    CaptureSyn(doctor::SynCapture),
     SetListenersBound,
     HandleRouteChange,
     ShutDown,

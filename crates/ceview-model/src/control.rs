@@ -183,6 +183,9 @@ pub enum ControllerMessage {
     RequestKeyChain {
         end: u32,
     },
+    /// Precedes `PeeringRefused` if the node has reported its target as a resolver, and that address is
+    /// or was a node's (R27).
+    ResolverIsNode(Ipv4Addr),
 }
 
 impl ControllerMessage {

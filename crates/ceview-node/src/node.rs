@@ -195,7 +195,7 @@ impl Node {
 
     /// See [`DataPlane::handle_batch`].
     pub fn handle_batch(&mut self, batch: DecryptedBatch, now: Now, output: &mut Output) {
-        for prompt in batch.iter_other_datagrams().filter(|it| Prompt::has_type(it)) {
+        for (_, prompt) in batch.iter_other_datagrams().filter(|(_, it)| Prompt::has_type(it)) {
             self.link.handle_prompt(&mut self.client, prompt, now.instant);
         }
         self.run_data_plane(now, output, |plane, context| plane.handle_batch(context, batch));

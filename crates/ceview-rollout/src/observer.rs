@@ -49,6 +49,7 @@ pub enum Notice {
     LeaseTerms(LeaseTerms),
     /// The state now records reports that it dropped until now.
     StateUpgraded,
+    ResolverIsNode(std::net::Ipv4Addr),
 }
 
 /// Receives notices while an entry is being applied, so that fan-out starts before the remaining

@@ -85,7 +85,7 @@ impl Apps {
     /// Tells the peers that the open connections end. Call it before the node shuts down.
     pub async fn reset_connections(&self) {
         if let Some(sockets) = &self.sockets {
-            let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.stack().reset_connections()).await;
+            let _ = tokio::time::timeout(RESET_TIMEOUT, sockets.reset_connections()).await;
         }
     }
 

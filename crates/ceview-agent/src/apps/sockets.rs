@@ -99,6 +99,17 @@ impl Sockets {
         self.node.read_node(find_peer).await.flatten()
     }
 
+    /// Resets every connection, and returns once no reset waits for an idle tunnel's handshake.
+    pub(super) async fn reset_connections(&self) {
+        const POLL_INTERVAL: Duration = Duration::from_millis(5);
+        let has_queued_packets =
+            |node: &ceview_node::Node| node.data_plane().is_some_and(|it| it.has_queued_packets());
+        self.stack.reset_connections().await;
+        while self.node.read_node(has_queued_packets).await == Some(true) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn update_address(&self) {
         // The borrow lasts across the update, so a stale address cannot overwrite a newer one.
         let state = self.node.state.borrow();

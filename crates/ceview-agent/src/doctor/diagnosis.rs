@@ -315,12 +315,14 @@ fn check_firewall(measurements: &Measurements) -> Outcome {
         None => Outcome::skipped("no kernel interface forwards the mesh's range"),
         Some(FirewallResult::Passed) => Outcome::ok("a flow passes through the kernel interface"),
         // A list of allowed destinations has the same result, and passes their traffic.
-        Some(FirewallResult::RequestDropped) => Outcome::warning(
-            "this machine's firewall drops a new flow into the --tun interface",
+        Some(FirewallResult::RequestDropped(protocol)) => Outcome::warning(
+            format!("this machine's firewall drops a new {protocol} flow into the --tun interface"),
             "accept that interface in the output chain, unless the chain lists the allowed flows",
         ),
-        Some(FirewallResult::ReplyDropped) => Outcome::failed(
-            "this machine's firewall drops packets from the --tun interface, even replies",
+        Some(FirewallResult::ReplyDropped(protocol)) => Outcome::failed(
+            format!(
+                "this machine's firewall drops packets from the --tun interface, even {protocol} replies"
+            ),
             "accept that interface in the input chain",
         ),
     }

@@ -87,6 +87,7 @@ impl NodeTask {
             Command::GetDoctorSubject(reply) => {
                 drop(reply.send(self.build_doctor_subject(turn.now)))
             }
+            Command::CaptureSyn(capture) => self.syn_captures.push(capture),
             Command::SetListenersBound => {
                 self.node.set_listeners_bound();
                 self.flush_output(turn);

@@ -205,7 +205,9 @@ impl NodeTask {
             ClientEvent::PeeringRefused { target, reason } => {
                 self.refuse_lookups(&target, reason.into())
             }
-            ClientEvent::EndpointsChanged(_) | ClientEvent::RangesChanged => {}
+            ClientEvent::EndpointsChanged(_)
+            | ClientEvent::RangesChanged
+            | ClientEvent::ResolverIsNode(_) => {}
         }
     }
 

@@ -1,11 +1,11 @@
 //! The task's side of the kernel interface.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 
-use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_model::{Addresses, ViewChange};
 use ceview_node::{ClientEvent, Now};
+use ceview_tunnel::Transmit;
 use smol_str::format_smolstr;
 
 use super::NodeTask;
@@ -29,13 +29,21 @@ impl NodeTask {
             ClientEvent::SnapshotApplied(_) | ClientEvent::RangesChanged => {
                 self.update_interface(None, now)
             }
-            &ClientEvent::PeeringRefused {
-                target: PeerTarget::Address(address),
-                reason: PeeringRefusal::AddressRetired,
-            } if self.interface.as_mut().is_some_and(|it| it.record_retired_address(address)) => {
+            _ if self
+                .interface
+                .as_mut()
+                .is_some_and(|it| it.resolvers.handle_event(event, now.instant)) =>
+            {
                 self.update_interface(None, now)
             }
             _ => {}
+        }
+    }
+
+    /// Takes any datagram of the UDP socket, and acts on a resolver's answer to a probe.
+    pub(super) fn check_resolver_answer(&mut self, source: SocketAddr, bytes: &[u8], now: Now) {
+        if self.interface.as_mut().is_some_and(|it| it.resolvers.handle_datagram(source, bytes)) {
+            self.update_interface(None, now);
         }
     }
 
@@ -53,6 +61,13 @@ impl NodeTask {
             }
             _ => interface.update_all(&mut self.node, now.instant),
         };
+        while let Some((destination, query)) = interface.resolvers.take_probe() {
+            self.socket.send_transmit(Transmit {
+                destination,
+                contents: &query,
+                segment_size: query.len(),
+            });
+        }
         let error = result.err().map(|error| format_smolstr!("--tun: {error:#}"));
         if let Some(error) = error.as_ref().filter(|_| error != self.interface_error) {
             self.log_problem(error);
@@ -76,7 +91,10 @@ impl NodeTask {
         self.update_interface(None, now);
         Some(
             self.interface_error.is_some()
-                || self.interface.as_ref().is_some_and(|interface| interface.has_old_flows())
+                || self
+                    .interface
+                    .as_ref()
+                    .is_some_and(|it| it.has_old_flows() || it.resolvers.is_probing(now.instant))
                 || !matches!(self.published.addresses, None | Some(Addresses::Single(_))),
         )
     }

@@ -25,8 +25,11 @@ pub(super) struct DriverDrops {
 
 impl NodeTask {
     pub(super) fn send_packets(&mut self, batch: &PacketBatch, turn: &mut TurnContext<'_>) {
+        self.syn_captures.retain(|capture| capture.is_open());
         for packet in batch.iter() {
-            self.node.handle_packet(packet, turn.now, turn.output);
+            if !self.syn_captures.iter().any(|capture| capture.take_packet(packet)) {
+                self.node.handle_packet(packet, turn.now, turn.output);
+            }
         }
     }
 

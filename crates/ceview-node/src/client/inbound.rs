@@ -18,14 +18,25 @@ use crate::{Checkpoint, LogRecord, StopReason};
 /// What a message did, where that matters outside the client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClientEvent {
-    Welcomed { incarnation: u32, peering_idle_timeout: Duration },
+    Welcomed {
+        incarnation: u32,
+        peering_idle_timeout: Duration,
+    },
     ResyncRequired(ResyncReason),
-    Applied { update: Update, change: ViewChange },
+    Applied {
+        update: Update,
+        change: ViewChange,
+    },
     SnapshotApplied(ViewChange),
     EndpointsChanged(Vec<NodeId>),
     RangesChanged,
     LeaseGranted(LeaseGrant),
-    PeeringRefused { target: PeerTarget, reason: PeeringRefusal },
+    PeeringRefused {
+        target: PeerTarget,
+        reason: PeeringRefusal,
+    },
+    /// See [`ControllerMessage::ResolverIsNode`].
+    ResolverIsNode(std::net::Ipv4Addr),
 }
 
 /// Why the connection has to be closed. The view is unchanged.
@@ -171,6 +182,9 @@ impl ControlClient {
             (Phase::Established(_), Message::PeeringRefused { target, reason }) => {
                 self.cancel_peering(&target);
                 ClientEvent::PeeringRefused { target, reason }
+            }
+            (Phase::Established(_), Message::ResolverIsNode(address)) => {
+                ClientEvent::ResolverIsNode(address)
             }
             (_, Message::Ranges(ranges)) => {
                 return Ok(self.apply_ranges(&ranges).then_some(ClientEvent::RangesChanged));

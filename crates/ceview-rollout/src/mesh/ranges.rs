@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use ceview_model::NodeId;
 use ceview_model::control::PeerTarget;
+use ceview_model::{Dependency, DependencyKind, NodeId};
 use ipnet::Ipv4Net;
 
 use crate::address_plan::overlaps;
@@ -72,6 +72,26 @@ impl Mesh {
             && !self.list_active_ranges().iter().any(|range| range.contains(&address))
         {
             self.retired_ranges.record_attempt(node_id, address, self.common.now());
+        }
+    }
+
+    /// Tells `node_id` if the refused `target` is both its resolver and a node, for which its machine
+    /// would otherwise send clear text.
+    pub(super) fn identify_resolver(
+        &self,
+        node_id: NodeId,
+        target: &PeerTarget,
+        observer: &mut dyn Observer,
+    ) {
+        let &PeerTarget::Address(address) = target else { return };
+        let resolver = Dependency { kind: DependencyKind::Resolver, network: address.into() };
+        let interface = self.address_reports.get_interface(node_id);
+        let has_owner = |address| self.addresses.get_owner(address).is_some();
+        if !self.common.version.precedes_version_5()
+            && interface.is_some_and(|it| it.dependencies.contains(&resolver))
+            && (has_owner(address) || self.addresses.find_successor(address).is_some_and(has_owner))
+        {
+            observer.notify(node_id, Notice::ResolverIsNode(address));
         }
     }
 

@@ -101,6 +101,7 @@ impl Mesh {
                     Ok(peer) => self.add_peering(&mut peerings, node_id, peer),
                     Err(reason) => {
                         self.record_refused_target(node_id, target);
+                        self.identify_resolver(node_id, target, observer);
                         let target = target.clone();
                         observer.notify(node_id, Notice::PeeringRefused { target, reason });
                     }

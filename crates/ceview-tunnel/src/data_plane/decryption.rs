@@ -30,9 +30,9 @@ impl DecryptedBatch {
     }
 
     /// Iterates over the datagrams that are not direct transport messages.
-    pub fn iter_other_datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        self.0.entries.iter().filter_map(|(_, content)| match content {
-            Content::Other(datagram) => Some(&**datagram),
+    pub fn iter_other_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        self.0.entries.iter().filter_map(|(source, content)| match content {
+            Content::Other(datagram) => Some((*source, &**datagram)),
             _ => None,
         })
     }

@@ -45,6 +45,11 @@ impl DataPlane {
         self.poll_relays(context);
     }
 
+    /// Returns whether a packet waits for a handshake. Takes time in proportion to the active peers.
+    pub fn has_queued_packets(&self) -> bool {
+        self.peers.values().any(|state| !state.outbound.is_empty())
+    }
+
     /// Fails the packets that wait for `address`, and those that follow within a few seconds.
     pub fn handle_peering_refusal(
         &mut self,

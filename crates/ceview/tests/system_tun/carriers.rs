@@ -117,3 +117,52 @@ fn doctor_fails_only_for_a_host_firewall_that_drops_replies() {
     );
     assert_eq!(client.agent.run_check("firewall")["verdict"], "warning");
 }
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn doctor_notices_a_host_firewall_that_drops_only_tcp() {
+    let (testbed, client, _server) = start_pair();
+    for (hook, rule, expected) in [
+        ("input", "iifname ceview0 meta l4proto tcp drop", "failed"),
+        ("input", "iifname ceview0 ct state != established drop", "ok"),
+        ("output", "oifname ceview0 meta l4proto tcp drop", "warning"),
+        ("output", "oifname ceview0 meta l4proto tcp reject with tcp reset", "warning"),
+    ] {
+        client.run_script(&format!(
+            "nft 'add table ip host; delete table ip host; add table ip host
+                  add chain ip host rules {{ type filter hook {hook} priority 0; }}
+                  add rule ip host rules {rule}'"
+        ));
+        if expected == "failed" {
+            let directory = client.agent.data_directory.display();
+            let error = testbed.run_refused(&format!("doctor --data-dir {directory}"));
+            assert!(error.contains("even TCP replies"), "error={error}");
+        } else {
+            assert_eq!(client.agent.run_check("firewall")["verdict"], expected, "rule={rule}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn a_host_rule_that_marks_packets_keeps_the_direct_path_to_an_address_in_the_range() {
+    for (chain, mark) in [
+        ("route hook output", "meta mark or 0x100"),
+        ("route hook output", "1"),
+        ("filter hook postrouting", "1"),
+    ] {
+        let (testbed, mut client, server) = start_pair();
+        server.run_script(&format!(
+            "nft 'add table ip qos; add chain ip qos rules {{ type {chain} priority -150; }}
+                  add rule ip qos rules meta l4proto udp meta mark set {mark}'"
+        ));
+        assign_address(&client, "10.10.40.2", "10.10.40.1");
+        run_script("nft delete table ip carrier");
+        client.namespace.run(|| client.agent.restart());
+        wait_for_echo(&client.namespace, "10.10.0.2:7");
+        // Without its relay, only a direct path is left.
+        run_script(&format!("ip address delete {}/32 dev lo", crate::nat_support::PUBLIC_IP));
+        wait_for_echo(&client.namespace, "10.10.0.2:7");
+        drop((client, server, testbed));
+    }
+}

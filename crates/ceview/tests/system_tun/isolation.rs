@@ -126,6 +126,12 @@ fn a_lan_host_behind_a_masquerading_node_only_answers_peers() {
         sender.send_to(payload.as_bytes(), "10.10.0.2:514").unwrap();
     }
     assert_eq!(receiver.recv(&mut [0; 16]).unwrap(), "gateway".len());
+
+    gateway.run_script(
+        "nft 'add chain ip lan guests { type filter hook prerouting priority -150; }
+              add rule ip lan guests iifname eth1 meta mark set 0x1ce'",
+    );
+    wait_for_echo(&laptop, "10.10.0.2:7");
 }
 
 #[test]

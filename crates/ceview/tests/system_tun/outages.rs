@@ -187,3 +187,24 @@ fn a_held_address_leaves_the_interface_before_its_new_owner_is_resolved() {
         client.run_script("ip route get $(dig +short @127.0.0.1 successor.ceview.internal)");
     assert!(route.starts_with("10.10.0.1 ") && route.contains("dev ceview0"), "{route}");
 }
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_userspace_agent_that_stops_resets_a_connection_whose_tunnel_has_no_session() {
+    let mut testbed = Testbed::start();
+    let client = testbed.add_host("client", "node");
+    let expose = format!("--expose=tcp:7={}", crate::support::start_echo_server());
+    let token = testbed.cluster.create_token("node");
+    let options = ["--listen", "0.0.0.0:0", "--token", &token, &expose];
+    let mut server = testbed.cluster.spawn_agent("server", &options);
+    server.wait_until_forwarding();
+    let stream = wait_for_echo(&client.namespace, "10.10.0.2:7");
+    // This postpones the keepalive until 20 s after the session's expiry, and causes no renewal.
+    std::thread::sleep(std::time::Duration::from_secs(80));
+    crate::support::exchange_echo(&stream).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(100));
+    server.wait_for_status(|status| status["tunnel_count"] == 0);
+    crate::support::send_signal(server.get_pid(), rustix::process::Signal::TERM);
+    server.wait_for_exit();
+    assert_eq!(read_array::<1>(&stream).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+}

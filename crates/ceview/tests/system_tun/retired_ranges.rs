@@ -114,10 +114,8 @@ fn a_resolver_that_is_a_node_is_reached_without_a_peering_and_stays_closed_after
     assert!(!is_leaked(&client, "10.10.0.2"));
 }
 
-/// A known issue: a controller does not reveal a node that no rule relates to the client.
 #[test]
 #[ignore = "needs root, iproute2 and mount"]
-#[should_panic(expected = "a packet for a node left by the uplink")]
 fn a_resolver_that_is_an_unrelated_node_gets_no_clear_text() {
     let mut testbed = Testbed::start();
     testbed.cluster.apply_policy(r#"{"grants": []}"#, "complete");
@@ -128,4 +126,25 @@ fn a_resolver_that_is_an_unrelated_node_gets_no_clear_text() {
     // Leaves time for the answer to the peering request.
     std::thread::sleep(std::time::Duration::from_secs(3));
     assert!(!is_leaked(&client, "10.10.0.2"), "a packet for a node left by the uplink");
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and mount"]
+fn without_a_controller_only_a_resolver_that_answers_on_the_uplink_leaves_the_tunnel() {
+    let mut testbed = Testbed::start();
+    testbed.run_json("settings set prepeer_small_group_size=0");
+    let [mut client, _server] = ["client", "server"].map(|name| testbed.add_host(name, "node"));
+    run_script("ip address add 10.10.9.53/32 dev lo");
+    let dns_server = std::net::UdpSocket::bind("10.10.9.53:53").unwrap();
+    std::thread::spawn(move || {
+        let mut message = [0; 512];
+        while let Ok((length, source)) = dns_server.recv_from(&mut message) {
+            message[2] |= 0x80;
+            let _ = dns_server.send_to(&message[..length], source);
+        }
+    });
+    client.run_script("ip rule add priority 1 ipproto tcp blackhole");
+    restart_with_resolvers(&testbed, &mut client);
+    wait_until(|| is_leaked(&client, "10.10.9.53"), |&is_leaked| is_leaked);
+    assert!(!is_leaked(&client, "10.10.0.2"));
 }

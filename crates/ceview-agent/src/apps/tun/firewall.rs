@@ -25,6 +25,7 @@ const ICMP_ERROR_TYPES: [u8; 2] = [3, 11];
 /// The conntrack states `established` and `related`.
 const TRACKED_STATES: [u32; 2] = [1 << 1, 1 << 2];
 const HAS_OWN_MARK: Condition = Condition::Mark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
+const SET_OWN_MARK: Condition = Condition::SetMark { value: SOCKET_MARK, mask: SOCKET_MARK_MASK };
 
 pub struct Firewall<'a> {
     pub interface_name: &'a str,
@@ -43,12 +44,14 @@ impl Firewall<'_> {
     pub fn build_ruleset(&self, boundaries: Vec<Ipv4Addr>) -> Ruleset {
         let build_inbound = |name, priority, rules| Chain {
             name,
+            kind: "filter",
             hook: InetHookNumber::PreRouting,
             priority,
             rules,
         };
         let build_outbound = |name, rules| Chain {
             name,
+            kind: "filter",
             hook: InetHookNumber::PostRouting,
             priority: libc::NF_IP_PRI_NAT_SRC + 1,
             rules,
@@ -62,9 +65,25 @@ impl Firewall<'_> {
             build_inbound("to_node", local_priority, self.list_rules_to_node()),
             Chain {
                 name: "forwarded",
+                kind: "filter",
                 hook: InetHookNumber::Forward,
                 priority: libc::NF_IP_PRI_FILTER,
                 rules: self.list_forwarding_rules(),
+            },
+            // The host's own rules can overwrite the mark between these two chains.
+            Chain {
+                name: "check_mark",
+                kind: "filter",
+                hook: InetHookNumber::LocalOut,
+                priority: libc::NF_IP_PRI_RAW - 1,
+                rules: self.list_mark_rules(None, NF_DROP),
+            },
+            Chain {
+                name: "restore_mark",
+                kind: "route",
+                hook: InetHookNumber::LocalOut,
+                priority: libc::NF_IP_PRI_NAT_DST - 1,
+                rules: self.list_mark_rules(Some(SET_OWN_MARK), NF_ACCEPT),
             },
             build_outbound("to_mesh", self.list_rules_to_mesh()),
             build_outbound("from_node", self.list_rules_from_node()),
@@ -118,11 +137,26 @@ impl Firewall<'_> {
         let mut rules =
             Vec::from_iter(peer_addresses.map(|&it| drop_address(IPV4_DESTINATION_OFFSET, it)));
         rules.extend(self.accept_own_interfaces(Condition::OutputName));
-        let (mut conditions, verdict) = accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
-        conditions.push(HAS_OWN_MARK);
-        rules.push((conditions, verdict));
+        // The chain `check_mark` has tested a local packet's mark, which may have changed since.
+        for condition in [HAS_OWN_MARK, Condition::LocalSocket] {
+            let (mut conditions, verdict) =
+                accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
+            conditions.push(condition);
+            rules.push((conditions, verdict));
+        }
         rules.push(accept_udp_ports(DHCP_CLIENT_PORT, DHCP_SERVER_PORT));
         rules.push((vec![Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET }], NF_DROP));
+        rules
+    }
+
+    /// Applies `action` and `verdict` to the unmarked packets from the WireGuard port to a mesh address
+    /// whose first route was an external one. The output hook sees no later route.
+    fn list_mark_rules(&self, action: Option<Condition>, verdict: libc::c_int) -> Vec<Rule> {
+        let mut rules = self.accept_own_interfaces(Condition::OutputName);
+        let (mut conditions, _) = accept_udp(&[(SOURCE_PORT_OFFSET, self.wireguard_port)]);
+        conditions.push(Condition::AddressInSet { offset: IPV4_DESTINATION_OFFSET });
+        conditions.extend(action);
+        rules.extend([(vec![HAS_OWN_MARK], NF_ACCEPT), (conditions, verdict)]);
         rules
     }
 

@@ -4,7 +4,7 @@
 //! first packet that needs them, and before the node acknowledges.
 
 use std::collections::BTreeSet;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -24,7 +24,7 @@ use super::ingress::IngressFilter;
 use super::links::{LinkRoles, list_links};
 use super::nftables::Table;
 use super::plan::Configuration;
-use super::resolvers::{MeshResolvers, list_resolvers};
+use super::resolvers::{MeshResolvers, ResolverContext, list_resolvers};
 use super::routing::{Routing, RoutingState, get_table};
 use super::rules::set_rules;
 use super::sockets::{abort_connections, list_bindings, list_receiving_connections};
@@ -45,7 +45,7 @@ pub struct Interface {
     /// they stay routed until a controller has sent the ranges.
     inherited_ranges: BTreeSet<Ipv4Net>,
     dependencies: BTreeSet<Dependency>,
-    resolvers: MeshResolvers,
+    pub resolvers: MeshResolvers,
     links: LinkRoles,
     is_forwarding: bool,
     /// The addresses in the ingress filters, or `None` if those have to be read again.
@@ -84,7 +84,7 @@ impl Interface {
             filtered_addresses: None,
             old_flows: Vec::new(),
             scan: None,
-            resolvers: MeshResolvers::default(),
+            resolvers: MeshResolvers::new(),
             masqueraded_addresses: list_masqueraded_connections()
                 .chain(list_published_connections())
                 .map(|it| *it.local.ip())
@@ -105,11 +105,6 @@ impl Interface {
     /// Returns false until an update has succeeded.
     pub fn is_current(&self) -> bool {
         self.installed.is_some()
-    }
-
-    /// Takes a controller's answer that `address` is retired. Returns whether an update is due.
-    pub fn record_retired_address(&mut self, address: Ipv4Addr) -> bool {
-        self.resolvers.mark_former_node(address)
     }
 
     pub fn has_old_flows(&self) -> bool {
@@ -169,13 +164,17 @@ impl Interface {
         let find_peer = |address| view.get_record(node.data_plane()?.find_peer(address)?);
         let is_peer = |address| find_peer(address).is_some();
         self.resolvers.node_addresses.extend(node.client().get_node_resolvers());
-        let resolvers = self.resolvers.update_resolvers(
+        let mut controllers = node.client().cluster().controllers.iter();
+        let context = ResolverContext {
             own,
             ranges,
-            &self.dependencies,
-            is_peer,
-            Instant::now(),
-        );
+            dependencies: &self.dependencies,
+            installed: &installed,
+            needs_dns: !node.client().is_established()
+                && controllers.any(|it| it.parse::<SocketAddr>().is_err()),
+            now: Instant::now(),
+        };
+        let resolvers = self.resolvers.update_resolvers(&context, is_peer);
         let exempt = self.dependencies.iter().filter(|it| self.resolvers.is_exempt(it));
         let mut expected = Configuration::plan(
             own,

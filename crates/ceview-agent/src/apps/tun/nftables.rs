@@ -60,6 +60,13 @@ pub enum Condition {
     OtherState(u32),
     /// The packet comes from the end that opened its tracked connection.
     OriginalDirection,
+    /// The packet comes from a socket of this machine.
+    LocalSocket,
+    /// Holds for every packet, and sets the bits of its mark in `mask` to `value`.
+    SetMark {
+        value: u32,
+        mask: u32,
+    },
 }
 
 /// The conditions, and the verdict for a packet that satisfies all of them.
@@ -68,6 +75,8 @@ pub type Rule = (Vec<Condition>, libc::c_int);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chain {
     pub name: &'static str,
+    /// The chain type: `filter`, or `route` to route a packet again if its mark changes.
+    pub kind: &'static str,
     pub hook: InetHookNumber,
     pub priority: libc::c_int,
     pub rules: Vec<Rule>,
@@ -191,7 +200,7 @@ impl Table {
         let attributes = vec![
             ChainAttribute::Table(self.name.clone()),
             ChainAttribute::Name(chain.name.into()),
-            ChainAttribute::Type("filter".into()),
+            ChainAttribute::Type(chain.kind.into()),
             ChainAttribute::Hook(vec![Hook::Number(HookNumber::Inet(chain.hook)), priority]),
         ];
         Message::NewChain(ChainMessage { attributes })
@@ -238,24 +247,39 @@ fn compile_condition(condition: &Condition) -> Vec<Expression> {
             .map(|(kind, value)| DefaultNla::new(kind, value.to_be_bytes().into()));
         Expression::Other { expression_type: "ct".into(), attributes: attributes.into() }
     };
+    let edit_bits = |mask: u32, xor: u32| {
+        let to_data = |number: u32| DataAttribute::Value(number.to_ne_bytes().into());
+        Expression::Bitwise(vec![
+            Bitwise::SourceRegister(Register::Reg1),
+            Bitwise::DestinationRegister(Register::Reg1),
+            Bitwise::Length(4),
+            Bitwise::Mask(to_data(mask)),
+            Bitwise::Xor(to_data(xor)),
+        ])
+    };
     let expressions = match condition {
+        &Condition::SetMark { value, mask } => {
+            let store = vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)];
+            return vec![
+                load_metadata(MetaKey::Mark),
+                edit_bits(!mask, value),
+                Expression::Meta(store),
+            ];
+        }
+        // The load ends the rule for a packet without a socket.
+        Condition::LocalSocket => [
+            load_metadata(MetaKey::from(libc::NFT_META_SKUID.cast_unsigned())),
+            compare(Operator::NotEqual, &[0xff; 4]),
+        ],
         Condition::InputName(name) => [load_metadata(MetaKey::Iifname), compare_name(name)],
         Condition::OutputName(name) => [load_metadata(MetaKey::Oifname), compare_name(name)],
         &Condition::Protocol(protocol) => {
             [load_metadata(MetaKey::L4Proto), compare(Operator::Equal, &[protocol])]
         }
         &Condition::Mark { value, mask } => {
-            let to_data = |number: u32| DataAttribute::Value(number.to_ne_bytes().into());
-            let apply_mask = Expression::Bitwise(vec![
-                Bitwise::SourceRegister(Register::Reg1),
-                Bitwise::DestinationRegister(Register::Reg1),
-                Bitwise::Length(4),
-                Bitwise::Mask(to_data(mask)),
-                Bitwise::Xor(to_data(0)),
-            ]);
             return vec![
                 load_metadata(MetaKey::Mark),
-                apply_mask,
+                edit_bits(mask, 0),
                 compare(Operator::Equal, &value.to_ne_bytes()),
             ];
         }

@@ -1,12 +1,18 @@
 //! Finds the machine's DNS servers, which stay outside the tunnel unless they are nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
+use ceview_model::control::{PeerTarget, PeeringRefusal};
 use ceview_model::{Addresses, Dependency, DependencyKind};
+use ceview_node::ClientEvent;
+use hickory_proto::op::{Message, MessageType, OpCode, Query};
+use hickory_proto::rr::{Name, RecordType};
 use ipnet::Ipv4Net;
 use resolv_conf::ScopedIp;
+
+use super::plan::{Configuration, Target};
 
 /// systemd-resolved and NetworkManager list their upstream servers in files of their own.
 const RESOLVER_PATHS: [&str; 3] = [
@@ -24,39 +30,110 @@ pub fn list_resolvers() -> impl Iterator<Item = Ipv4Addr> {
     })
 }
 
+const DNS_PORT: u16 = 53;
 /// How often the node asks whether a resolver has become a node that it may reach.
 const QUERY_INTERVAL: Duration = Duration::from_secs(60);
+/// For this long after news about a resolver, each `PROBE_INTERVAL` has a probe.
+const PROBE_DURATION: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// After this long without a controller, a node that needs DNS tries every resolver that is no peer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// No tunnel or relay message starts with the high byte of one of these.
+const PROBE_IDS: std::ops::Range<u16> = 0x2000..0x4000;
+
+pub struct ResolverContext<'a> {
+    pub own: Addresses,
+    pub ranges: &'a [Ipv4Net],
+    pub dependencies: &'a BTreeSet<Dependency>,
+    pub installed: &'a Configuration,
+    /// The node has no controller, and knows one by its name.
+    pub needs_dns: bool,
+    pub now: Instant,
+}
+
+/// A resolver in the mesh's ranges that has not been a peer.
+struct Candidate {
+    changed_at: Instant,
+    queried_at: Option<Instant>,
+    probed_at: Option<Instant>,
+    /// The kernel routed it outside the tunnel when it became a candidate.
+    was_exempt: bool,
+    /// A controller has refused the peering, and has said whether the address is a node's.
+    is_refused: bool,
+    is_node: bool,
+    /// A DNS server outside the tunnel has answered from its address.
+    has_responded: bool,
+    is_exempt: bool,
+}
+
+impl Candidate {
+    fn new(
+        address: Ipv4Addr,
+        &ResolverContext { installed, now, .. }: &ResolverContext<'_>,
+    ) -> Self {
+        let is_range_new = !installed.fallbacks.is_empty()
+            && !installed.fallbacks.iter().any(|range| range.contains(&address));
+        Self {
+            changed_at: now,
+            queried_at: None,
+            probed_at: None,
+            was_exempt: is_range_new
+                || installed.routes.get(&address.into()) == Some(&Target::Underlay),
+            is_refused: false,
+            is_node: false,
+            has_responded: false,
+            is_exempt: false,
+        }
+    }
+
+    fn is_probing(&self, now: Instant) -> bool {
+        !self.has_responded && now < self.changed_at + PROBE_DURATION
+    }
+}
 
 /// The resolvers in the mesh's ranges. One that is or was a node must get nothing in clear text (R27),
-/// and any other may be the only way to find the controllers. Only a controller knows which it is.
-#[derive(Default)]
+/// and any other may be the only way to find the controllers. A resolver therefore leaves the tunnel
+/// once a controller says that it is no node, or once it answers a probe outside the tunnel.
 pub struct MeshResolvers {
-    /// Those that are or were nodes. The node stores them.
+    /// Those that are or were peers. The node stores them.
     pub node_addresses: BTreeSet<Ipv4Addr>,
-    queried_at: BTreeMap<Ipv4Addr, Instant>,
+    candidates: BTreeMap<Ipv4Addr, Candidate>,
+    needs_dns_since: Option<Instant>,
+    probe_id: u16,
+    due_probes: Vec<Ipv4Addr>,
 }
 
 impl MeshResolvers {
+    pub fn new() -> Self {
+        Self {
+            node_addresses: BTreeSet::new(),
+            candidates: BTreeMap::new(),
+            needs_dns_since: None,
+            probe_id: rand::random_range(PROBE_IDS),
+            due_probes: Vec::new(),
+        }
+    }
+
     /// Returns the resolvers for which the node has to request a peering. In a range in which the
     /// machine has an address of another network, only a current peer counts as a node.
     pub fn update_resolvers(
         &mut self,
-        own: Addresses,
-        ranges: &[Ipv4Net],
-        dependencies: &BTreeSet<Dependency>,
+        context: &ResolverContext<'_>,
         is_peer: impl Fn(Ipv4Addr) -> bool,
-        now: Instant,
     ) -> Vec<Ipv4Addr> {
+        let &ResolverContext { own, ranges, dependencies, now, .. } = context;
         let list_hosts = |kind| {
             dependencies.iter().filter(move |it| it.kind == kind).map(|it| it.network.addr())
         };
         let resolvers = BTreeSet::from_iter(list_hosts(DependencyKind::Resolver));
         // A machine has no resolver until its DHCP client has a lease.
         self.node_addresses.retain(|address| resolvers.is_empty() || resolvers.contains(address));
-        self.queried_at.retain(|address, _| resolvers.contains(address) && !is_peer(*address));
-        let needs_query = |&address: &Ipv4Addr| {
+        self.needs_dns_since = context.needs_dns.then(|| self.needs_dns_since.unwrap_or(now));
+        let is_stranded = self.needs_dns_since.is_some_and(|time| now >= time + CONNECT_TIMEOUT);
+        let (mut previous, mut queried) = (std::mem::take(&mut self.candidates), Vec::new());
+        for address in resolvers {
             let containing = ranges.iter().filter(|it| it.contains(&address));
-            let Some(range) = containing.max_by_key(|it| it.prefix_len()) else { return false };
+            let Some(range) = containing.max_by_key(|it| it.prefix_len()) else { continue };
             let is_shared = list_hosts(DependencyKind::Endpoint).any(|it| range.contains(&it));
             let is_retired = !own.iter().any(|it| range.contains(&it));
             if is_shared {
@@ -64,26 +141,176 @@ impl MeshResolvers {
             } else if is_peer(address) {
                 self.node_addresses.insert(address);
             }
-            let is_known =
-                own.contains(address) || is_peer(address) || self.node_addresses.contains(&address);
-            let is_due = match self.queried_at.get(&address) {
+            if own.contains(address) || is_peer(address) || self.node_addresses.contains(&address) {
+                continue;
+            }
+            let mut candidate =
+                previous.remove(&address).unwrap_or_else(|| Candidate::new(address, context));
+            let is_query_due = match candidate.queried_at {
                 None => !(is_shared && is_retired),
-                Some(&time) => !is_shared && !is_retired && now >= time + QUERY_INTERVAL,
+                Some(time) => !is_shared && !is_retired && now >= time + QUERY_INTERVAL,
             };
-            is_due && !is_known
-        };
-        let queried = Vec::from_iter(resolvers.into_iter().filter(needs_query));
-        self.queried_at.extend(queried.iter().map(|&address| (address, now)));
+            if is_query_due {
+                candidate.queried_at = Some(now);
+                queried.push(address);
+            }
+            let is_undecided = !candidate.is_refused || candidate.is_probing(now);
+            let probe_interval = if is_undecided { PROBE_INTERVAL } else { QUERY_INTERVAL };
+            let is_external = is_shared || candidate.has_responded;
+            if !is_external && candidate.probed_at.is_none_or(|time| now >= time + probe_interval) {
+                candidate.probed_at = Some(now);
+                self.due_probes.push(address);
+            }
+            candidate.is_exempt = is_external
+                || is_stranded
+                || candidate.is_refused && !candidate.is_node
+                || candidate.was_exempt && is_undecided;
+            self.candidates.insert(address, candidate);
+        }
         queried
     }
 
-    /// Records that `address` was a node's, and returns whether that changes [`Self::is_exempt`].
-    pub fn mark_former_node(&mut self, address: Ipv4Addr) -> bool {
-        self.queried_at.contains_key(&address) && self.node_addresses.insert(address)
+    /// Returns whether a probe is soon to be repeated.
+    pub fn is_probing(&self, now: Instant) -> bool {
+        self.candidates.values().any(|it| it.probed_at.is_some() && it.is_probing(now))
+    }
+
+    /// Returns a DNS query for the agent's UDP socket, which alone sends outside the tunnel.
+    pub fn take_probe(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
+        let address = self.due_probes.pop()?;
+        let mut query = Message::new(self.probe_id, MessageType::Query, OpCode::Query);
+        query.metadata.recursion_desired = true;
+        query.add_query(Query::query(Name::from_ascii("localhost.").ok()?, RecordType::A));
+        Some(((address, DNS_PORT).into(), query.to_vec().ok()?))
+    }
+
+    /// Takes any datagram of the agent's UDP socket. Returns whether an update is due.
+    pub fn handle_datagram(&mut self, source: SocketAddr, bytes: &[u8]) -> bool {
+        if source.port() == DNS_PORT
+            && bytes.starts_with(&self.probe_id.to_be_bytes())
+            && let IpAddr::V4(address) = source.ip().to_canonical()
+            && let Some(candidate) = self.candidates.get_mut(&address)
+        {
+            return !std::mem::replace(&mut candidate.has_responded, true);
+        }
+        false
+    }
+
+    /// Takes a controller's answer to a peering request. Returns whether an update is due.
+    pub fn handle_event(&mut self, event: &ClientEvent, now: Instant) -> bool {
+        let (address, refusal) = match *event {
+            ClientEvent::ResolverIsNode(address) => (address, None),
+            ClientEvent::PeeringRefused { target: PeerTarget::Address(address), reason } => {
+                (address, Some(reason))
+            }
+            _ => return false,
+        };
+        let Some(candidate) = self.candidates.get_mut(&address) else { return false };
+        match refusal {
+            Some(PeeringRefusal::AddressRetired) => self.node_addresses.insert(address),
+            Some(PeeringRefusal::DeniedByPolicy) => {
+                !std::mem::replace(&mut candidate.is_refused, true)
+            }
+            None if candidate.is_node => false,
+            None => {
+                (candidate.is_node, candidate.changed_at) = (true, now);
+                true
+            }
+        }
     }
 
     pub fn is_exempt(&self, dependency: &Dependency) -> bool {
+        let address = dependency.network.addr();
         dependency.kind != DependencyKind::Resolver
-            || !self.node_addresses.contains(&dependency.network.addr())
+            || !self.node_addresses.contains(&address)
+                && self.candidates.get(&address).is_none_or(|candidate| candidate.is_exempt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RESOLVER: Ipv4Addr = Ipv4Addr::new(10, 10, 0, 53);
+    const IS_NODE: ClientEvent = ClientEvent::ResolverIsNode(RESOLVER);
+    const REFUSAL: ClientEvent = ClientEvent::PeeringRefused {
+        target: PeerTarget::Address(RESOLVER),
+        reason: PeeringRefusal::DeniedByPolicy,
+    };
+
+    #[derive(Default)]
+    struct Scenario<'a> {
+        installed: Configuration,
+        events: &'a [ClientEvent],
+        has_dns_server: bool,
+        needs_dns: bool,
+    }
+
+    /// Returns whether `RESOLVER` is exempt at first, after the answers, and after all timeouts.
+    fn list_exemptions(
+        Scenario { installed, events, has_dns_server, needs_dns }: Scenario,
+    ) -> [bool; 3] {
+        let (mut resolvers, start) = (MeshResolvers::new(), Instant::now());
+        let dependency = Dependency { kind: DependencyKind::Resolver, network: RESOLVER.into() };
+        [Duration::ZERO, PROBE_INTERVAL, QUERY_INTERVAL].map(|elapsed| {
+            let context = ResolverContext {
+                own: Addresses::Single([10, 10, 0, 1].into()),
+                ranges: &["10.10.0.0/16".parse().unwrap()],
+                dependencies: &[dependency].into(),
+                installed: &installed,
+                needs_dns,
+                now: start + elapsed,
+            };
+            resolvers.update_resolvers(&context, |_| false);
+            for event in events {
+                resolvers.handle_event(event, context.now);
+            }
+            if let Some((server, query)) = resolvers.take_probe().filter(|_| has_dns_server) {
+                assert!(resolvers.handle_datagram(server, &query));
+            }
+            resolvers.is_exempt(&dependency)
+        })
+    }
+
+    #[test]
+    fn resolver_leaves_the_tunnel_only_on_evidence() {
+        for (events, has_dns_server, expected) in [
+            (&[][..], false, false),
+            (&[], true, true),
+            (&[REFUSAL], false, true),
+            (&[IS_NODE, REFUSAL], false, false),
+            (&[IS_NODE, REFUSAL], true, true),
+        ] {
+            let actual =
+                list_exemptions(Scenario { events, has_dns_server, ..Scenario::default() });
+            assert_eq!(actual, [false, expected, expected], "events={events:?}");
+        }
+    }
+
+    #[test]
+    fn restart_or_renumber_does_not_interrupt_a_resolver_outside_the_tunnel() {
+        let routes = [(RESOLVER.into(), Target::Underlay)].into();
+        let fallbacks = ["100.64.0.0/10".parse().unwrap()].into();
+        for installed in [
+            Configuration { routes, ..Configuration::default() },
+            Configuration { fallbacks, ..Configuration::default() },
+        ] {
+            for events in [&[][..], &[IS_NODE, REFUSAL]] {
+                let scenario =
+                    Scenario { installed: installed.clone(), events, ..Scenario::default() };
+                assert_eq!(list_exemptions(scenario), [true, true, events.is_empty()]);
+            }
+        }
+    }
+
+    /// A known issue: the resolver may be a real one that ignores probes, such as one that needs TLS.
+    #[test]
+    #[should_panic(expected = "a packet for a node can leave by the uplink")]
+    fn silent_resolver_stays_inside_the_tunnel_while_named_controllers_are_unreachable() {
+        let scenario =
+            Scenario { events: &[IS_NODE, REFUSAL], needs_dns: true, ..Scenario::default() };
+        let [_, is_exempt_before_timeout, is_exempt] = list_exemptions(scenario);
+        assert!(!is_exempt_before_timeout);
+        assert!(!is_exempt, "a packet for a node can leave by the uplink");
     }
 }

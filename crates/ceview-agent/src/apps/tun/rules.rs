@@ -48,18 +48,16 @@ pub fn set_rules(table: u32, wireguard_port: Option<u16>) -> io::Result<()> {
         for rule in [&mut dhcp_rule, &mut tunnel_rule] {
             rule.attributes.push(RuleAttribute::Iifname("lo".into()));
         }
-        // The kernel's lookup of a reverse path never has the mark. It has the port only if some
-        // rule tests the ports of packets that are not local.
+        // The kernel's lookups of a reverse path, and of a packet whose mark has changed, have the port
+        // only if some rule tests the ports of packets that are not local.
+        let mut port_rule = build_rule(RULE_PRIORITY + 1, table, RuleFlags::empty(), port);
+        port_rule.header.action = RuleAction::Nop;
+        // The lookup of a reverse path never has the mark.
         let mark = RuleAttribute::FwMark(SOCKET_MARK);
-        let port_rule = has_strict_reverse_path_filter().then(|| {
-            let mut rule = build_rule(RULE_PRIORITY + 1, table, RuleFlags::empty(), port);
-            rule.header.action = RuleAction::Nop;
-            rule
-        });
-        if port_rule.is_none() {
+        if !has_strict_reverse_path_filter() {
             tunnel_rule.attributes.extend([mark.clone(), RuleAttribute::FwMask(SOCKET_MARK_MASK)]);
         }
-        for expected in [dhcp_rule, tunnel_rule].into_iter().chain(port_rule) {
+        for expected in [dhcp_rule, tunnel_rule, port_rule] {
             let is_expected = |rule: &mut RuleMessage| {
                 has_attributes(rule, &expected)
                     && rule.attributes.contains(&mark) == expected.attributes.contains(&mark)
