@@ -1,12 +1,29 @@
 # Gaps and late gateways when thousands return in a rotation
 
-**Found by** model testers, on release 0.3.0, in two scenarios of 40,000 nodes on one machine of 32 cores. **Open:** the causes are not traced.
+**Found by** model testers, on release 0.3.0, in two scenarios of 40,000 nodes on one machine of 32 cores. **Open.**
 
 | scenario | 0.3.0 | commit 3a97556, one run beside other work |
 |---|---|---|
 | `rotations-with-outages` | 2 to 7 flows to the busiest hub pause; 44 to 63 gateways stay offline for over 10 s | 7 flows pause for 6.2-7.0 s, against a limit of 6.1 s; 72 gateways |
 | `changes-with-controller-faults` | TCP gaps of 5-9 s, late gateways, and in one of two runs an early `enforced` | no gap over its limit and no early `enforced`; 41 gateways are switched late in a renumber |
 
-The CPUs were typically 10-40% idle, so a shortage of the whole machine does not explain it. Single processes were not measured.
+**Traces.** One run of each on commit 414c202, confined to 23 cores beside other work.
+
+- **Late gateways.** The controllers had a limit of 20,000 open files. After the leader's kill, the other two filled up at 18,676 nodes each
+  and logged that they refused more. The leader restarted after 7 s. The one gateway that was traced connected 5.7 s after that.
+- **Gaps.** As the gateways returned, the hub's delay rose to 0.3 s twice, 2 s apart, and it lost 8% and 34% of half a second's probes.
+  A flow with an interval of 2 s can lose a probe in both. The 23 cores had no idle time in one sample near then. Where the datagrams
+  were dropped is not known.
+- **`changes-with-controller-faults`** kept the 23 cores busy for nearly all of its timeline, and failed every check but P1. The P2 and
+  P5 findings that were read are TCP data that reached the application over 10 s after it was sent. Whether it had passed the filter
+  in time was not checked. Late edits of one operator also overlapped, and one replaced another: without `if_match`, only other
+  operators' changes count as unseen.
+
+**Wrong guess.** An idle share of 10-40% seemed to rule out a shortage of CPU time. That figure covers the whole machine, and was 27%
+while the run's own cores were saturated.
+
+**Failed attempt.** A restarted replica's relay may have no route through a gateway's NAT, so the other replicas were made to send its
+prompts too. In the simulation, 12 metered nodes behind NAT returned after 2.6-2.9 s with and without that change, so it was not kept.
+It was not tried on real processes.
 
 **Test.** `.ci/run scale` expects both failures. It is no default stage, because the result depends on timing.
