@@ -14,4 +14,4 @@ commit follows each one.
 
 **Cost.** Four fsyncs instead of one for each 256 KiB of log, or larger entry.
 
-**Limits and rejected ideas.** Damage to the last record of the tail still looks like a torn write.
+The last record of the tail had the same fault: see `damaged-last-log-record.md`.

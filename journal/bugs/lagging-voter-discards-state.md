@@ -7,17 +7,27 @@ restarted with the new voter's state, and its recovery then waited for the dead 
 
 **Cause.** Only the other old voter could rule out a fork, and no answer counted as evidence of one.
 
-**Fix.** The follower compares the end of its log with the new voter's, back to the last command, whose stamp identifies the
-process that proposed it. If they match, and that command is from after its own recovery, the cluster grew on top of this log
-while this process ran. It then keeps its state. If the comparison gets no answer, it closes the connection and decides nothing.
+**First fix.** The follower compared the end of its log with the new voter's. It still discarded its state if the new voter had
+compacted that entry, or if the follower had received no command since its own restart. It also trusted an old voter's answer
+unless that voter had the file `discarded.backup`, which stays for ever.
 
-**Test.** `a_voter_that_lacks_a_promotion_forms_a_majority_with_the_new_voter` failed before the fix.
+**Fix.** That mixed two questions, which now have separate evidence and separate consequences.
+
+- Has the log forked? Snapshots keep a history of the log: which process proposed each run of commands, and the memberships. The
+  follower compares its own with the peer's. Only a fork, or a membership that all its voters lack, costs its state.
+- Can it have forgotten a vote? Not if the cluster grew while this process ran: after a command that it received, or under a leader
+  whose process it had seen before the growth. Otherwise it repeats its recovery with the later voters, and keeps its log.
+
+No report mentions `discarded.backup` any more.
+
+**Test.** The tests of a voter that lacks a promotion in `old_disks.rs`, and those of `log_history.rs` and `rollback.rs`.
 `a_forked_voter_discards_its_log_although_the_other_voter_is_unreachable` covers a real fork.
 
-**Cost.** One more peer request, `ReadEntry`.
+**Cost.** Up to 1,024 segments of about 20 bytes in each snapshot, and one more peer request.
 
-**Rejected idea.** Trusting a process that has never stopped. It can follow a fork, if the other voter returns on an old disk.
+**Rejected ideas.** Trusting a process that has never stopped: it can follow a fork, if the other voter returns on an old disk.
+Promoting through a joint membership, which both old voters must store: the promoted learner can still lack the entry.
 
-**What remains.** Without the other old voter, the follower still discards its state if the new voter has compacted that entry
-(`a_voter_that_lacks_a_compacted_promotion_forms_a_majority_with_the_new_voter`, which is expected to fail), or if the follower
-has received no new command since its own restart.
+**What remains.** A controller whose last command precedes the peer's history, by some 500 elections or because 0.3.0 wrote that
+snapshot, cannot verify its log. It takes the peer's state, which has every entry that was committed before the missing membership.
+A voter of three that restarts while another is down waits for it, as after any restart.

@@ -23,5 +23,5 @@ file. A cluster of one or two voters that is moved by copying waits until `origi
 otherwise. But an earlier process can have forked that log, and a fork of ticks alone needs no operator. Tokens keep their
 format, because agents of 0.3.0 refuse any other; their list of controllers is the stamp. What stays impossible: an image of
 the whole disk that no later controller reaches has the inputs of a real single controller, so it confirms requests to a
-client that knows no later membership. A fork that such a client grows with `join` is not repaired either.
+client that knows no later membership. For a fork that such a client grows with `join`, see `grown-fork-mixes-histories.md`.
 `fork-displaces-current-controllers.md` has the faults of the first version.

@@ -131,6 +131,7 @@ impl NewCluster {
             membership: StoredMembership::new(log_id, membership),
             max_controller_id: id,
             authority,
+            history: Default::default(),
         };
         let new_cluster = Self { config, cluster, state: SharedState::default() };
         new_cluster.state.replace(mesh);

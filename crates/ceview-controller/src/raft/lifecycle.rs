@@ -11,7 +11,7 @@ use super::server;
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The data directory holds a new state, which only a new process can load.
+/// Only a new process can load a replaced state, or repeat the recovery.
 pub(crate) struct RestartRequired;
 
 impl Replica {
@@ -23,12 +23,12 @@ impl Replica {
             let raft = self.start_raft().await?;
             tokio::try_join!(self.end_constraints(), self.run_maintenance(raft))
         };
-        let proof = tokio::select! {
+        let verdict = tokio::select! {
             biased;
-            proof = self.rollback_proof.wait() => proof,
+            verdict = self.rollback.verdict.wait() => verdict,
             Err(error) = participate => return Err(error),
         };
-        self.discard_state(proof, start_log).await.map(|()| RestartRequired)
+        self.prepare_restart(verdict, start_log).await.map(|()| RestartRequired)
     }
 
     /// Hands over the leadership, stops Raft and closes the log.

@@ -93,6 +93,12 @@ impl LogStore {
         }))
     }
 
+    /// Returns `None` if some of the entries after `applied` are purged.
+    pub fn list_entries_after(&self, applied: Option<LogId>) -> Option<Vec<LogEntry>> {
+        let entries = self.read_entries(applied.next_index(), u64::MAX, usize::MAX);
+        (self.contents.read().last_purged <= applied).then_some(entries)
+    }
+
     /// Returns the last index to purge so that, of the entries up to `snapshot_index`, at most
     /// `max_count` entries of `max_bytes` remain.
     pub fn find_purge_index(

@@ -3,6 +3,10 @@
 //! A transaction writes about ten pages, and a record here writes one (`journal/log-writes.md`).
 //! A record is the tail's key, the size of the body, a checksum of the body, and the body. Each
 //! transaction stores a new random key, which makes the earlier records obsolete.
+//!
+//! A checksum cannot tell a torn write from later damage to an acknowledged record. So the second
+//! half of the file has a copy of each record, under the inverted key. Release 0.3.0 ignores those
+//! copies, and fills the whole file with originals.
 
 use std::fs::File;
 use std::io;
@@ -11,7 +15,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
-pub const CAPACITY_BYTES: usize = 256 << 10;
+pub const CAPACITY_BYTES: usize = 128 << 10;
+const FILE_BYTES: usize = 2 * CAPACITY_BYTES;
 
 pub type TailKey = [u8; 8];
 
@@ -26,7 +31,7 @@ impl LogTail {
     pub fn open(path: &Path) -> io::Result<Self> {
         if !path.try_exists()? {
             // Overwriting allocated blocks needs no update of the file system's metadata.
-            super::data_file::write_data_file(path, &vec![0; CAPACITY_BYTES])?;
+            super::data_file::write_data_file(path, &vec![0; FILE_BYTES])?;
         }
         let file = File::options().write(true).open(path)?;
         // Writing or reading the whole file caches it in large folios, which one append would dirty.
@@ -38,14 +43,22 @@ impl LogTail {
     pub fn append(&mut self, body: &[u8]) -> io::Result<bool> {
         let size = (body.len() as u32).to_le_bytes();
         let record = [&self.key[..], &size, &compute_checksum(body), body].concat();
-        if self.offset + record.len() > CAPACITY_BYTES {
+        if self.offset + record.len() + self.key.len() > CAPACITY_BYTES {
             return Ok(false);
         }
         self.file.write_all_at(&record, self.offset as u64)?;
+        let copy = [&invert_key(self.key), &record[self.key.len()..]].concat();
+        self.file.write_all_at(&copy, (CAPACITY_BYTES + self.offset) as u64)?;
         self.file.sync_data()?;
+        // The start of the next record shows that this one was complete, if both copies are damaged.
+        self.file.write_all_at(&self.key, (self.offset + record.len()) as u64)?;
         self.offset += record.len();
         Ok(true)
     }
+}
+
+fn invert_key(key: TailKey) -> TailKey {
+    key.map(|byte| !byte)
 }
 
 fn compute_checksum(body: &[u8]) -> [u8; 8] {
@@ -60,21 +73,26 @@ fn split_record(bytes: &[u8], key: TailKey) -> Option<(&[u8], &[u8])> {
     (compute_checksum(body) == *checksum).then_some((body, rest))
 }
 
-/// Lists the bodies of the records with `key`. A crash can damage only the last one, which was not
-/// acknowledged.
-pub fn parse_records(mut bytes: &[u8], key: TailKey) -> Result<Vec<&[u8]>> {
-    ensure!(
-        bytes.len() == CAPACITY_BYTES,
-        "it has {} bytes instead of {CAPACITY_BYTES}",
-        bytes.len()
-    );
-    let mut bodies = Vec::new();
-    while let Some((body, rest)) = split_record(bytes, key) {
+/// Lists the bodies of the records with `key`. A last record without an intact copy is a torn write,
+/// which was not acknowledged.
+pub fn parse_records(bytes: &[u8], key: TailKey) -> Result<Vec<&[u8]>> {
+    ensure!(bytes.len() == FILE_BYTES, "it has {} bytes instead of {FILE_BYTES}", bytes.len());
+    let list_copies = |offset: usize| {
+        [(offset, key), (CAPACITY_BYTES + offset, invert_key(key))]
+            .map(|(start, key)| (bytes.get(start..).unwrap_or_default(), key))
+    };
+    let read_record = |(bytes, key)| {
+        split_record(bytes, key).map(|(body, rest)| (body, bytes.len() - rest.len()))
+    };
+    let (mut bodies, mut offset) = (Vec::new(), 0);
+    while let Some((body, size)) = list_copies(offset).into_iter().find_map(read_record) {
         bodies.push(body);
-        bytes = rest;
+        offset += size;
     }
-    let has_later_record = bytes.windows(key.len()).skip(1).any(|window| window == key);
-    ensure!(!has_later_record, "the record with index={} is corrupt", bodies.len());
+    for (bytes, key) in list_copies(offset) {
+        let has_later_record = bytes.windows(key.len()).skip(1).any(|window| window == key);
+        ensure!(!has_later_record, "the record with index={} is corrupt", bodies.len());
+    }
     Ok(bodies)
 }
 
@@ -82,21 +100,53 @@ pub fn parse_records(mut bytes: &[u8], key: TailKey) -> Result<Vec<&[u8]>> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn damage_is_an_error_except_in_the_last_record() {
+    const BODIES: [&[u8]; 2] = [b"first", b"other"];
+
+    /// Returns a tail with `BODIES`, and its file after each append.
+    fn write_tail() -> (LogTail, [Vec<u8>; 2]) {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("tail");
         assert!(LogTail::open(&path).unwrap().append(&[7; 100]).unwrap());
         let mut tail = LogTail::open(&path).unwrap();
-        assert!(tail.append(b"first").unwrap() && tail.append(b"other").unwrap());
+        let files = BODIES.map(|body| {
+            assert!(tail.append(body).unwrap());
+            std::fs::read(&path).unwrap()
+        });
         assert!(!tail.append(&vec![0; CAPACITY_BYTES - 60]).unwrap());
-        let bytes = std::fs::read(&path).unwrap();
-        assert_eq!(parse_records(&bytes, tail.key).unwrap(), [b"first", b"other"]);
+        (tail, files)
+    }
+
+    #[test]
+    fn damage_to_one_copy_is_repaired_and_damage_to_both_is_an_error() {
+        let (tail, [_, bytes]) = write_tail();
         for offset in 0..tail.offset {
-            let mut damaged = bytes.clone();
-            damaged[offset] ^= 1;
-            let expected = (offset >= tail.offset / 2).then_some(vec![&b"first"[..]]);
-            assert_eq!(parse_records(&damaged, tail.key).ok(), expected, "offset={offset}");
+            for starts in [&[0][..], &[CAPACITY_BYTES], &[0, CAPACITY_BYTES]] {
+                let mut damaged = bytes.clone();
+                starts.iter().for_each(|start| damaged[start + offset] ^= 1);
+                let expected = (starts.len() == 1).then_some(BODIES.to_vec());
+                assert_eq!(parse_records(&damaged, tail.key).ok(), expected, "offset={offset}");
+            }
         }
+    }
+
+    #[test]
+    fn a_torn_write_of_both_copies_is_no_error() {
+        let (tail, [mut torn, complete]) = write_tail();
+        // The last bytes of the body differ from those that they overwrite.
+        for offset in tail.offset / 2..tail.offset - 1 {
+            for index in [offset, CAPACITY_BYTES + offset] {
+                torn[index] = complete[index];
+            }
+            assert_eq!(parse_records(&torn, tail.key).unwrap(), BODIES[..1], "offset={offset}");
+        }
+    }
+
+    #[test]
+    fn a_full_tail_of_release_0_3_0_has_every_record() {
+        let (tail, [_, bytes]) = write_tail();
+        let pair_count = FILE_BYTES / tail.offset;
+        let mut bytes = bytes[..tail.offset].repeat(pair_count);
+        bytes.resize(FILE_BYTES, 0);
+        assert_eq!(parse_records(&bytes, tail.key).unwrap(), BODIES.repeat(pair_count));
     }
 }

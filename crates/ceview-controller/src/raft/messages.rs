@@ -14,9 +14,10 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::log_history::LogHistory;
 use super::recovery::Probe;
 use super::rollback::MembershipReport;
-use super::types::{ControllerId, LogEntry, LogId, Member, StoredMembership, TypeConfig, Vote};
+use super::types::{ControllerId, LogId, Member, StoredMembership, TypeConfig, Vote};
 use crate::usage_queries::{UsageRequest, UsageResponse};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
@@ -35,6 +36,15 @@ pub struct Greeting {
     pub purpose: Purpose,
     #[serde(with = "ceview_model::encoding::added")]
     pub report: MembershipReport,
+}
+
+/// Release 0.3.0 has the first two variants, as a `Result<(), String>`.
+#[derive(Serialize, Deserialize)]
+pub enum GreetingResponse {
+    Accepted,
+    Refused(String),
+    /// Answers a greeting that has a report.
+    AcceptedWithReport(MembershipReport),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -97,9 +107,7 @@ pub enum Request {
     ReadState {
         offset: u64,
     },
-    ReadEntry {
-        index: u64,
-    },
+    ReadHistory,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,8 +128,8 @@ pub enum Response {
     Unmigrated {
         last_log: Option<LogId>,
     },
-    /// `None` if the index is outside the log.
-    Entry(Option<LogEntry>),
+    /// The history of the applied entries.
+    History(LogHistory),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -51,7 +51,7 @@ pub async fn migrate_directory(
         options.peer_source_ip,
         options.peer_addresses.clone(),
         Arc::new(Credentials::new(&cluster.authority)?),
-        Default::default,
+        None,
     ));
     connections.record_membership(&cluster.membership);
     let fetched = tokio::select! {

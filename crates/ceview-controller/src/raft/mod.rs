@@ -5,9 +5,9 @@
 //! - storage: `log_store` keeps the log in memory and `log_file` makes it durable, with `log_tail`;
 //!   `state_machine` applies entries and `snapshot` stores their result;
 //! - network: `peer_connections` makes connections, `network` sends Raft's messages and `server` answers;
-//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback` and
-//!   `origin_file` cover a disk with one or two voters; `migration` comes first for
-//!   a directory of release 0.1.0;
+//! - restart: `recovery` holds the rule (R20) and `startup` carries it out; `rollback`,
+//!   `log_history` and `origin_file` cover a disk with one or two voters; `migration` comes
+//!   first for a directory of release 0.1.0;
 //! - requests: `requests` sends them to `leader`, which executes what `planning` has checked;
 //! - tasks: `lifecycle` starts and stops them, `leadership` keeps an unfit controller from
 //!   leading, and `maintenance` has the other periodic ones.
@@ -20,6 +20,7 @@ mod leader;
 mod leadership;
 mod lifecycle;
 pub(crate) mod log_file;
+mod log_history;
 mod log_store;
 mod log_tail;
 mod maintenance;

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ceview_proto::{
     HandshakeError, MessageStream, connect_any_address, interleave_families, is_no_route,
     resolve_host, resolve_or_use_cache, tls,
@@ -18,8 +18,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::log_file::Identity;
-use super::messages::{Greeting, MAX_FRAME_BYTES, Purpose, Request, Response};
-use super::rollback::MembershipReport;
+use super::messages::{Greeting, GreetingResponse, MAX_FRAME_BYTES, Purpose, Request, Response};
+use super::rollback::{MembershipReport, MembershipReporter};
 use super::types::{ControllerId, StoredMembership};
 use crate::credentials::{Credentials, PEER_PROTOCOL};
 
@@ -76,7 +76,8 @@ pub struct PeerConnections {
     /// From the operator, for when every controller has moved.
     configured_addresses: BTreeMap<ControllerId, String>,
     credentials: Arc<Credentials>,
-    report_membership: Box<dyn Fn() -> MembershipReport + Send + Sync>,
+    /// `None` during a migration.
+    reporter: Option<MembershipReporter>,
     peers: Mutex<BTreeMap<ControllerId, Peer>>,
 }
 
@@ -87,7 +88,7 @@ impl PeerConnections {
         source_ip: IpAddr,
         configured_addresses: BTreeMap<ControllerId, String>,
         credentials: Arc<Credentials>,
-        report_membership: impl Fn() -> MembershipReport + Send + Sync + 'static,
+        reporter: Option<MembershipReporter>,
     ) -> Self {
         Self {
             identity,
@@ -95,7 +96,7 @@ impl PeerConnections {
             source_ip,
             configured_addresses,
             credentials,
-            report_membership: Box::new(report_membership),
+            reporter,
             peers: Mutex::default(),
         }
     }
@@ -240,12 +241,25 @@ impl PeerConnections {
             sender_address: self.own_address.clone(),
             target,
             purpose,
-            report: (self.report_membership)(),
+            report: self.report_membership(),
         };
         let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
         stream.send(&greeting).await?;
-        receive::<_, Result<(), String>, _>(&mut stream).await?.map_err(anyhow::Error::msg)?;
+        match receive(&mut stream).await? {
+            GreetingResponse::Accepted => {}
+            GreetingResponse::Refused(reason) => bail!(reason),
+            GreetingResponse::AcceptedWithReport(report) => self.check_history(&report)?,
+        }
         Ok(io)
+    }
+
+    fn report_membership(&self) -> MembershipReport {
+        self.reporter.as_ref().map(MembershipReporter::build_report).unwrap_or_default()
+    }
+
+    /// Both ends of a connection call this, because only the one that has applied more can tell.
+    fn check_history(&self, report: &MembershipReport) -> Result<()> {
+        self.reporter.as_ref().map_or(Ok(()), |reporter| reporter.check_history(report))
     }
 
     async fn connect_socket(&self, address: SocketAddr) -> std::io::Result<TcpStream> {
@@ -265,7 +279,12 @@ impl PeerConnections {
         let mut stream = MessageStream::new(&mut io.stream, MAX_GREETING_BYTES);
         let greeting: Greeting = receive(&mut stream).await?;
         let result = self.check_greeting(&greeting);
-        stream.send(&result.as_ref().map_err(ToString::to_string)).await?;
+        let response = match &result {
+            Ok(()) if greeting.report.committed.cluster_id.is_none() => GreetingResponse::Accepted,
+            Ok(()) => GreetingResponse::AcceptedWithReport(self.report_membership()),
+            Err(error) => GreetingResponse::Refused(error.to_string()),
+        };
+        stream.send(&response).await?;
         result?;
         self.peers.lock().entry(greeting.sender).or_default().greeted_address =
             Some(greeting.sender_address.clone());
@@ -285,7 +304,7 @@ impl PeerConnections {
             "the address of controller {} leads to controller {controller_id}",
             greeting.target
         );
-        Ok(())
+        self.check_history(&greeting.report)
     }
 }
 

@@ -23,9 +23,9 @@ use super::messages::AdminError;
 use super::origin_file::OriginFile;
 use super::peer_connections::PeerConnections;
 use super::recovery;
-use super::rollback::{MembershipReport, RollbackProof};
+use super::rollback::{MembershipReporter, RollbackState};
 use super::state_machine::{CompactionLimits, StateMachine};
-use super::storage::{DISCARDED_FILE_NAME, Storage};
+use super::storage::Storage;
 use super::types::{ControllerId, LogId, StoredMembership, TypeConfig, Vote};
 use crate::credentials::Credentials;
 
@@ -92,10 +92,7 @@ pub struct ReplicaState {
     pub(super) connections: Arc<PeerConnections>,
     pub(super) credentials: Arc<Credentials>,
     pub(super) recovery: Mutex<RecoveryPhase>,
-    /// The first `min_log` of the recovery. Any later entry was proposed while this process ran.
-    pub(super) recovered_log: SetOnce<Option<LogId>>,
-    pub(super) has_discarded_state: bool,
-    pub(super) rollback_proof: SetOnce<RollbackProof>,
+    pub(super) rollback: RollbackState,
     /// Set when the recovery allows it.
     pub(super) raft: SetOnce<Raft>,
     pub(super) leader: LeaderState,
@@ -130,15 +127,19 @@ impl Replica {
     ) -> Result<Self> {
         let id = storage.identity.controller_id;
         let log = LogStore::start(storage.log_file, storage.log)?;
-        let has_discarded_state = storage.directory.join(DISCARDED_FILE_NAME).exists();
-        let stores = (storage.machine.clone(), log.clone());
+        let leader = LeaderState::new();
+        let reporter = MembershipReporter {
+            machine: storage.machine.clone(),
+            log: log.clone(),
+            clock_id: leader.clock_id,
+        };
         let connections = PeerConnections::new(
             storage.identity,
             options.addresses.peer_address.clone(),
             options.peer_source_ip,
             options.peer_addresses.clone(),
             credentials.clone(),
-            move || MembershipReport::new(&stores.0.read_cluster(), &stores.1, has_discarded_state),
+            Some(reporter.clone()),
         );
         let replica = Self(Arc::new(ReplicaState {
             id,
@@ -150,11 +151,9 @@ impl Replica {
             connections: Arc::new(connections),
             credentials,
             recovery: RecoveryPhase::Probing(BTreeMap::new()).into(),
-            has_discarded_state,
-            recovered_log: SetOnce::new(),
-            rollback_proof: SetOnce::new(),
+            rollback: RollbackState::new(reporter),
             raft: SetOnce::new(),
-            leader: LeaderState::new(),
+            leader,
             working_leader: watch::Sender::new(None),
             is_detached: true.into(),
             due_index: AtomicU64::new(0),

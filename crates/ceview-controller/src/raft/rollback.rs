@@ -5,21 +5,28 @@
 //! that all of them lack therefore proves a rollback, and the log may have forked since. A fork can
 //! reuse log IDs, which defeats Raft's log matching, so the controller discards its whole state. A
 //! controller whose membership has more voters never does.
+//!
+//! Without that proof, [`super::log_history`] shows whether the log has forked or is only behind.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ceview_model::MembershipStamp;
 use ceview_rollout::Command;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use super::data_file::write_data_file;
+use super::log_history::{LogHistory, LogSegment};
 use super::log_store::LogStore;
 use super::messages::{MAX_SNAPSHOT_BYTES, Purpose, Request, Response, SNAPSHOT_CHUNK_BYTES};
 use super::replica::{RecoveryPhase, Replica};
 use super::snapshot::{ClusterState, decode_snapshot};
+use super::state_machine::{StateMachine, apply_to_cluster};
 use super::storage::{DISCARDED_FILE_NAME, FORK_FILE_NAME, REPLACEMENT_FILE_NAME};
 use super::transfer::exchange_until_stalled;
 use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command};
@@ -28,6 +35,7 @@ use super::types::{ControllerId, LogData, LogEntry, LogId, decode_command};
 const MAX_SMALL_VOTER_COUNT: usize = 2;
 /// The peer first encodes its state.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a controller tells its peers about its membership. Release 0.3.0 sends the default.
@@ -36,36 +44,117 @@ pub struct MembershipReport {
     pub committed: MembershipStamp,
     /// The last membership in its log, if that has one or two voters.
     pub upper_bound: Option<MembershipStamp>,
-    /// Its state came from a peer, so it may have taken part in a fork before.
-    pub has_discarded_state: bool,
-}
-
-/// Why a controller discards its state.
-pub struct RollbackProof {
-    /// A committed membership that its log lacks.
-    missing: MembershipStamp,
-    /// Every voter of its membership lacked it too. Otherwise its log may only be behind.
-    is_certain: bool,
+    /// Identifies its process.
+    pub clock_id: u64,
+    /// The last command that it has applied.
+    pub last_command: Option<LogSegment>,
 }
 
 impl MembershipReport {
-    pub fn new(cluster: &ClusterState, log: &LogStore, has_discarded_state: bool) -> Self {
-        let pending = log.list_memberships_after(cluster.last_applied);
-        let last = pending.last().unwrap_or(&cluster.membership);
-        let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
-        let stamp = cluster.build_stamp(last, ids.fold(cluster.max_controller_id, Ord::max));
-        let upper_bound = (last.voter_ids().count() <= MAX_SMALL_VOTER_COUNT).then_some(stamp);
-        Self { committed: cluster.get_membership_stamp(), upper_bound, has_discarded_state }
-    }
-
     fn lacks_membership(&self, stamp: &MembershipStamp) -> bool {
         self.upper_bound.is_some_and(|bound| stamp.is_ahead_of(&bound))
     }
 }
 
+#[derive(Clone)]
+pub struct MembershipReporter {
+    pub machine: StateMachine,
+    pub log: LogStore,
+    pub clock_id: u64,
+}
+
+impl MembershipReporter {
+    pub fn build_report(&self) -> MembershipReport {
+        let cluster = self.machine.read_cluster();
+        let pending = self.log.list_memberships_after(cluster.last_applied);
+        let last = pending.last().unwrap_or(&cluster.membership);
+        let ids = pending.iter().flat_map(|membership| membership.nodes().map(|(&id, _)| id));
+        let stamp = cluster.build_stamp(last, ids.fold(cluster.max_controller_id, Ord::max));
+        MembershipReport {
+            committed: cluster.get_membership_stamp(),
+            upper_bound: (last.voter_ids().count() <= MAX_SMALL_VOTER_COUNT).then_some(stamp),
+            clock_id: self.clock_id,
+            last_command: cluster.history.get_last_command(),
+        }
+    }
+
+    /// Fails if `peer` has applied a command where this controller has applied another entry, and
+    /// the memberships do not show which of the two must discard its state.
+    pub fn check_history(&self, peer: &MembershipReport) -> Result<()> {
+        let own = self.build_report();
+        let is_contained = (peer.last_command)
+            .and_then(|command| self.machine.read_cluster().history.contains_segment(&command));
+        ensure!(
+            is_contained != Some(false)
+                || own.lacks_membership(&peer.committed) != peer.lacks_membership(&own.committed),
+            "the two controllers have saved different histories, because one side continued from \
+             an old disk; stop that side, and join its machines with empty data directories"
+        );
+        Ok(())
+    }
+}
+
+/// Why a controller stops Raft.
+pub enum RollbackVerdict {
+    /// Its log is intact, but its recovery may have relied only on old disks.
+    RepeatRecovery,
+    DiscardState {
+        /// A committed membership that its log lacks.
+        missing: MembershipStamp,
+        /// Otherwise its log is older than the peer's history, and cannot be verified.
+        is_certain: bool,
+    },
+}
+
+/// What this process has learned about the age of its disk.
+pub struct RollbackState {
+    reporter: MembershipReporter,
+    /// The first report of each process that had one or two voters, by its `clock_id`.
+    first_reports: Mutex<BTreeMap<u64, MembershipReport>>,
+    /// A committed membership that the log lacked during the recovery.
+    required_membership: SetOnce<MembershipStamp>,
+    /// The report on whose membership the recovery relied, and its first `min_log`.
+    recovery: SetOnce<(MembershipReport, Option<LogId>)>,
+    pub verdict: SetOnce<RollbackVerdict>,
+}
+
+impl RollbackState {
+    pub fn new(reporter: MembershipReporter) -> Self {
+        Self {
+            reporter,
+            first_reports: Mutex::default(),
+            required_membership: SetOnce::new(),
+            recovery: SetOnce::new(),
+            verdict: SetOnce::new(),
+        }
+    }
+
+    /// Returns `false` if the membership of `report` is known to be outdated.
+    pub fn try_end_recovery(&self, report: MembershipReport, min_log: Option<LogId>) -> bool {
+        if !self.required_membership.get().is_some_and(|stamp| report.lacks_membership(stamp)) {
+            self.recovery.set((report, min_log)).ok();
+        }
+        self.recovery.initialized()
+    }
+
+    /// Returns whether this controller may have forgotten a vote or an acknowledgement under
+    /// `missing`. It has not if the `committed` history grew beyond the recovery's membership while
+    /// this process ran: after a command that it received, or by a leader that it saw without that.
+    fn is_recovery_outdated(&self, missing: &MembershipStamp, committed: &LogHistory) -> bool {
+        let Some((report, min_log)) = self.recovery.get() else { return false };
+        let has_new_command =
+            self.reporter.build_report().last_command.map(|it| it.last_log) > *min_log;
+        let is_growth_observed = committed
+            .find_proposer(|stamp| report.lacks_membership(stamp))
+            .and_then(|clock_id| self.first_reports.lock().get(&clock_id)?.upper_bound)
+            .is_some_and(|bound| !report.lacks_membership(&bound));
+        report.lacks_membership(missing) && !has_new_command && !is_growth_observed
+    }
+}
+
 impl Replica {
     pub(super) fn report_membership(&self) -> MembershipReport {
-        MembershipReport::new(&self.machine.read_cluster(), &self.log, self.has_discarded_state)
+        self.rollback.reporter.build_report()
     }
 
     /// Returns whether a client that knows `stamp` must be refused, because the voters that this
@@ -74,114 +163,119 @@ impl Replica {
         self.report_membership().lacks_membership(stamp)
     }
 
-    /// Stops this controller if `report`, or the ID of `peer`, shows that its log may have forked.
-    /// Otherwise returns whether that of `peer` may have.
+    /// Stops this controller if `report`, or the ID of `peer`, shows that its disk is old. Otherwise
+    /// returns whether one of the two may have an old disk, so that Raft must not use the connection.
     pub(super) async fn compare_memberships(
         &self,
         peer: ControllerId,
         report: &MembershipReport,
     ) -> Result<bool> {
+        if report.upper_bound.is_some() {
+            self.rollback.first_reports.lock().entry(report.clock_id).or_insert(*report);
+        }
         let own = self.report_membership();
         let max_controller_id = report.committed.max_controller_id.max(peer.0);
         let missing = MembershipStamp { max_controller_id, ..report.committed };
         // A fork that has issued IDs of its own is no evidence against anyone.
         let is_peer_behind = report.lacks_membership(&own.committed);
-        if !is_peer_behind
-            && own.lacks_membership(&missing)
-            && let Some(proof) = self.find_rollback_proof(missing, peer, report).await?
-        {
-            self.rollback_proof.set(proof).ok();
+        if is_peer_behind || !own.lacks_membership(&missing) {
+            return Ok(is_peer_behind);
+        }
+        let is_recovering = !self.rollback.recovery.initialized();
+        if is_recovering {
+            self.rollback.required_membership.set(missing).ok();
+        }
+        if let Some(verdict) = self.find_rollback_verdict(missing, peer, report).await? {
+            self.rollback.verdict.set(verdict).ok();
             self.stopping.cancel();
             bail!("controller {peer} has a membership that this disk predates");
         }
-        Ok(is_peer_behind)
+        Ok(is_recovering)
     }
 
-    /// Returns `None` if this log is only behind. A fork needs every voter of its membership, so one
-    /// that has reached `missing` with its own log rules a fork out. If a voter cannot tell, the
-    /// log of `peer` decides. An error leaves the question open, and must close the connection.
-    async fn find_rollback_proof(
+    /// Returns `None` if this log is only behind. An error leaves the question open, and must close
+    /// the connection.
+    async fn find_rollback_verdict(
         &self,
         missing: MembershipStamp,
         peer: ControllerId,
         peer_report: &MembershipReport,
-    ) -> Result<Option<RollbackProof>> {
+    ) -> Result<Option<RollbackVerdict>> {
         let fetch_report = async |id| match id == peer {
             true => Some(*peer_report),
             false => self.fetch_probe(id).await.ok().map(|response| response.report),
         };
         let voters = Vec::from_iter(self.get_membership().voter_ids().filter(|&id| id != self.id));
+        // Release 0.3.0 names no cluster in a report, and has no history.
+        let mut verdict = Ok(None);
+        if !voters.is_empty() && missing.cluster_id.is_some() {
+            verdict = self.compare_histories(missing, peer, peer_report).await;
+            if matches!(verdict, Ok(None)) && self.rollback.recovery.initialized() {
+                return verdict;
+            }
+        }
         let reports = futures::future::join_all(voters.into_iter().map(fetch_report)).await;
-        let is_current =
-            |it: &MembershipReport| !it.lacks_membership(&missing) && !it.has_discarded_state;
-        let is_behind =
-            reports.iter().flatten().any(is_current) || !self.lacks_membership(&missing);
-        let is_certain =
-            reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing)));
-        // Release 0.3.0 names no cluster in a report, and cannot send its state.
-        if is_behind || (!is_certain && missing.cluster_id.is_none()) {
+        if !self.lacks_membership(&missing) {
             return Ok(None);
         }
-        if !is_certain && let Some(&recovered_log) = self.recovered_log.get() {
-            let last_log = self.log.get_last_log_id();
-            let is_prefix = self.is_current_prefix(peer, recovered_log, last_log).await?;
-            ensure!(self.log.get_last_log_id() == last_log, "the log changed during a comparison");
-            if is_prefix {
-                return Ok(None);
-            }
-            ensure!(
-                self.lacks_membership(&peer_report.committed),
-                "controller {peer} has not applied the membership that added it"
-            );
+        if reports.iter().all(|it| it.is_some_and(|it| it.lacks_membership(&missing))) {
+            return Ok(Some(RollbackVerdict::DiscardState { missing, is_certain: true }));
         }
-        Ok(Some(RollbackProof { missing, is_certain }))
+        // A snapshot from a voter of release 0.3.0 explains a short history.
+        let is_mixed = reports.iter().flatten().any(|it| it.committed.cluster_id.is_none());
+        Ok(verdict?.filter(|verdict| {
+            !is_mixed || matches!(verdict, RollbackVerdict::DiscardState { is_certain: true, .. })
+        }))
     }
 
-    /// Returns whether the log of `peer` continues this one, which ends at `last_log`, from an entry
-    /// after `recovered_log`. The cluster then grew while this process ran, so it has forgotten no
-    /// vote or acknowledgement. An earlier entry would also match on an old disk.
-    ///
-    /// A fork can repeat any entry except a command, whose stamp has the random `clock_id` of the
-    /// process that proposed it. So the comparison goes back to the last command.
-    async fn is_current_prefix(
+    async fn compare_histories(
         &self,
+        missing: MembershipStamp,
         peer: ControllerId,
-        recovered_log: Option<LogId>,
-        last_log: Option<LogId>,
-    ) -> Result<bool> {
-        for index in (0..last_log.next_index()).rev() {
-            let entry = self.read_entry(index).await?;
-            let Some(entry) = entry.filter(|it| Some(it.log_id) > recovered_log) else { break };
-            if self.fetch_entry(peer, index).await?.as_ref() != Some(&entry) {
-                break;
-            }
-            if matches!(entry.payload, EntryPayload::Normal(LogData::Mesh { .. })) {
-                return Ok(true);
-            }
+        peer_report: &MembershipReport,
+    ) -> Result<Option<RollbackVerdict>> {
+        let committed = self.fetch_history(peer).await?;
+        let mut cluster = self.machine.read_cluster().clone();
+        let last_applied = cluster.last_applied;
+        let entries = self.log.list_entries_after(last_applied);
+        if !self.lacks_membership(&missing) {
+            return Ok(None);
         }
-        Ok(false)
+        ensure!(
+            self.lacks_membership(&peer_report.committed),
+            "controller {peer} has not applied the membership that added it"
+        );
+        for entry in entries.context("a snapshot is being installed")? {
+            apply_to_cluster(&mut cluster, entry);
+        }
+        Ok(match cluster.history.can_follow(&committed, last_applied) {
+            Some(true) => (self.rollback.is_recovery_outdated(&missing, &committed))
+                .then_some(RollbackVerdict::RepeatRecovery),
+            result => Some(RollbackVerdict::DiscardState { missing, is_certain: result.is_some() }),
+        })
     }
 
-    pub(super) async fn read_entry(&self, index: u64) -> Result<Option<LogEntry>> {
-        Ok(self.log.clone().try_get_log_entries(index..index.saturating_add(1)).await?.pop())
-    }
-
-    async fn fetch_entry(&self, id: ControllerId, index: u64) -> Result<Option<LogEntry>> {
+    async fn fetch_history(&self, id: ControllerId) -> Result<LogHistory> {
         let mut connection = self.connections.connect(id, Purpose::Call).await?;
-        let request = Request::ReadEntry { index };
-        match exchange_until_stalled(&mut connection, &request, FETCH_TIMEOUT).await? {
-            Response::Entry(entry) => Ok(entry),
+        match exchange_until_stalled(&mut connection, &Request::ReadHistory, HISTORY_TIMEOUT)
+            .await?
+        {
+            Response::History(history) => Ok(history),
             _ => bail!("controller {id} sent an unexpected response"),
         }
     }
 
-    /// Stops Raft, and stores a peer's state for the next start. `start_log` was the end of the log
-    /// when this process started.
-    pub(super) async fn discard_state(
+    /// Stops Raft, and stores a peer's state for the next start if `verdict` requires that.
+    /// `start_log` was the end of the log when this process started.
+    pub(super) async fn prepare_restart(
         &self,
-        proof: &RollbackProof,
+        verdict: &RollbackVerdict,
         start_log: Option<LogId>,
     ) -> Result<()> {
+        let RollbackVerdict::DiscardState { missing, is_certain } = verdict else {
+            tracing::warn!("restarting, to recover with the voters of a later membership");
+            return Ok(());
+        };
         let problem = "its disk is from before the cluster grew";
         tracing::warn!("stopping this controller: {problem}");
         *self.recovery.lock() = RecoveryPhase::Blocked(problem.into());
@@ -189,7 +283,7 @@ impl Replica {
         if let Some(raft) = self.raft.get() {
             raft.shutdown().await?;
         }
-        let is_forked = proof.is_certain && self.has_saved_request_after(start_log).await?;
+        let is_forked = *is_certain && self.has_saved_request_after(start_log).await?;
         if is_forked {
             let message = format!(
                 "controller {0} may have saved requests that its cluster lacks, because {problem}. \
@@ -202,8 +296,17 @@ impl Replica {
                 .context(message.clone())?;
             bail!(message);
         }
-        let (cluster, snapshot) = self.fetch_current_state(&proof.missing, problem).await;
+        let (cluster, snapshot) = self.fetch_current_state(missing, problem).await;
         self.check_still_member(cluster.membership.get_node(&self.id).is_none())?;
+        let [own_key, current_key] = [&self.get_membership(), &cluster.membership]
+            .map(|membership| membership.get_node(&self.id).map(|member| member.join_key));
+        ensure!(
+            own_key.is_none() || own_key == current_key,
+            "two controllers have joined with id={}, one of them through a controller with an old \
+             disk; this directory is unchanged. Stop that side, and join its machines with empty \
+             data directories",
+            self.id
+        );
         ensure!(
             cluster.membership.voter_ids().any(|voter| voter != self.id),
             "controller {} is the only voter, and {problem}; run `ceview controller restore` on \
@@ -282,5 +385,44 @@ fn is_client_request(entry: &LogEntry) -> bool {
         Ok(Command::Operate(request)) => request.actor != "controller",
         Ok(Command::Enroll(_)) | Err(_) => true,
         Ok(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::log_history::SegmentKind;
+    use super::super::snapshot::SnapshotFile;
+    use super::super::storage_tests::{build_empty_cluster, build_log_id, create_log_store};
+    use super::*;
+
+    #[test]
+    fn a_recovery_without_a_later_command_holds_only_if_it_saw_the_leader_before_the_growth() {
+        let build_stamp = |settled_count| MembershipStamp {
+            cluster_id: Some(7),
+            settled_count,
+            max_controller_id: 3,
+        };
+        let build_report = |count| MembershipReport {
+            upper_bound: Some(build_stamp(count)),
+            ..Default::default()
+        };
+        let mut committed = LogHistory::default();
+        committed.record_entry(build_log_id(2, 10), SegmentKind::Commands { clock_id: 5 });
+        committed.record_entry(build_log_id(2, 11), SegmentKind::Membership(build_stamp(3)));
+        for (clock_id, settled_count, expected) in [(5, 2, false), (5, 3, true), (6, 2, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let file = SnapshotFile::new(directory.path().join("snapshot"), None);
+            let state = RollbackState::new(MembershipReporter {
+                machine: StateMachine::new(Default::default(), build_empty_cluster(), file),
+                log: create_log_store(&directory.path().join("log")),
+                clock_id: 1,
+            });
+            state.required_membership.set(build_stamp(2)).unwrap();
+            assert!(!state.try_end_recovery(build_report(1), None));
+            assert!(state.try_end_recovery(build_report(2), Some(build_log_id(2, 8))));
+            state.first_reports.lock().insert(clock_id, build_report(settled_count));
+            let actual = state.is_recovery_outdated(&build_stamp(3), &committed);
+            assert_eq!(actual, expected, "clock_id={clock_id}, settled_count={settled_count}");
+        }
     }
 }

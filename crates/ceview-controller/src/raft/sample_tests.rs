@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::generator::Generator;
 use super::log_file::LogWrite;
-use super::messages::{AppendResponse, Greeting, Request, Response};
+use super::messages::{AppendResponse, Greeting, GreetingResponse, Request, Response};
 use super::snapshot::ClusterState;
 use super::types::TypeConfig;
 
@@ -52,7 +52,7 @@ impl Format {
     }
 }
 
-fn list_formats() -> [Format; 14] {
+fn list_formats() -> [Format; 15] {
     [
         Format::new::<NodeMessage>("NodeMessage"),
         Format::new::<ControllerMessage>("ControllerMessage"),
@@ -68,6 +68,7 @@ fn list_formats() -> [Format; 14] {
         Format::new::<ClusterState>("ClusterState"),
         Format::new::<Mesh>("Mesh"),
         Format::new::<LogWrite>("LogWrite"),
+        Format::new::<GreetingResponse>("GreetingResponse"),
     ]
 }
 
@@ -124,6 +125,12 @@ fn every_field_and_variant_has_a_sample_that_decodes_to_the_same_value() {
     generate_missing_samples(&mut covered);
     let missing = &covered - &sampled;
     assert!(missing.is_empty(), "no sample has {missing:?}; run with CEVIEW_WRITE_SAMPLES=1");
+}
+
+#[test]
+fn a_greeting_response_has_the_encoding_of_release_0_3_0() {
+    let responses = [GreetingResponse::Accepted, GreetingResponse::Refused("reason".into())];
+    assert_eq!(Encoding::V2.encode(&responses), Encoding::V2.encode(&[Ok(()), Err("reason")]));
 }
 
 #[test]

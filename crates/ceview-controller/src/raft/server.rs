@@ -28,7 +28,7 @@ const MAX_HANDSHAKE_COUNT: usize = 256;
 pub(super) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// When a whole cluster restarts, a vote request can arrive just before this recovery ends.
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
-const OLD_DISK_MESSAGE: &str = "the caller's disk is from before the cluster grew";
+const OLD_DISK_MESSAGE: &str = "one end of the connection lacks a committed membership";
 
 pub async fn serve(listener: TcpListener, replica: Replica) {
     let limit = Arc::new(HandshakeLimit::new(MAX_HANDSHAKE_COUNT, MAX_HANDSHAKE_COUNT));
@@ -60,14 +60,14 @@ async fn serve_connection(
         limit.try_acquire_permit(socket.peer_addr()?.ip()).context("too many handshakes")?;
     let (greeting, io) = timeout(HANDSHAKE_TIMEOUT, replica.connections.accept(socket)).await??;
     drop(permit);
-    let has_old_disk = replica.compare_memberships(greeting.sender, &greeting.report).await?;
+    let is_restricted = replica.compare_memberships(greeting.sender, &greeting.report).await?;
     let mut cluster = replica.machine.watch_cluster();
     let anchors = cluster.borrow().authority.get_trust_anchors();
     let serve = async {
         match greeting.purpose {
-            Purpose::Append if has_old_disk => bail!(OLD_DISK_MESSAGE),
+            Purpose::Append if is_restricted => bail!(OLD_DISK_MESSAGE),
             Purpose::Append => serve_appends(io, replica).await,
-            Purpose::Call => serve_calls(io, greeting.sender, has_old_disk, replica).await,
+            Purpose::Call => serve_calls(io, greeting.sender, is_restricted, replica).await,
         }
     };
     // The peer's certificate may come from an authority that has just been retired.
@@ -109,20 +109,23 @@ async fn serve_appends(io: PeerIo, replica: &Replica) -> Result<()> {
     Ok(())
 }
 
-/// A sender that `has_old_disk` may have a forked log, and takes no part in Raft.
+/// If `is_restricted`, one end may have an old disk, and the connection carries no message of Raft.
 async fn serve_calls(
     io: PeerIo,
     sender: ControllerId,
-    has_old_disk: bool,
+    is_restricted: bool,
     replica: &Replica,
 ) -> Result<()> {
     let mut connection = io.into_connection();
     let mut snapshot_bytes = Vec::new();
     while let Some(request) = connection.receive().await? {
-        if has_old_disk
+        if is_restricted
             && !matches!(
                 request,
-                Request::Probe | Request::ReadState { .. } | Request::ReadEntry { .. }
+                Request::Probe
+                    | Request::GetStatus
+                    | Request::ReadState { .. }
+                    | Request::ReadHistory
             )
         {
             return Ok(connection.send(&Response::Refused(OLD_DISK_MESSAGE.into())).await?);
@@ -185,7 +188,7 @@ async fn handle_request(
             let rest = snapshot_bytes.get(offset as usize..).unwrap_or_default();
             Response::SnapshotChunk(rest[..rest.len().min(SNAPSHOT_CHUNK_BYTES)].to_vec().into())
         }
-        Request::ReadEntry { index } => Response::Entry(replica.read_entry(index).await?),
+        Request::ReadHistory => Response::History(replica.machine.read_cluster().history.clone()),
         Request::Leader(request) => Response::Leader(replica.execute_as_leader(request).await),
     })
 }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::data_file::replace_data_file;
+use super::log_history::LogHistory;
 use super::types::{ControllerId, LogId, StoredMembership};
 
 const MAGIC: &[u8] = b"ceview snapshot 2\n";
@@ -30,6 +31,9 @@ pub struct ClusterState {
     /// The highest ID that was ever a member.
     pub max_controller_id: ControllerId,
     pub authority: CertificateAuthority,
+    /// Ends at `last_applied`. Its start differs between replicas that have run release 0.3.0.
+    #[serde(with = "ceview_model::encoding::added")]
+    pub history: LogHistory,
 }
 
 impl ClusterState {

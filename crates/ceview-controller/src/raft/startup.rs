@@ -43,7 +43,6 @@ impl Replica {
     pub(super) async fn start_raft(&self) -> Result<&Raft> {
         let start = Instant::now();
         let constraints = self.find_constraints(true).await?;
-        self.recovered_log.set(constraints.min_log).ok();
         let mut log = self.log.clone();
         if let Some(vote) = constraints.vote.filter(|&vote| Some(vote) != log.get_vote()) {
             log.save_vote(&vote).await?;
@@ -111,7 +110,11 @@ impl Replica {
 
     /// Contacts every peer until the recovery rule decides. A fence is valid only `before_raft`.
     async fn find_constraints(&self, before_raft: bool) -> Result<Constraints> {
-        let mut recovery = Recovery::new(self.id, self.answer_probe(self.id).probe);
+        let own = self.answer_probe(self.id);
+        // The log ID of the membership whose voters are awaited, and the report of its holder.
+        let mut newest = (own.probe.membership_log, own.report);
+        let mut reports = BTreeMap::new();
+        let mut recovery = Recovery::new(self.id, own.probe);
         let must_listen = before_raft
             && self.report_membership().upper_bound.is_some()
             && self.get_membership().voter_ids().any(|id| id == self.id);
@@ -131,12 +134,17 @@ impl Replica {
             is_unconfirmed_copy = is_unconfirmed_copy && origin.is_copy();
             let may_decide = !must_listen
                 || (has_tried_all && !is_unconfirmed_copy && start.elapsed() >= listening_time);
-            if let Some(constraints) = recovery.decide().filter(|_| may_decide) {
+            if let Some(constraints) = recovery.decide().filter(|_| may_decide)
+                && self.rollback.try_end_recovery(newest.1, constraints.min_log)
+            {
                 return Ok(constraints);
             }
             if before_raft {
                 let phase = match recovery.decide() {
                     Some(_) if is_unconfirmed_copy => describe_unconfirmed_copy(&origin),
+                    Some(_) if may_decide => RecoveryPhase::Blocked(
+                        "restarted, and waits for a controller with a later membership".into(),
+                    ),
                     _ => describe_awaited_voters(&recovery, &failures),
                 };
                 self.publish_phase(phase, &mut next_report);
@@ -150,17 +158,22 @@ impl Replica {
             };
             match contact {
                 Contact::Fenced(leader, fence) => {
-                    return Ok(recovery.decide_from_fence(
-                        leader,
-                        Some(get_proposer_vote(&fence)),
-                        Some(fence),
-                    ));
+                    let vote = Some(get_proposer_vote(&fence));
+                    let constraints = recovery.decide_from_fence(leader, vote, Some(fence));
+                    if self.rollback.try_end_recovery(reports[&leader], constraints.min_log) {
+                        return Ok(constraints);
+                    }
+                    is_fencing = false;
                 }
                 Contact::Probed(id, ticket, response) => {
                     self.check_still_member(response.is_sender_removed)?;
                     // A fork needs both of two voters.
                     is_unconfirmed_copy &= response.is_copy || !response.probe.voters.contains(&id);
                     self.connections.record_membership(&response.membership);
+                    reports.insert(id, response.report);
+                    if response.probe.membership_log > newest.0 {
+                        newest = (response.probe.membership_log, response.report);
+                    }
                     recovery.record_probe(id, ticket, response.probe);
                     failures.insert(id, None);
                     let awaited = recovery.find_awaited_voters();

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
+use super::log_history::SegmentKind;
 use super::messages::SNAPSHOT_CHUNK_BYTES;
 use super::snapshot::{
     ClusterState, SnapshotData, SnapshotFile, decode_snapshot, encode_snapshot, write_snapshot,
@@ -250,19 +251,25 @@ impl StateMachine {
 
 pub fn apply_to_cluster(cluster: &mut ClusterState, entry: LogEntry) {
     cluster.last_applied = Some(entry.log_id);
-    match entry.payload {
+    let kind = match entry.payload {
         EntryPayload::Membership(membership) => {
             let ids = membership.nodes().map(|(&id, _)| id);
             cluster.max_controller_id = ids.fold(cluster.max_controller_id, Ord::max);
             cluster.membership = StoredMembership::new(Some(entry.log_id), membership);
+            SegmentKind::Membership(cluster.get_membership_stamp())
         }
         EntryPayload::Normal(LogData::SetAuthority { replaces, authority }) => {
             if cluster.authority.get_name() == replaces {
                 cluster.authority = *authority;
             }
+            SegmentKind::Authority
         }
-        EntryPayload::Normal(LogData::Mesh { .. }) | EntryPayload::Blank => {}
-    }
+        EntryPayload::Normal(LogData::Mesh { stamp, .. }) => {
+            SegmentKind::Commands { clock_id: stamp.clock_id }
+        }
+        EntryPayload::Blank => SegmentKind::Blank,
+    };
+    cluster.history.record_entry(entry.log_id, kind);
 }
 
 pub fn build_raft_snapshot(cluster: ClusterState, snapshot: SnapshotData) -> Snapshot {

@@ -28,10 +28,11 @@ pub(super) fn build_empty_cluster() -> ClusterState {
         membership: StoredMembership::default(),
         max_controller_id: ControllerId(0),
         authority: CertificateAuthority::generate(UNIX_EPOCH, Duration::from_secs(60)).unwrap(),
+        history: Default::default(),
     }
 }
 
-fn create_log_store(path: &Path) -> LogStore {
+pub(super) fn create_log_store(path: &Path) -> LogStore {
     LogFile::create(path, IDENTITY, &[]).unwrap();
     let (file, _, contents) = LogFile::open(path).unwrap();
     LogStore::start(file, contents).unwrap()

@@ -290,9 +290,74 @@ fn a_voter_that_lacks_a_promotion_forms_a_majority_with_the_new_voter() {
     assert_failover(cluster, is_armed);
 }
 
-/// A known issue: no running controller has the entry that would rule out a fork.
 #[test]
-#[should_panic(expected = "it discarded its state")]
+fn a_voter_that_restarts_without_a_promotion_keeps_its_state_and_awaits_the_old_leader() {
+    let (mut cluster, is_armed) = start_with_lagging_voter(identity);
+    cluster.kill(&[0, 1]);
+    is_armed.store(false, Ordering::SeqCst);
+    cluster.spawn(1);
+    // Its disk equals an old one, which could have forgotten an acknowledgement to controller 1.
+    cluster.wait_for_status(2, 2, |status| status.awaited_controllers == [1]);
+    let client = cluster.connect(&[1, 2]).with_timeout(2 * SHORT_TIMEOUT);
+    cluster.runtime.block_on(client.get_policy()).unwrap_err();
+    cluster.spawn(0);
+    cluster.assert_policy(&[0, 1, 2], 2);
+    assert!(!cluster.read_log(1).contains("before the cluster grew"), "it discarded its state");
+}
+
+#[test]
+fn a_fork_that_has_grown_exchanges_no_entry_with_the_original_cluster() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.run("controller transfer-leader 2");
+    let signal_originals =
+        |cluster: &Cluster, signal| (1..3).for_each(|machine| cluster.send_signal(machine, signal));
+    cluster.kill(&[0]);
+    signal_originals(&cluster, rustix::process::Signal::STOP);
+    start_from_old_image(&mut cluster, 0);
+    let fork_client = wait_for_fork(&cluster, &old_config);
+    old_config.save(&cluster.get_path("fork.toml")).unwrap();
+    for machine in 3..5 {
+        cluster.create(machine, "join --config fork.toml");
+        cluster.spawn(machine);
+    }
+    cluster.run("controller status --wait --timeout 60s --config fork.toml");
+    cluster.try_save_policy(&fork_client, build_policy(2)).unwrap();
+
+    signal_originals(&cluster, rustix::process::Signal::CONT);
+    cluster.assert_policy(&[1, 2], 1);
+    cluster.save_policy(&[1, 2], 3);
+    let status = cluster.runtime.block_on(cluster.connect(&[1]).get_cluster_status()).unwrap();
+    assert_eq!(status.controllers[0].role, ControllerRole::Unreachable);
+    cluster.assert_policy(&[0, 3, 4], 2);
+    // Controller 1 belongs to the fork, so it gives controller 2 no majority.
+    cluster.kill(&[2, 3, 4]);
+    let client = cluster.connect(&[1]).with_timeout(3 * SHORT_TIMEOUT);
+    cluster.try_save_policy(&client, build_policy(4)).unwrap_err();
+    cluster.spawn(2);
+    cluster.wait_for_status(2, 3, |status| {
+        status.blocked_reason.as_ref().is_some_and(|it| it.contains("different histories"))
+    });
+}
+
+#[test]
+fn a_controller_that_joined_a_fork_does_not_take_the_id_of_an_original_one() {
+    let (mut cluster, old_config) = grow_cluster(1, 3);
+    cluster.kill(&[0, 1, 2]);
+    let current = cluster.get_path("current-0");
+    std::fs::rename(cluster.get_data_directory(0), &current).unwrap();
+    start_from_old_image(&mut cluster, 0);
+    wait_for_fork(&cluster, &old_config);
+    old_config.save(&cluster.get_path("fork.toml")).unwrap();
+    assert_eq!(cluster.create(3, "join --config fork.toml"), 2);
+    cluster.kill(&[0]);
+    copy_directory(&current, &cluster.get_data_directory(0));
+    (0..4).for_each(|machine| cluster.spawn(machine));
+    assert_eq!(cluster.wait_for_exit(3), Some(1));
+    assert!(cluster.read_log(3).contains("two controllers have joined with id=2"));
+    cluster.assert_policy(&[0, 1, 2], 1);
+}
+
+#[test]
 fn a_voter_that_lacks_a_compacted_promotion_forms_a_majority_with_the_new_voter() {
     let (cluster, is_armed) =
         start_with_lagging_voter(|text| text.replace("entries = 20000", "entries = 4"));
