@@ -203,8 +203,7 @@ impl ControlSockets {
         if commands.peek().is_none() {
             return 0;
         }
-        // A tunnel cannot wait until a stall has shown that the path drops full segments.
-        let dialer = self.create_dialer(cluster).with_minimal_segments();
+        let dialer = self.create_dialer(cluster);
         let streams = self.relay_streams.get_or_insert_with(|| {
             context.waker().wake_by_ref();
             Box::default()

@@ -36,7 +36,8 @@ pub use node_tls::{
 };
 pub use record_stream::RecordStream;
 pub use relay_tls::{
-    FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, create_frame_queue,
+    FrameQueue, FrameSender, MAX_UNSENT_BYTES, RelayAcceptor, RelayStream, SEGMENT_PROBE,
+    create_frame_queue,
 };
 pub use resolver::{resolve_host, resolve_or_use_cache};
 pub use secret_file::{create_private_directory, replace_secret_file, write_secret_file};

@@ -7,6 +7,8 @@
 //! A frame of 4 bytes is a timestamp for the frames that follow, in milliseconds from any origin.
 //! The controller sends timestamps only once the node has, because a node of 0.2.0 counts them as
 //! invalid datagrams.
+//!
+//! A node's first frame can be [`SEGMENT_PROBE`], which a controller of 0.4.0 or later returns.
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,15 +24,17 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::HandshakeError;
 use crate::stream_age::AgeFilter;
 use crate::tls::{self, ReplaceableCertificate};
+use crate::{HandshakeError, SegmentSize};
 
 pub(crate) const RELAY_PROTOCOL: &str = "ceview-relay/1";
 
 /// Holds a full-size packet with its WireGuard and relay headers.
 const MAX_FRAME_SIZE: usize = 2048;
 const TIMESTAMP_SIZE: usize = size_of::<u32>();
+/// A frame that fills a segment, and so shows whether the path carries [`SegmentSize::Full`].
+pub const SEGMENT_PROBE: &[u8] = &[0; SegmentSize::Full as usize];
 /// The `TCP_NOTSENT_LOWAT` of a relay connection, and the size of a write. Only the receiver can drop
 /// the frames that the kernel or the TLS library holds.
 pub const MAX_UNSENT_BYTES: u32 = 8 << 10;
@@ -75,11 +79,35 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RelayStream<S> {
         io: S,
         trust_anchors: &[Vec<u8>],
     ) -> Result<(Self, Duration), HandshakeError> {
+        Self::run_handshake(io, trust_anchors, &[]).await
+    }
+
+    /// Like [`Self::connect`], in as many round trips, but returns only once a full segment has passed
+    /// in each direction.
+    pub async fn connect_with_probe(
+        io: S,
+        trust_anchors: &[Vec<u8>],
+    ) -> Result<Self, HandshakeError> {
+        let mut probe = Vec::new();
+        append_frame(&mut probe, SEGMENT_PROBE);
+        let (mut stream, _) = Self::run_handshake(io, trust_anchors, &probe).await?;
+        let answer = read_frame(&mut stream.0).await;
+        answer.map(|_| stream).map_err(|error| HandshakeError::from_io(error, RELAY_PROTOCOL))
+    }
+
+    /// Sends `first_bytes` before it waits for the controller's time.
+    async fn run_handshake(
+        io: S,
+        trust_anchors: &[Vec<u8>],
+        first_bytes: &[u8],
+    ) -> Result<(Self, Duration), HandshakeError> {
         let config = tls::build_client_config(trust_anchors, RELAY_PROTOCOL)?;
         let handshake =
             TlsConnector::from(Arc::new(config)).connect(tls::get_controller_name(), io);
         let classify_error = |error| HandshakeError::from_io(error, RELAY_PROTOCOL);
         let mut stream = Box::new(TlsStream::from(handshake.await.map_err(classify_error)?));
+        stream.write_all(first_bytes).await.map_err(classify_error)?;
+        stream.flush().await.map_err(classify_error)?;
         let unix_ms = stream.read_u64().await.map_err(classify_error)?;
         Ok((Self(stream), Duration::from_millis(unix_ms)))
     }

@@ -5,7 +5,7 @@ mod nat_support;
 mod support;
 
 use std::io::{Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ use socket2::{Domain, Socket, Type};
 use support::{exchange_echo, start_echo_server, wait_until};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const SOCKET_PORT: u16 = 7100;
+const SOCKET_MARK: u32 = 7;
 
 /// Adds a subnet in which no host answers ARP requests, and returns addresses in it.
 fn add_absent_hosts() -> Vec<SocketAddr> {
@@ -76,6 +78,46 @@ fn a_path_that_drops_full_segments_carries_generations_and_relayed_traffic() {
     }
 }
 
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn relay_connections_use_full_segments_until_the_path_drops_them() {
+    let (cluster, _controllers) = start_controllers(1);
+    let site = Site::create(1, SYMMETRIC);
+    site.limit_mtu(1280);
+    site.block_udp();
+    site.drop_packets("minimal", "tcp option maxseg size 536");
+    let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &[]);
+    let mut connection = TcpStream::connect(FORWARD_ADDRESS).unwrap();
+    connection.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    let mut exchange_large_echo = || {
+        let mut bytes = [0; 16 << 10];
+        connection.write_all(&bytes).and_then(|()| connection.read_exact(&mut bytes))
+    };
+    exchange_large_echo().expect("no relay connection has full segments");
+
+    site.router.run(|| run_script("nft delete table inet minimal"));
+    site.limit_mtu(576);
+    let shrunk_at = Instant::now();
+    exchange_large_echo().expect("no relay connection has minimal segments");
+    println!("gap={:?}", shrunk_at.elapsed());
+}
+
+#[test]
+#[ignore = "needs root, iproute2 and nftables"]
+fn relayed_traffic_passes_a_path_that_drops_full_segments_in_one_direction() {
+    for field in ["saddr", "daddr"] {
+        let (cluster, _controllers) = start_controllers(1);
+        let site = Site::create(1, SYMMETRIC);
+        site.limit_mtu(1500);
+        site.drop_packets("one_way", &format!("ip {field} {PUBLIC_IP} meta length > 1250"));
+        site.block_udp();
+        let _agents = start_agents(&cluster, &Namespace::open_current(), &site, &["--metered"]);
+        let transfer = Transfer::start(TcpStream::connect(FORWARD_ADDRESS).unwrap());
+        transfer.wait_for_progress();
+        transfer.finish();
+    }
+}
+
 #[tokio::test]
 #[ignore = "needs root and iproute2"]
 async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {
@@ -83,10 +125,8 @@ async fn datagrams_for_absent_hosts_leave_the_tunnel_socket_usable() {
     assert_socket_stays_usable(&add_absent_hosts());
 }
 
-/// An open bug: `NeighborFilter` looks up a datagram's destination, and not its next hop.
 #[tokio::test]
 #[ignore = "needs root and iproute2"]
-#[should_panic(expected = "the send buffer is full")]
 async fn datagrams_for_absent_next_hops_leave_the_tunnel_socket_usable() {
     enter_new_namespace();
     let add_route = |(next_hop, host): (SocketAddr, u8)| {
@@ -98,8 +138,33 @@ async fn datagrams_for_absent_next_hops_leave_the_tunnel_socket_usable() {
     ));
 }
 
+#[tokio::test]
+#[ignore = "needs root and iproute2"]
+async fn absent_next_hops_are_found_through_routing_rules_in_both_families() {
+    for (option, prefix) in [("-4", "192.168.10."), ("-6", "2001:db8:10::")] {
+        enter_new_namespace();
+        add_absent_hosts();
+        run_script(&format!(
+            "ip address add 2001:db8:9::1/64 dev lan nodad
+             ip {option} rule add fwmark {SOCKET_MARK} ipproto udp sport {SOCKET_PORT} table 7"
+        ));
+        let add_route = |host| {
+            run_script(&format!(
+                "ip {option} route add {prefix}{host} via inet6 2001:db8:9::{host} table 7"
+            ));
+            SocketAddr::new(format!("{prefix}{host}").parse().unwrap(), 9000)
+        };
+        assert_socket_stays_usable(&Vec::from_iter((2..130).map(add_route)));
+    }
+}
+
 fn assert_socket_stays_usable(absent_hosts: &[SocketAddr]) {
-    let socket = OperatingSystem.bind_udp((Ipv4Addr::UNSPECIFIED, 0).into(), 0).unwrap();
+    let address = match absent_hosts[0] {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, SOCKET_PORT).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, SOCKET_PORT).into(),
+    };
+    let socket = OperatingSystem.bind_udp(address, 0).unwrap();
+    socket.set_mark(SOCKET_MARK).unwrap();
     let live_peer = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let count_refused = |destination| {
         socket.send_transmit(Transmit { destination, contents: &[0; 1200], segment_size: 1200 })

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::connect_timer::{ConnectTimer, MIN_CONNECT_TIMEOUT};
 use crate::budget::CryptoBudget;
@@ -27,6 +27,9 @@ use crate::platform::{ByteStream, Platform};
 
 /// For the connections of relays and proxies, besides their round trips.
 const AUXILIARY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A relay's handshake with full segments gets this time, besides its two round trips, before a dial
+/// with minimal segments competes with it.
+const SEGMENT_FALLBACK_DELAY: Duration = Duration::from_millis(300);
 /// The handshakes that a host has in progress with one controller. More would only wait in the
 /// controller's queue until they time out.
 const MAX_HANDSHAKE_COUNT: usize = 96;
@@ -158,6 +161,31 @@ impl NodeDialer {
         let tcp = self.connect_tcp(remote).await?;
         let handshake = RelayStream::connect(tcp.stream, &self.cluster.trust_anchors);
         self.dialer.run_handshake(get_auxiliary_timeout(tcp.round_trip_time), handshake).await
+    }
+
+    /// Like [`Self::dial_relay`], with full segments only if a probe shows that they pass.
+    pub async fn dial_relay_with_probe(
+        &self,
+        remote: SocketAddr,
+    ) -> Result<(RelayStream<Box<dyn ByteStream>>, SegmentSize), DialError> {
+        // Every IPv6 path carries full segments.
+        if remote.is_ipv6() || self.segment_size == SegmentSize::Minimal {
+            return Ok((self.dial_relay(remote).await?.0, self.segment_size));
+        }
+        let TcpConnection { stream, round_trip_time, _slot, .. } = self.connect_tcp(remote).await?;
+        let handshake = RelayStream::connect_with_probe(stream, &self.cluster.trust_anchors);
+        // The timeout also covers the round trips of the fallback.
+        let handshake =
+            self.dialer.run_handshake(get_auxiliary_timeout(2 * round_trip_time), handshake);
+        let fallback = async {
+            sleep(SEGMENT_FALLBACK_DELAY + 2 * round_trip_time).await;
+            self.clone().with_minimal_segments().dial_relay(remote).await
+        };
+        tokio::select! {
+            biased;
+            result = handshake => Ok((result?, SegmentSize::Full)),
+            Ok((stream, _)) = fallback => Ok((stream, SegmentSize::Minimal)),
+        }
     }
 
     /// Starts each target after its delay, or at once when another has failed.

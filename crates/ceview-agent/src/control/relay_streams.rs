@@ -2,6 +2,8 @@
 //! a task of its own, apart from the control connection.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ struct Stream {
     frames: FrameSender,
     /// Set by [`StreamCommand::Replace`], until a frame arrives or a dial ends.
     needs_successor: watch::Sender<bool>,
+    /// The path or the controller's release has made the dial fall back to minimal segments.
+    has_failed_probe: Arc<AtomicBool>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -64,9 +68,22 @@ impl RelayStreams {
             let (frames, queue) = create_frame_queue();
             let (needs_successor, inbound) =
                 (watch::Sender::new(false), self.inbound_sender.clone());
-            let run = run_stream(dialer.clone(), remote, queue, needs_successor.clone(), inbound);
+            // The same cause would probably delay this dial too.
+            let skips_probe =
+                self.streams.iter().any(|it| it.has_failed_probe.load(Ordering::Relaxed));
+            let dialer =
+                if skips_probe { dialer.clone().with_minimal_segments() } else { dialer.clone() };
+            let has_failed_probe = Arc::<AtomicBool>::default();
+            let run = run_stream(
+                dialer,
+                remote,
+                queue,
+                needs_successor.clone(),
+                has_failed_probe.clone(),
+                inbound,
+            );
             let task = AbortOnDropHandle::new(tokio::spawn(run));
-            self.streams.push(Stream { remote, frames, needs_successor, task });
+            self.streams.push(Stream { remote, frames, needs_successor, has_failed_probe, task });
             self.streams.len() - 1
         });
         self.streams[index].frames.send_frame(frame)
@@ -83,10 +100,14 @@ async fn run_stream(
     remote: SocketAddr,
     mut queue: FrameQueue,
     needs_successor: watch::Sender<bool>,
+    has_failed_probe: Arc<AtomicBool>,
     inbound: mpsc::Sender<InboundFrame>,
 ) {
     let exchange_frames = async {
-        let (mut stream, _) = Box::pin(dialer.dial_relay(remote)).await?;
+        let (mut stream, segment_size) = Box::pin(dialer.dial_relay_with_probe(remote)).await?;
+        has_failed_probe.store(segment_size != dialer.segment_size, Ordering::Relaxed);
+        // A stall can mean that the path's MTU has shrunk, and a tunnel cannot wait for another probe.
+        let dialer = dialer.with_minimal_segments();
         let wrap_frame = |frame| {
             set_flag(&needs_successor, false);
             (remote, Some(frame))

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ceview_model::NodeId;
-use ceview_proto::{FrameSender, RelayAcceptor, create_frame_queue, to_canonical_address};
+use ceview_proto::{
+    FrameSender, RelayAcceptor, SEGMENT_PROBE, create_frame_queue, to_canonical_address,
+};
 use ceview_tunnel::StreamCommand;
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -171,6 +173,9 @@ impl Streams {
                 Input::Opened(address, connection, budget) => {
                     self.connections.insert(address, connection);
                     self.budget = Some(budget);
+                }
+                Input::Frame(address, frame) if frame == SEGMENT_PROBE => {
+                    self.run_command(StreamCommand::Send(address, &frame));
                 }
                 Input::Frame(address, frame) => return StreamEvent::Frame(address, frame),
                 Input::Closed(address) => {
