@@ -17,8 +17,7 @@ dials a relay over TLS if traffic waits for it and it has never answered over UD
 `a_node_with_udp_only_within_its_site_reaches_a_remote_relay_over_tls`. `traffic_for_an_absent_public_hub_takes_one_relay_in_each_round`
 bounds the retries.
 
-**Still open.** A peer behind NAT that has UDP, but not to the site's relay, cannot start a tunnel to the node.
-`a_node_is_reachable_although_the_relay_at_its_site_has_no_udp_either` is expected to fail.
+`site-without-udp.md` covers a peer that has no UDP to the site's relay.
 
 **Cost.** A retry still takes one relay. A node with a silent peer pays a query and a key derivation for each further relay, and
 loses a round on each stopped one. A new tunnel to such a server takes up to 6 s with three controllers.

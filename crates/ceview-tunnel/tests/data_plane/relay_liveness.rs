@@ -173,9 +173,7 @@ fn a_node_with_udp_only_within_its_site_reaches_a_remote_relay_over_tls() {
     assert_connects_twice(&mut create_site_network(), (GATEWAY, SERVER));
 }
 
-/// An open bug: a node behind NAT whose home answers over UDP dials no other relay over TLS.
 #[test]
-#[should_panic(expected = "no path: round=0")]
 fn a_node_is_reachable_although_the_relay_at_its_site_has_no_udp_either() {
     let network = &mut create_site_network();
     network.is_blocked = |sent| {
@@ -183,6 +181,25 @@ fn a_node_is_reachable_although_the_relay_at_its_site_has_no_udp_either() {
             || (sent.source.ip() == SERVER_PUBLIC_IP && sent.destination == RELAY)
     };
     assert_connects_twice(network, (SERVER, GATEWAY));
+}
+
+/// An open bug: the gap is 7.5 s.
+#[test]
+#[should_panic(expected = "no path: round=0")]
+fn a_node_stays_reachable_when_its_site_stops_passing_udp() {
+    for pair in [(SERVER, GATEWAY), (GATEWAY, SERVER)] {
+        let network = &mut create_network(false, |network| {
+            add_two_nats(network);
+            network[GATEWAY].local_relay = Some(RELAY);
+        });
+        network.run_echoes(&[pair], millis(100), seconds(5), |_, _| {});
+        network.is_blocked = |sent| {
+            [sent.source, sent.destination].iter().any(|it| it.ip() == GATEWAY_PUBLIC_IP)
+                || (sent.source.ip() == SERVER_PUBLIC_IP && sent.destination == RELAY)
+                || (sent.source == RELAY && sent.destination.ip() == SERVER_PUBLIC_IP)
+        };
+        assert_connects_twice(network, pair);
+    }
 }
 
 #[test]

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ceview_model::{Keys, NodeId, WireguardKey};
+use ceview_model::{Keys, NodeId, NodeView, WireguardKey};
 
 use super::liveness::{KeepaliveFailure, Liveness};
 use super::route::{FIRST_QUERY_INTERVAL, Route, RouteOptions, RouteSelector};
 use super::table::RelayAddresses;
-use super::waiting::{WaitingPayload, WaitingQueue};
+use super::timers::DEFAULT_CHECK_INTERVAL;
+use super::waiting::{self, WaitingPayload, WaitingQueue};
 use crate::relay::Hop;
 use crate::relay::frame::{Binding, Frame, FrameKey, HEADER_SIZE, Header, TagScope};
 use crate::time::{Deadline, TimestampClock};
@@ -144,10 +145,16 @@ impl Link {
         self.is_keepalive_expedited = true;
     }
 
-    /// Returns whether payloads wait for a query that has been open for `duration`.
+    /// Returns whether payloads depend on a query that has been open for `duration`.
     pub fn is_blocked_for(&self, duration: Duration, now: Instant) -> bool {
-        !self.waiting.is_empty()
+        now < self.last_used_at + waiting::TIMEOUT
             && self.selector.get_query_time().is_some_and(|at| now >= at + duration)
+    }
+
+    /// Returns whether a payload waits for a peer that publishes no relay.
+    pub fn has_payload_for_public_peer(&self, view: &NodeView) -> bool {
+        let is_public = |id| view.peers.get(&id).is_some_and(|peer| peer.endpoints.relay.is_none());
+        self.waiting.iter_destinations().any(is_public)
     }
 
     pub fn discard_waiting_packets(&mut self) {
@@ -272,7 +279,7 @@ impl Link {
     }
 
     /// Announces a payload. Returns false if it will wait or causes a query, and the link then needs a poll.
-    pub fn prepare(&mut self, now: Instant) -> bool {
+    pub fn prepare(&mut self, is_primary: bool, now: Instant) -> bool {
         self.last_used_at = now;
         let lifetime = match self.selector.route {
             Route::Udp | Route::FallbackUdp => UDP_BINDING_LIFETIME,
@@ -284,7 +291,10 @@ impl Link {
             self.renew_binding();
         }
         // Over UDP, the relay refuses a frame from a new mapping, and that repairs the link.
-        let needs_query = self.selector.route == Route::Tls && self.liveness.record_payload(now);
+        // Silent peers cause tests of the primary relay's route, but of no other.
+        let is_check_due = !is_primary && now >= self.selector.answered_at + DEFAULT_CHECK_INTERVAL;
+        let needs_query = (self.selector.route == Route::Tls || is_check_due)
+            && self.liveness.record_payload(now);
         if needs_query {
             self.selector.request_answer(now, Duration::ZERO);
         }

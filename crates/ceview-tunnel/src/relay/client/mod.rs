@@ -345,7 +345,8 @@ impl RelayClient {
         size: usize,
         write_payload: impl FnOnce(&mut [u8]),
     ) {
-        let is_ready = self.get_link(context, relay).prepare(context.now);
+        let is_primary = Some(relay) == self.get_primary();
+        let is_ready = self.get_link(context, relay).prepare(is_primary, context.now);
         self.needs_poll |= !is_ready;
         self.get_link(context, relay).send_payload(context, clock, peer_id, size, write_payload);
     }
@@ -367,9 +368,6 @@ impl RelayClient {
                     && !self.local_addresses.contains(&binding.public_address);
                 let public_address = is_translated.then_some(binding.public_address);
                 self.translation.record_answer(link.get_relay(), public_address);
-                if link.selector.route != Route::Tls {
-                    self.translation.record_udp_answer(link.get_relay());
-                }
             }
             is_valid
         });

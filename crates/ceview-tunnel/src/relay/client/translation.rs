@@ -9,8 +9,6 @@ use std::net::SocketAddr;
 pub(super) struct TranslationCheck {
     /// The relays that have answered a query since the node's addresses last changed.
     answered_relays: Vec<SocketAddr>,
-    /// Those of `answered_relays` that have answered over UDP.
-    udp_relays: Vec<SocketAddr>,
     /// A relay that sees none of the node's own addresses, and the address that it sees.
     translation: Option<(SocketAddr, SocketAddr)>,
 }
@@ -18,16 +16,6 @@ pub(super) struct TranslationCheck {
 impl TranslationCheck {
     pub fn has_answered(&self, relay: SocketAddr) -> bool {
         self.answered_relays.contains(&relay)
-    }
-
-    pub fn has_answered_over_udp(&self, relay: SocketAddr) -> bool {
-        self.udp_relays.contains(&relay)
-    }
-
-    pub fn record_udp_answer(&mut self, relay: SocketAddr) {
-        if !self.has_answered_over_udp(relay) {
-            self.udp_relays.push(relay);
-        }
     }
 
     pub fn get_public_address(&self) -> Option<SocketAddr> {

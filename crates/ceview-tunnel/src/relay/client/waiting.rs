@@ -11,7 +11,7 @@ use crate::time::Deadline;
 
 /// Holds the fragments of the packet queues that several tunnels release at once.
 const MAX_BYTE_COUNT: usize = 2 << 20;
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct WaitingPayload {
     pub destination: NodeId,
@@ -42,6 +42,10 @@ pub(super) struct WaitingQueue {
 impl WaitingQueue {
     pub fn is_empty(&self) -> bool {
         self.payloads.is_empty()
+    }
+
+    pub fn iter_destinations(&self) -> impl Iterator<Item = NodeId> {
+        self.payloads.iter().map(|payload| payload.destination)
     }
 
     /// Discards the oldest payloads if the queue is full.
