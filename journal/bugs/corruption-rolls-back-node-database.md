@@ -6,11 +6,11 @@
 
 **Cause.** As in `corruption-rolls-back-log.md`.
 
-**Fix.** Two-phase commits, and an empty commit after 100 ms without a write.
+**Fix.** Two-phase commits, each followed by an empty one before the write counts as durable, as in the log.
 
 **Test.** `damage_after_a_crash_rolls_back_no_commit`.
 
-**Cost.** Two fsyncs before an acknowledgement instead of one, and two more after a burst.
+**Cost.** Four fsyncs for each group of writes instead of one.
 
-**Limits and rejected ideas.** A crash before the empty commit, together with a flip of the one selecting bit, still goes
-back one commit.
+**Failed attempts.** The first version made the empty commit after 100 ms without a write. A crash before it, together with a
+flip of the bit that selects the commit, still went back by one acknowledged write.

@@ -28,8 +28,6 @@ const MAX_COMMIT_DELAY: Duration = Duration::from_millis(150);
 /// whole MiB, so a host of a few nodes does it before the ack, and a large one does it rarely.
 const ERASURE_DELAY_PER_MIB: Duration = Duration::from_secs(1);
 const ERASURE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
-/// [`Database::repeat_commit`] waits for a pause of this length, so that it delays no burst of writes.
-const REPEAT_COMMIT_DELAY: Duration = Duration::from_millis(100);
 
 pub type WriteResult = Result<(), SmolStr>;
 
@@ -59,7 +57,6 @@ impl Store {
             erasure_at: None,
             dropped_keys: Vec::new(),
             erasure_error: None,
-            needs_repeated_commit: false,
         };
         let names = writer.read_database(Database::list_names).map_err(anyhow::Error::msg)?;
         // The previous run may have ended between dropping a key and erasing it.
@@ -119,7 +116,6 @@ struct Writer {
     dropped_keys: Vec<KeyPair>,
     /// Why `dropped_keys` could not even be overwritten. Writes report it, so that nodes do.
     erasure_error: Option<SmolStr>,
-    needs_repeated_commit: bool,
 }
 
 impl Writer {
@@ -148,14 +144,6 @@ impl Writer {
 
     /// Erases keys when that is due. Returns `None` once the store is dropped.
     fn wait_for_request(&mut self, requests: &mpsc::Receiver<Request>) -> Option<Request> {
-        if self.needs_repeated_commit && self.erasure_at.is_none_or(|time| time > Instant::now()) {
-            if let Ok(request) = requests.recv_timeout(REPEAT_COMMIT_DELAY) {
-                return Some(request);
-            }
-            self.needs_repeated_commit = false;
-            // The next write reports a disk that fails.
-            let _ = self.use_database(|database| database.repeat_commit());
-        }
         while let Some(erasure_at) = self.erasure_at {
             match erasure_at
                 .checked_duration_since(Instant::now())
@@ -201,7 +189,6 @@ impl Writer {
         let mut dropped_keys = Vec::new();
         let result =
             self.use_database(|database| database.commit_mutations(mutations, &mut dropped_keys));
-        self.needs_repeated_commit = result.is_ok();
         match result {
             // This also ends the wait after a failed erasure, because the disk takes writes again.
             Ok(()) if !dropped_keys.is_empty() || self.erasure_error.is_some() => {

@@ -193,7 +193,7 @@ impl Database {
             }
             self.index.append_chunk(&mut chunk, &mut log)?;
         }
-        Ok(transaction.commit()?)
+        commit_twice(&self.file, transaction)
     }
 
     /// Replaces the file, which is at `path`, with a copy of its rows (R12).
@@ -230,12 +230,6 @@ impl Database {
         Ok(file.sync_data()?)
     }
 
-    /// Commits nothing. One bit without a checksum selects between redb's last two commits, which then
-    /// have the same rows.
-    pub fn repeat_commit(&self) -> anyhow::Result<()> {
-        Ok(begin_write(&self.file)?.commit()?)
-    }
-
     /// Durably writes the current rows, and nothing else, to a new file at `path`.
     fn write_copy(&self, path: &Path) -> anyhow::Result<()> {
         let copy = open_file(path)?;
@@ -244,7 +238,7 @@ impl Database {
         copy_table(&source, &target, HEADERS)?;
         copy_table(&source, &target, CHECKPOINTS)?;
         copy_table(&source, &target, LOG)?;
-        target.commit()?;
+        commit_twice(&copy, target)?;
         Ok(copy.close()?)
     }
 }
@@ -255,6 +249,13 @@ fn begin_write(file: &redb::Database) -> anyhow::Result<redb::WriteTransaction> 
     let mut transaction = file.begin_write()?;
     transaction.set_two_phase_commit(true);
     Ok(transaction)
+}
+
+/// Commits `transaction`, and then an empty one. One bit without a checksum selects between redb's
+/// last two commits, so a write is durable only when both have its rows.
+fn commit_twice(file: &redb::Database, transaction: redb::WriteTransaction) -> anyhow::Result<()> {
+    transaction.commit()?;
+    Ok(begin_write(file)?.commit()?)
 }
 
 /// Replaces `path` with the file that `create` writes under `extension`. After a crash, either file
@@ -300,7 +301,7 @@ fn create_tables(file: &redb::Database) -> anyhow::Result<()> {
     transaction.open_table(HEADERS)?;
     transaction.open_table(CHECKPOINTS)?;
     transaction.open_table(LOG)?;
-    Ok(transaction.commit()?)
+    commit_twice(file, transaction)
 }
 
 fn build_index(file: &redb::Database) -> anyhow::Result<LogIndex> {

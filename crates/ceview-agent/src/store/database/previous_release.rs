@@ -38,7 +38,7 @@ pub fn upgrade_file(file: &redb::Database) -> anyhow::Result<()> {
     }
     target.open_table(METADATA)?.insert(VERSION_KEY, super::FORMAT_VERSION)?;
     drop((headers, checkpoints, log));
-    Ok(target.commit()?)
+    super::commit_twice(file, target)
 }
 
 fn convert_row<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<Vec<u8>> {

@@ -316,6 +316,5 @@ fn damage_after_a_crash_rolls_back_no_commit() {
     };
     let key_offset = std::fs::read(&path).unwrap().windows(32).position(|it| it == [101; 32]);
     assert_eq!(load_damaged_key(key_offset.unwrap()), None);
-    database.repeat_commit().unwrap();
     assert_eq!(load_damaged_key(SELECTOR_OFFSET), Some([101; 32]));
 }
