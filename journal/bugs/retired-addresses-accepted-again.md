@@ -9,9 +9,10 @@ that the node did not have.
 
 **Fix.** The list of retired ranges, which evicts nothing, refuses the literal even without a plan. The lookup starts at the
 plan that moved the address, and follows the later ones in order. From state version 5, plans are retained by their size: up
-to 1,024 small ones.
+to 1,024 small ones. When the plan of a move within the range is evicted, its old addresses stay in a bitmap.
 
-**Tests.** `a_retired_address_is_refused_with_the_address_that_its_node_has_now` in `ceview-rollout`.
+**Tests.** `a_retired_address_is_refused_with_the_address_that_its_node_has_now` and
+`an_address_that_a_move_retired_stays_refused_without_its_plan` in `ceview-rollout`.
 
-**Cost.** Up to 131,072 retained moves where 16 plans have fewer. An address that a move within the range retired is still
-forgotten with its plan.
+**Cost.** Up to 131,072 retained moves where 16 plans have fewer. The bitmap has about 2 bytes for each address, and
+8 KiB at most for a /16. A refusal without a plan suggests no address.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use ceview_model::{ChangeId, NodeId};
 use ipnet::Ipv4Net;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::allocator::AddressAllocator;
@@ -37,6 +38,9 @@ pub(crate) struct AddressPool {
     cursors: BTreeMap<Ipv4Net, Ipv4Addr>,
     /// Finished renumbers, oldest first.
     retired_plans: VecDeque<(ChangeId, Arc<AddressPlan>)>,
+    /// The old addresses of the moves within a range whose plans are no longer retained.
+    #[serde(with = "ceview_model::encoding::added")]
+    retired_addresses: Arc<RoaringBitmap>,
 }
 
 /// Disjoint networks in ascending order.
@@ -211,6 +215,10 @@ impl AddressPool {
             {
                 return;
             }
+            if !version.precedes_version_5() && oldest.is_within_range() {
+                let addresses = oldest.iter_moves().map(|(old, _)| old.to_bits());
+                Arc::make_mut(&mut self.retired_addresses).extend(addresses);
+            }
             total_cost -= get_cost(oldest);
             self.retired_plans.pop_front();
         }
@@ -233,6 +241,13 @@ impl AddressPool {
                 && (plan.is_within_range() || !is_in_range)
                 && plan.get_new(network.addr()).is_some()
         });
+        if move_index.is_none()
+            && is_in_range
+            && is_unowned
+            && self.retired_addresses.contains(network.addr().to_bits())
+        {
+            return Err(format!("{} was retired by a renumber", network.addr()));
+        }
         let find_range_index =
             || plans().rposition(|plan| !is_in_range && overlaps(plan.old_range, network));
         let Some(index) = move_index.or_else(find_range_index) else { return Ok(network) };

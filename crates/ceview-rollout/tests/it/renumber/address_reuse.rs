@@ -172,6 +172,19 @@ fn a_retired_address_is_refused_with_the_address_that_its_node_has_now() {
 }
 
 #[test]
+fn an_address_that_a_move_retired_stays_refused_without_its_plan() {
+    let mut fleet = Fleet::new(&[]);
+    import_node(&mut fleet, "database", "10.10.0.5").unwrap();
+    import_node(&mut fleet, "printer", "10.10.0.9").unwrap();
+    complete_renumber(&mut fleet, OLD_RANGE, &[("database", "10.10.0.66")]);
+    move_printer(&mut fleet, OLD_RANGE, 1100);
+    fleet.mesh = Mesh::decode(&fleet.mesh.encode()).unwrap();
+    assert!(get_policy_refusal(&fleet, "10.10.0.5").message.contains("10.10.0.5 was retired"));
+    import_node(&mut fleet, "guest", "10.10.0.5").unwrap();
+    fleet.apply_grants(&[("printer", "10.10.0.5", "tcp:443")]);
+}
+
+#[test]
 fn an_import_reuses_quarantined_addresses_oldest_first_without_a_scan_for_each_row() {
     let import_rows = |fleet: &mut Fleet, prefix: &str, row_count: u32| {
         let rows = (0..row_count).map(|index| build_reservation(&format!("{prefix}{index}"), None));
