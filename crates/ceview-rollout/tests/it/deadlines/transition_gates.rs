@@ -249,3 +249,37 @@ fn a_resync_past_the_deadline_switches_no_node_before_it_has_reported_its_listen
         assert!(is_unswitched(&fleet, "scanner-1"));
     }
 }
+
+#[test]
+fn each_request_for_keys_has_its_own_grace_period() {
+    let mut fleet = Fleet::new(&["scanner-1"]);
+    let node_id = fleet.get_id("scanner-1");
+    let acknowledge_head = |fleet: &mut Fleet| {
+        let generation = fleet.mesh.head().generation;
+        fleet.report("scanner-1", Report::Ack { epoch: 0, generation });
+        fleet.report("scanner-1", Report::ConfirmKeys { generation, owners: vec![node_id] });
+    };
+    let rotate_keys = |fleet: &mut Fleet| {
+        let deadline = Some(Duration::from_secs(1));
+        fleet.submit(Action::RotateKeys { selection: NodeSelection::All, deadline });
+    };
+    fleet.freeze("scanner-1");
+    rotate_keys(&mut fleet);
+    acknowledge_head(&mut fleet);
+    fleet.run_for(Duration::from_millis(8100));
+
+    // The first rotation ends and the second asks for keys, both between two sweeps.
+    let request = fleet.mesh.build_view(node_id).key_request.unwrap();
+    let keys = crate::fleet::make_keys(1000).into();
+    fleet.report("scanner-1", Report::OfferKeys { request, keys });
+    rotate_keys(&mut fleet);
+    for _ in 0..8 {
+        acknowledge_head(&mut fleet);
+        fleet.run_for(Duration::from_millis(100));
+    }
+    assert!(fleet.mesh.build_view(node_id).key_request > Some(request));
+    fleet.run_for(Duration::from_secs(8));
+    assert_eq!(fleet.get_node_state("scanner-1"), NodeState::Live);
+    fleet.run_for(Duration::from_secs(4));
+    assert!(matches!(fleet.get_node_state("scanner-1"), NodeState::CutOff(_)));
+}
