@@ -88,3 +88,21 @@ fn rollback_to_the_newest_change_releases_the_queue_although_a_named_node_was_re
     fleet.submit(Action::ApplyPolicy(PolicyRequest { is_overlapping: true, ..request }));
     assert_eq!(fleet.get_state(id), ChangeState::Enforced);
 }
+
+#[test]
+fn exported_tags_do_not_undo_the_queued_retag_of_another_operator() {
+    let mut fleet = Fleet::new_site();
+    fleet.take_offline("server-1");
+    fleet.take_offline("scanner-1");
+    fleet.apply_grants(&[("tag:scanner", "tag:server", "tcp:443")]);
+    let exported = (*fleet.get_record("scanner-2").identity).clone();
+    let mut retagged = exported.clone();
+    retagged.tags[0] = "tag:guest".into();
+    let request = PolicyRequest { retags: vec![retagged], ..PolicyRequest::default() };
+    let id = fleet.submit(Action::ApplyPolicy(request));
+    assert_eq!(fleet.get_state(id), ChangeState::Queued);
+
+    assert!(fleet.mesh.find_unseen_changes("ada", Some(id), &[]).is_none());
+    let unseen = fleet.mesh.find_unseen_changes("ada", Some(id), &[exported]);
+    assert!(unseen.is_some_and(|it| it.descriptions[0].contains("scanner-2")));
+}

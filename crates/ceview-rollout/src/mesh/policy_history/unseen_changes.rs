@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ceview_model::{ChangeId, Identity};
 
+use crate::mesh::enrollment::normalize_identity;
 use crate::{ChangeKind, EventKind, Mesh, PolicyVersion, VersionEntry, VersionState};
 
 pub struct UnseenChanges {
@@ -35,6 +36,21 @@ impl Mesh {
             if version.actor != actor && is_overwritten(version) {
                 descriptions.push(describe_version(version, "by", &version.actor));
                 previous_text = Some(version.previous_text);
+            }
+        }
+        // An export has the tags in force, so reading the policy does not show a queued retag.
+        let restored_ids = BTreeSet::from_iter(retags.iter().filter_map(|identity| {
+            let node = self.find_node(&identity.name).ok()?;
+            (normalize_identity(identity).ok()?.tags == node.record.identity.tags)
+                .then(|| node.id())
+        }));
+        for queued in self.policies.queue().iter().rev() {
+            if queued.id <= seen_id
+                && queued.version.actor != actor
+                && queued.retags.iter().any(|(node_id, _)| restored_ids.contains(node_id))
+            {
+                let change = describe_version(&queued.version, "by", &queued.version.actor);
+                descriptions.push(format!("{change}, which is queued and in no export yet"));
             }
         }
         // A version that `actor` has seen was queued then, and so were those that it built on.
