@@ -118,6 +118,10 @@ Work that had been written as part of 0.3.0, but after its release, changed `app
 of late enrollments and a request's token hash. The longer response timeout behind a proxy was read too, but not gated, and the first
 run of the replay failed on it.
 
+A temporary program later linked the state machines of 0.3.0 and 414c202, and gave both 2,383 random logs with 2,762,074 entries. They had up to 30
+names, users, address literals, kernel interfaces, proxies, copies and restores. Every reply and the whole state after every entry were equal.
+Limits that only large meshes reach were compared by reading.
+
 ## Version 2 without its behavior
 
 A directory of 0.1.0 has a snapshot and up to 20,000 later entries, whose exact result needs the 14 predicates that were to go.
