@@ -7,15 +7,21 @@
 **Cause.** The `csv` crate accepts any quoting, and the check counted only whether a row's quotes were even.
 
 **Fix.** A quoted cell that contains a separator or a line break must end with its closing quote, in the header too. Two stray quotes
-can also form valid CSV, which no content distinguishes from a note of several lines. So a cell may contain a line break only if that
-cannot end a row: a bare LF in a row between two CRLFs.
+can also form valid CSV, so a row is refused if any line besides that of its name reads as a row: it has a separator, and a valid
+name or all cells. Where a space follows each separator inside the cell and none outside, the line needs both.
 
-**Failed attempts.** Three versions guessed whether a line reads as a row, and model testers broke two. Counting separators missed short
-rows and quoted separators, and refused a two-line postal address. Requiring a valid name missed a padded or misspelled last
-row, and refused a wrapped heading. Testing every line for either still dropped a row that was only a name, and refused the line `80,443`.
+**Failed attempts.** Model testers broke two versions that read only the first and last line. Counting their separators missed short
+rows and quoted separators, and refused a two-line postal address. Requiring a valid name in both missed a padded or misspelled last
+row, and refused a wrapped heading.
 
-**Tests.** `stray_quotes_drop_no_row_or_cell`, `stray_quotes_drop_no_row_without_a_delimiter` and
-`wrapped_headings_and_postal_addresses_are_accepted`.
+A fourth version allowed a line break in a cell only as a bare LF between rows that end with CRLF. It dropped no row of a file with one
+kind of line ending, but refused every valid note of two lines in such a file, which 0.3.0 imports. It was reverted: ordinary files
+failed, to catch a row that is only a name and ends with a quote.
 
-**Cost.** A real multi-line cell is refused, with its line number, if the file uses the same line break in cells and after rows. In a
-file that mixes both endings, two stray quotes still join rows if each ends with LF except the last, and the row before them with CRLF.
+**Why the rest has no fix.** `a,x,"spare` followed by the line `b"` is, byte for byte, a valid note of two lines. A reader that refuses
+the one refuses the other. `stray_quotes_drop_no_row_without_a_delimiter` is the expected failure.
+
+**Tests.** `stray_quotes_drop_no_row_or_cell` and `wrapped_headings_and_postal_addresses_are_accepted`.
+
+**Cost.** A real multi-line cell of that shape, such as one with the line `80,443`, is refused with its line number. A joined row that
+is padded, and also short or misspelled, still reads as text, like `Hamburg, Germany`. So does one without any separator.

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use csv::{Reader, ReaderBuilder, StringRecord};
 
 use crate::names::quote;
-use crate::{MAX_CSV_BYTES, find_similar};
+use crate::{MAX_CSV_BYTES, find_similar, validate_name};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const LINE_BREAKS: [char; 2] = ['\r', '\n'];
@@ -39,10 +39,14 @@ pub(crate) fn read_table<const N: usize>(
     }
     let (mut rows, header) = find_header(text, columns);
     let indexes = locate_columns(&header, columns).map_err(|message| rows.build_error(message))?;
-    rows.check_quotes()?;
+    let layout = Layout {
+        name_index: indexes[0].expect("the first column is the required name"),
+        column_count: header.len(),
+    };
+    rows.check_quotes(layout, &header)?;
     let mut record = StringRecord::new();
     while rows.read(&mut record) {
-        rows.check_quotes()?;
+        rows.check_quotes(layout, &record)?;
         if record.iter().eq(&header) {
             continue;
         }
@@ -58,6 +62,13 @@ pub(crate) fn read_table<const N: usize>(
         read_row(rows.line, cells).map_err(|message| rows.build_error(message))?;
     }
     Ok(indexes.map(|index| index.is_some()))
+}
+
+/// What the header shows about the other rows.
+#[derive(Clone, Copy)]
+struct Layout {
+    name_index: usize,
+    column_count: usize,
 }
 
 /// The non-empty rows of a file.
@@ -98,27 +109,56 @@ impl<'a> Rows<'a> {
     }
 
     /// The reader ends an unclosed quote at the next quote or at the end of the file, which would
-    /// drop rows or cells unnoticed. Refuses the last row if it can have such a quote.
-    fn check_quotes(&self) -> Result<(), CsvError> {
-        let (before, rest) = self.text.split_at(self.offset);
+    /// drop rows or cells unnoticed. Refuses `record`, the last row, if it can have such a quote.
+    fn check_quotes(&self, layout: Layout, record: &StringRecord) -> Result<(), CsvError> {
         let row = &self.text[self.offset..self.reader.position().byte() as usize];
-        let (row, after) = rest.split_at(row.trim_end_matches(LINE_BREAKS).len());
-        // Two stray quotes can form a valid cell, so no content shows whether its lines are rows. A
-        // line break is unambiguous only if it differs from those that end rows.
-        let has_only_cell_breaks = !row.contains('\r')
-            && (before.is_empty() || before.ends_with("\r\n"))
-            && after.starts_with("\r\n");
-        let is_unclosed = has_unclosed_quote(row.trim_start_matches('\u{feff}'), self.delimiter);
-        let message = match (row.contains(LINE_BREAKS), is_unclosed) {
-            (false, true) => "a quoted cell includes the next cells: close its quote",
-            (true, true) => "a quoted cell includes the next rows: close its quote on this line",
-            (true, false) if !has_only_cell_breaks => {
-                "a quoted cell includes the next line, which may be a row: close its quote on this \
-                 line, or save the file with CRLF after each row and LF inside cells"
-            }
-            _ => return Ok(()),
+        let row = row.trim_start_matches('\u{feff}').trim_end_matches(LINE_BREAKS);
+        if !self.has_joined_rows(row, record, layout) && !has_unclosed_quote(row, self.delimiter) {
+            return Ok(());
+        }
+        let message = match row.contains(LINE_BREAKS) {
+            true => "a quoted cell includes the next rows: close its quote on this line",
+            false => "a quoted cell includes the next cells: close its quote",
         };
         Err(self.build_error(message.into()))
+    }
+
+    /// Two stray quotes are valid CSV if the second one ends its cell. Returns whether `row`, the
+    /// text of `record`, has a line that reads as a row, besides the line of its name.
+    fn has_joined_rows(&self, row: &str, record: &StringRecord, layout: Layout) -> bool {
+        if !row.contains(LINE_BREAKS) {
+            return false;
+        }
+        let is_padded =
+            |text: &str| text.split(self.delimiter).skip(1).all(|it| it.starts_with(' '));
+        let iter_multiline_cells = || record.iter().filter(|cell| cell.contains(LINE_BREAKS));
+        // A space follows each delimiter inside the multi-line cells, and none between the cells.
+        let is_prose = iter_multiline_cells().any(|cell| cell.contains(self.delimiter))
+            && iter_multiline_cells().all(is_padded)
+            && !record.iter().skip(1).any(|cell| cell.starts_with(' '));
+        let is_row = |line: &str| {
+            let mut cells = StringRecord::new();
+            Rows::new(line, self.delimiter as u8).read(&mut cells);
+            let name = cells.get(layout.name_index).unwrap_or_default().trim();
+            let has_all_cells = cells.len() >= record.len().min(layout.column_count);
+            let has_name = validate_name(&name.to_ascii_lowercase()).is_ok();
+            match is_prose {
+                true => has_all_cells && has_name && is_padded(line),
+                false => has_all_cells || has_name,
+            }
+        };
+        let name_line_index = record
+            .iter()
+            .take(layout.name_index)
+            .flat_map(|cell| cell.matches(LINE_BREAKS))
+            .count();
+        let lines = row.split(LINE_BREAKS).enumerate();
+        let mut other_lines = lines
+            .filter(|&(index, line)| index != name_line_index && line.contains(self.delimiter));
+        other_lines.any(|(index, line)| match line.rsplit_once('"') {
+            Some((before, after)) if index == 0 => is_row(&[before, after].concat()),
+            _ => is_row(line),
+        })
     }
 
     fn build_error(&self, message: String) -> CsvError {
