@@ -1,7 +1,7 @@
 //! A cluster of real controller processes, driven through the command line and the API client.
 
 use std::fs::File;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ pub struct Cluster {
     pub runtime: tokio::runtime::Runtime,
     subnet: [u8; 2],
     processes: [Option<Child>; 8],
+    _subnet_reservation: TcpListener,
 }
 
 #[track_caller]
@@ -50,11 +51,21 @@ pub fn copy_directory(source: &Path, target: &Path) {
 
 impl Cluster {
     pub fn new() -> Self {
-        Self::with_subnet([rand::random_range(128..255), rand::random()])
+        Self::with_free_subnet(|| [rand::random_range(128..255), rand::random()])
     }
 
-    /// `subnet` has the two middle bytes of the loopback addresses.
+    /// `subnet` has the two middle bytes of the loopback addresses. Waits while a cluster has it.
     pub fn with_subnet(subnet: [u8; 2]) -> Self {
+        Self::with_free_subnet(|| subnet)
+    }
+
+    /// Uses the first result of `select_subnet` that no other cluster has reserved.
+    fn with_free_subnet(mut select_subnet: impl FnMut() -> [u8; 2]) -> Self {
+        let (subnet, reservation) = wait_until("a loopback subnet is free", || {
+            let subnet = select_subnet();
+            let address = (Ipv4Addr::new(127, subnet[0], subnet[1], 0), NODE_PORT);
+            Some((subnet, TcpListener::bind(address).ok()?))
+        });
         Self {
             directory: tempfile::tempdir().unwrap(),
             runtime: tokio::runtime::Builder::new_multi_thread()
@@ -64,6 +75,7 @@ impl Cluster {
                 .unwrap(),
             subnet,
             processes: Default::default(),
+            _subnet_reservation: reservation,
         }
     }
 
@@ -268,4 +280,11 @@ impl Drop for Cluster {
                 .for_each(|line| eprintln!("machine {machine}: {line}"));
         }
     }
+}
+
+#[test]
+fn two_clusters_never_share_a_subnet() {
+    let first = Cluster::new();
+    let mut subnets = std::iter::once(first.subnet).chain((0..=u8::MAX).map(|third| [78, third]));
+    assert_ne!(Cluster::with_free_subnet(|| subnets.next().unwrap()).subnet, first.subnet);
 }
