@@ -8,7 +8,9 @@
 
 **Fix.** Two-phase commits, each followed by an empty one before the write counts as durable, as in the log.
 
-**Test.** `damage_after_a_crash_rolls_back_no_commit`.
+**Test.** `damage_after_a_crash_rolls_back_no_commit`, which loads the previous key without the second commit. A crash between the
+two commits is covered by redb's own commit as it repairs the file, which
+`damage_rolls_back_no_write_that_a_restart_found_between_its_two_commits` checks.
 
 **Cost.** Four fsyncs for each group of writes instead of one.
 

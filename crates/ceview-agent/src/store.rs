@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use ceview_node::{KeyPair, StoredNode};
+use ceview_node::StoredNode;
 use smol_str::{SmolStr, format_smolstr};
 use tokio::sync::oneshot;
 
@@ -55,7 +55,6 @@ impl Store {
             batch: Vec::new(),
             batch_names: HashSet::new(),
             erasure_at: None,
-            dropped_keys: Vec::new(),
             erasure_error: None,
         };
         let names = writer.read_database(Database::list_names).map_err(anyhow::Error::msg)?;
@@ -112,9 +111,7 @@ struct Writer {
     batch_names: HashSet<SmolStr>,
     /// Set while free pages of the file may hold a dropped private key.
     erasure_at: Option<Instant>,
-    /// The keys that this process has dropped and not yet erased.
-    dropped_keys: Vec<KeyPair>,
-    /// Why `dropped_keys` could not even be overwritten. Writes report it, so that nodes do.
+    /// Why dropped keys could not even be overwritten. Writes report it, so that nodes do.
     erasure_error: Option<SmolStr>,
 }
 
@@ -186,21 +183,16 @@ impl Writer {
             return;
         }
         let mutations = batch.iter().map(|(mutation, _)| mutation);
-        let mut dropped_keys = Vec::new();
-        let result =
-            self.use_database(|database| database.commit_mutations(mutations, &mut dropped_keys));
+        let result = self.use_database(|database| database.commit_mutations(mutations));
         match result {
             // This also ends the wait after a failed erasure, because the disk takes writes again.
-            Ok(()) if !dropped_keys.is_empty() || self.erasure_error.is_some() => {
+            Ok(has_dropped_keys) if has_dropped_keys || self.erasure_error.is_some() => {
                 self.schedule_erasure()
             }
             // A commit that reports an error may still have taken effect.
             Err(_) if self.erasure_at.is_none() => self.schedule_erasure(),
-            Ok(()) | Err(_) => {}
+            Ok(_) | Err(_) => {}
         }
-        // A node repeats a failed write.
-        dropped_keys.retain(|pair| result.is_ok() || !self.dropped_keys.contains(pair));
-        self.dropped_keys.append(&mut dropped_keys);
         if result.is_ok() && self.erasure_at.is_some_and(|time| time <= Instant::now()) {
             self.erase_dropped_keys();
         }
@@ -217,22 +209,28 @@ impl Writer {
         self.erasure_at = Some(self.erasure_at.map_or(time, |scheduled| scheduled.min(time)));
     }
 
-    /// Replaces the file with a copy. Without space for one, it overwrites the keys that it knows, and
-    /// tries the copy again later for those of an earlier process.
+    /// Replaces the file with a copy. Without space for one, it overwrites the keys, and tries the copy
+    /// again later for those that release 0.3.0 dropped.
     fn erase_dropped_keys(&mut self) {
-        let (path, dropped_keys) = (self.path.clone(), std::mem::take(&mut self.dropped_keys));
+        let path = self.path.clone();
         let result = self.use_database(|database| database.replace_with_copy(&path));
         self.erasure_at = result.is_err().then(|| Instant::now() + ERASURE_RETRY_INTERVAL);
         self.erasure_error = None;
         let Err(cause) = result else { return };
         tracing::warn!(path = %path.display(), %cause, "cannot copy the file to erase retired keys");
-        if !dropped_keys.is_empty()
-            && let Err(cause) =
-                self.use_database(|it| it.overwrite_dropped_keys(&path, &dropped_keys))
-        {
+        if let Err(cause) = self.overwrite_dropped_keys(&path) {
             self.erasure_error = Some(format_smolstr!("cannot erase a retired key: {cause}"));
-            self.dropped_keys = dropped_keys;
         }
+    }
+
+    fn overwrite_dropped_keys(&mut self, path: &Path) -> WriteResult {
+        let digests = self.read_database(Database::list_dropped_secrets)?;
+        if !digests.is_empty() {
+            self.use_database(|database| database.overwrite_dropped_keys(path, &digests))?;
+            // After a failure, the next erasure only repeats the search.
+            let _ = self.use_database(|database| database.clear_dropped_secrets());
+        }
+        Ok(())
     }
 
     /// Runs `operation` on the file, or on a copy if the disk is full or read-only.

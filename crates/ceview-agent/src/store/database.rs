@@ -12,6 +12,7 @@ mod previous_release;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
+use std::io::{BufReader, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -19,7 +20,9 @@ use anyhow::{Context, bail};
 use ceview_model::encoding::Encoding;
 use ceview_node::{Checkpoint, Header, KeyPair, LogRecord, StoredNode, Write};
 use redb::backends::InMemoryBackend;
-use redb::{ReadableDatabase, ReadableTable, StorageBackend, Table, TableDefinition};
+use redb::{
+    ReadableDatabase, ReadableTable, ReadableTableMetadata, StorageBackend, Table, TableDefinition,
+};
 use smol_str::SmolStr;
 
 const FORMAT_VERSION: u64 = 2;
@@ -29,6 +32,12 @@ const VERSION_KEY: &str = "format_version";
 const CHUNK_CAPACITY: usize = 4000;
 const CACHE_BYTES: usize = 16 << 20;
 const SECRET_BYTES: usize = 32;
+/// redb's header starts with its magic number, and fits in the first page.
+const MAGIC_NUMBER_BYTES: usize = 9;
+const PAGE_BYTES: usize = 4096;
+const SECRET_DIGEST_KEY: &[u8; 32] = b"ceview digest of a dropped key 1";
+
+type SecretDigest = [u8; blake3::OUT_LEN];
 
 const METADATA: TableDefinition<&str, u64> = TableDefinition::new("metadata");
 const HEADERS: TableDefinition<&str, &[u8]> = TableDefinition::new("headers");
@@ -36,6 +45,9 @@ const HEADERS: TableDefinition<&str, &[u8]> = TableDefinition::new("headers");
 const CHECKPOINTS: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("checkpoints");
 /// Each chunk is a sequence of `(name, encoded Vec<LogRecord>)` entries.
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+/// For each commit that dropped secrets which are not yet erased, their concatenated digests. They
+/// let a later process find the secrets. A copy of the file, and one of release 0.3.0, lacks the table.
+const DROPPED_SECRETS: TableDefinition<u64, &[u8]> = TableDefinition::new("dropped_secrets");
 
 pub struct Mutation {
     pub name: SmolStr,
@@ -93,7 +105,7 @@ impl LogIndex {
 impl Database {
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         // redb refuses a file whose creation was interrupted, like a damaged one.
-        if !path.try_exists()? || path.metadata()?.len() == 0 {
+        if !path.try_exists()? || is_uninitialized(path)? {
             replace_file(path, "redb.empty", |new_path| Ok(open_file(new_path)?.close()?))?;
         }
         let file = open_file(path)?;
@@ -152,13 +164,13 @@ impl Database {
         Ok(stored)
     }
 
-    /// Durably performs all of `mutations` or none. They must have distinct names. Adds the keys that
-    /// they drop to `dropped_keys`, also if it fails.
+    /// Durably performs all of `mutations` or none. They must have distinct names. Returns whether the
+    /// file may hold a key that this or an earlier commit dropped.
     pub fn commit_mutations<'a>(
         &mut self,
         mutations: impl Iterator<Item = &'a Mutation>,
-        dropped_keys: &mut Vec<KeyPair>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
+        let mut dropped_digests = Vec::new();
         let transaction = begin_write(&self.file)?;
         {
             let mut headers = transaction.open_table(HEADERS)?;
@@ -170,9 +182,8 @@ impl Database {
                     let bytes = zeroize::Zeroizing::new(ENCODING.encode(header));
                     if let Some(row) = headers.insert(name.as_str(), bytes.as_slice())? {
                         let previous: Header = ENCODING.decode(row.value())?;
-                        dropped_keys.extend(
-                            previous.keys.into_iter().filter(|it| !header.keys.contains(it)),
-                        );
+                        let dropped = previous.keys.iter().filter(|it| !header.keys.contains(it));
+                        dropped_digests.extend(dropped.flat_map(compute_secret_digests));
                     }
                 }
                 if write.checkpoint.is_some() || *is_reset {
@@ -193,7 +204,14 @@ impl Database {
             }
             self.index.append_chunk(&mut chunk, &mut log)?;
         }
-        commit_twice(&self.file, transaction)
+        let has_dropped_keys = {
+            let mut table = transaction.open_table(DROPPED_SECRETS)?;
+            if !dropped_digests.is_empty() {
+                table.insert(table.len()?, dropped_digests.as_flattened())?;
+            }
+            !table.is_empty()?
+        };
+        commit_twice(&self.file, transaction).map(|()| has_dropped_keys)
     }
 
     /// Replaces the file, which is at `path`, with a copy of its rows (R12).
@@ -203,31 +221,48 @@ impl Database {
         Ok(())
     }
 
-    /// Zeroes the secrets of `dropped_keys` in the file at `path`, which needs no free space. A secret
-    /// that a header still has stays, so only unused bytes change.
+    /// Returns the digests of the secrets that are dropped and not yet erased. It omits those that a
+    /// header still has.
+    pub fn list_dropped_secrets(&self) -> anyhow::Result<HashSet<SecretDigest>> {
+        let (transaction, mut digests) = (self.file.begin_read()?, HashSet::new());
+        let table = match transaction.open_table(DROPPED_SECRETS) {
+            Err(redb::TableError::TableDoesNotExist(_)) => return Ok(digests),
+            result => result?,
+        };
+        for row in table.iter()? {
+            digests.extend(row?.1.value().as_chunks().0);
+        }
+        for row in transaction.open_table(HEADERS)?.iter()? {
+            let header: Header = ENCODING.decode(row?.1.value())?;
+            for digest in header.keys.iter().flat_map(compute_secret_digests) {
+                digests.remove(&digest);
+            }
+        }
+        Ok(digests)
+    }
+
+    /// Zeroes the secrets with `digests` in the file at `path`, which needs no free space. `digests`
+    /// is from [`Self::list_dropped_secrets`], so only unused bytes change.
     pub fn overwrite_dropped_keys(
         &self,
         path: &Path,
-        dropped_keys: &[KeyPair],
+        digests: &HashSet<SecretDigest>,
     ) -> anyhow::Result<()> {
-        fn list_secrets(pair: &KeyPair) -> [&[u8]; 2] {
-            [&pair.secrets.wireguard, &pair.secrets.identity]
-        }
-        let mut secrets: HashSet<_> = dropped_keys.iter().flat_map(list_secrets).collect();
-        for row in self.file.begin_read()?.open_table(HEADERS)?.iter()? {
-            let header: Header = ENCODING.decode(row?.1.value())?;
-            for secret in header.keys.iter().flat_map(list_secrets) {
-                secrets.remove(secret);
-            }
-        }
         let bytes = zeroize::Zeroizing::new(std::fs::read(path)?);
         let file = File::options().write(true).open(path)?;
         for (offset, window) in (0..).zip(bytes.windows(SECRET_BYTES)) {
-            if secrets.contains(window) {
+            if window != [0; SECRET_BYTES] && digests.contains(&compute_digest(window)) {
                 file.write_all_at(&[0; SECRET_BYTES], offset)?;
             }
         }
         Ok(file.sync_data()?)
+    }
+
+    /// Records that [`Self::overwrite_dropped_keys`] has succeeded.
+    pub fn clear_dropped_secrets(&self) -> anyhow::Result<()> {
+        let transaction = begin_write(&self.file)?;
+        transaction.delete_table(DROPPED_SECRETS)?;
+        commit_twice(&self.file, transaction)
     }
 
     /// Durably writes the current rows, and nothing else, to a new file at `path`.
@@ -241,6 +276,25 @@ impl Database {
         commit_twice(&copy, target)?;
         Ok(copy.close()?)
     }
+}
+
+fn compute_digest(secret: &[u8]) -> SecretDigest {
+    blake3::keyed_hash(SECRET_DIGEST_KEY, secret).into()
+}
+
+fn compute_secret_digests(pair: &KeyPair) -> [SecretDigest; 2] {
+    [&pair.secrets.wireguard, &pair.secrets.identity].map(|secret| compute_digest(secret))
+}
+
+/// Returns whether the file at `path` has neither a magic number nor any data after its header, as
+/// an interrupted first start of release 0.3.0 leaves it.
+fn is_uninitialized(path: &Path) -> std::io::Result<bool> {
+    for (offset, byte) in BufReader::new(File::open(path)?).bytes().enumerate() {
+        if byte? != 0 && !(MAGIC_NUMBER_BYTES..PAGE_BYTES).contains(&offset) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// With a one-phase commit, checksums decide whether it happened. Corruption would then roll it back,

@@ -145,6 +145,8 @@ fn an_agent_enrolls_after_a_first_start_on_a_full_disk() {
         Command::new("sh").args(["-c", &script, program]).current_dir(&cluster.directory).output();
     assert!(String::from_utf8(output.unwrap().stderr).unwrap().contains("File too large"));
     assert!(!directory.join("nodes.redb").exists());
+    // Release 0.3.0 left that file under its final name.
+    std::fs::write(directory.join("nodes.redb"), vec![0; 1 << 20]).unwrap();
     start_live_agent(&cluster, "truck", &options);
 }
 

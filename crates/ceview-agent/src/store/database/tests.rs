@@ -81,10 +81,7 @@ fn build_sample() -> Write {
 
 fn commit_write(database: &mut Database, name: &str, write: Write) {
     database
-        .commit_mutations(
-            [Mutation { name: name.into(), write, is_reset: false }].iter(),
-            &mut Vec::new(),
-        )
+        .commit_mutations([Mutation { name: name.into(), write, is_reset: false }].iter())
         .unwrap();
 }
 
@@ -115,7 +112,7 @@ fn random_commits_and_reopens_match_an_in_memory_disk() {
             expected.apply_write(write.clone());
             mutations.push(Mutation { name: index.to_string().into(), write, is_reset: false });
         }
-        database.commit_mutations(mutations.iter(), &mut Vec::new()).unwrap();
+        database.commit_mutations(mutations.iter()).unwrap();
         if random.random_bool(0.1) {
             if random.random_bool(0.5) {
                 database.write_copy(&path.with_extension("copy")).unwrap();
@@ -172,9 +169,12 @@ fn damaged_file_is_an_error_and_never_an_empty_disk() {
     let mut altered = sample.clone();
     let key_offset = sample.windows(32).position(|window| window == [4; 32]).unwrap();
     altered[key_offset] ^= 1;
+    let without_header = [&[0; 4096], &sample[4096..]].concat();
     for (case, bytes) in [
         ("garbage", &[7; 5000][..]),
         ("truncated", &sample[..sample.len() / 2]),
+        ("only the header", &sample[..4096]),
+        ("without the header", &without_header),
         ("altered", &altered),
     ] {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -299,22 +299,79 @@ async fn dropped_key_is_overwritten_if_the_file_cannot_be_copied() {
 }
 
 #[test]
+fn dropped_key_is_overwritten_after_a_crash_if_the_file_cannot_be_copied() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nodes.redb");
+    let mut database = Database::open(&path).unwrap();
+    // A restart reuses a few of the free pages, so the key is in many.
+    for byte in [100, 101] {
+        let mutations = Vec::from_iter((0..1000).map(|index| Mutation {
+            name: index.to_string().into(),
+            write: build_rotated_sample(byte),
+            is_reset: false,
+        }));
+        database.commit_mutations(mutations.iter()).unwrap();
+    }
+    let crashed = std::fs::read(&path).unwrap();
+    drop(database);
+    std::fs::write(&path, crashed).unwrap();
+    std::fs::create_dir(path.with_extension("redb.new")).unwrap();
+    drop(Store::open(directory.path()).unwrap());
+    assert_eq!([100, 101].map(|byte| has_secret(directory.path(), byte)), [false, true]);
+}
+
+/// The byte of redb's header whose lowest bit selects the current commit.
+const SELECTOR_OFFSET: usize = 9;
+
+/// Returns the secret in a copy of the open file `path` with a flipped bit at `offset`, if that opens.
+fn load_damaged_key(path: &Path, offset: usize) -> Option<[u8; 32]> {
+    let (mut bytes, copy) = (std::fs::read(path).unwrap(), path.with_extension("copy"));
+    bytes[offset] ^= 1;
+    std::fs::write(&copy, bytes).unwrap();
+    let stored = Database::open(&copy).ok()?.load_node("gateway").unwrap();
+    Some(stored.header.keys[0].secrets.wireguard)
+}
+
+#[test]
 fn damage_after_a_crash_rolls_back_no_commit() {
-    /// The byte of redb's header whose lowest bit selects the current commit.
-    const SELECTOR_OFFSET: usize = 9;
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("nodes.redb");
     let mut database = Database::open(&path).unwrap();
     commit_write(&mut database, "gateway", build_rotated_sample(100));
     commit_write(&mut database, "gateway", build_rotated_sample(101));
-    let load_damaged_key = |offset: usize| {
-        let (mut bytes, copy) = (std::fs::read(&path).unwrap(), path.with_extension("copy"));
-        bytes[offset] ^= 1;
-        std::fs::write(&copy, bytes).unwrap();
-        let stored = Database::open(&copy).ok()?.load_node("gateway").unwrap();
-        Some(stored.header.keys[0].secrets.wireguard)
-    };
     let key_offset = std::fs::read(&path).unwrap().windows(32).position(|it| it == [101; 32]);
-    assert_eq!(load_damaged_key(key_offset.unwrap()), None);
-    assert_eq!(load_damaged_key(SELECTOR_OFFSET), Some([101; 32]));
+    assert_eq!(load_damaged_key(&path, key_offset.unwrap()), None);
+    assert_eq!(load_damaged_key(&path, SELECTOR_OFFSET), Some([101; 32]));
+    database.replace_with_copy(&path).unwrap();
+    assert_eq!(load_damaged_key(&path, SELECTOR_OFFSET), Some([101; 32]));
+}
+
+/// The next run acknowledges what it loads, although that write had not been confirmed.
+#[test]
+fn damage_rolls_back_no_write_that_a_restart_found_between_its_two_commits() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, crashed_path] = ["nodes.redb", "crashed"].map(|name| directory.path().join(name));
+    let mut database = Database::open(&path).unwrap();
+    commit_write(&mut database, "gateway", build_rotated_sample(100));
+    let header = ENCODING.encode(&*build_rotated_sample(101).header.unwrap());
+    let transaction = begin_write(&database.file).unwrap();
+    transaction.open_table(HEADERS).unwrap().insert("gateway", header.as_slice()).unwrap();
+    transaction.commit().unwrap();
+    std::fs::copy(&path, &crashed_path).unwrap();
+    assert_eq!(load_damaged_key(&crashed_path, SELECTOR_OFFSET), Some([100; 32]));
+    let _restarted = Database::open(&crashed_path).unwrap();
+    assert_eq!(load_damaged_key(&crashed_path, SELECTOR_OFFSET), Some([101; 32]));
+}
+
+#[test]
+fn file_whose_creation_was_interrupted_opens_as_an_empty_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("nodes.redb");
+    // redb sets the length, writes its header without the magic number, and then with it.
+    let mut without_magic = vec![0; 1 << 20];
+    without_magic[SELECTOR_OFFSET..320].fill(1);
+    for bytes in [vec![], vec![0; 1 << 20], without_magic] {
+        std::fs::write(&path, bytes).unwrap();
+        assert!(Database::open(&path).unwrap().list_names().unwrap().is_empty());
+    }
 }
