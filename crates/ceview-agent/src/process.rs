@@ -99,11 +99,16 @@ async fn run_nodes(mut options: AgentOptions, job_runtime: Option<&Handle>) -> a
     for config in options.nodes.iter_mut().filter(|config| config.token.is_none()) {
         config.token = file_token.clone();
     }
-    if let Err(error) = trust_new_token(&host, &options.nodes).await {
+    // All nodes have the same token.
+    let token = options.nodes.first().and_then(|config| config.token.as_deref());
+    let trust_result = trust_new_token(&host, token).await;
+    if let Err(error) = &trust_result {
         tracing::warn!(
-            "cannot record tokens, so an enrolled node keeps its trust anchors: {error:#}"
+            "cannot store the token's trust anchors; the next start tries again: {error:#}"
         );
     }
+    // That start needs the file, and a node that starts offline could let this one delete it.
+    let file_token = file_token.filter(|_| trust_result.is_ok());
     let versions = match file_token {
         Some(_) => load_cluster_versions(&host, &options.nodes).await?,
         None => Vec::new(),

@@ -4,49 +4,42 @@
 //! The token that enrolled a node often stays in its configuration, and must not undo `retire-ca`.
 //! So only the first start with a token uses its anchors.
 
-use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use ceview_model::control::ClusterInfo;
 use ceview_proto::{EnrollmentToken, write_secret_file};
 
-use crate::{Host, NodeConfig};
+use crate::Host;
 
 /// Has one line with a hash for each token that an agent has started with.
 const FILE_NAME: &str = "seen-tokens";
 
-/// Call it before the nodes start. All of `configs` have the same token.
-pub(crate) async fn trust_new_token(host: &Host, configs: &[NodeConfig]) -> anyhow::Result<()> {
-    let token = configs.first().and_then(|config| config.token.as_ref()?.parse().ok());
-    let is_new = record_token(host.data_directory(), token.as_ref())?;
-    let Some(token) = token.filter(|_| is_new) else { return Ok(()) };
-    for NodeConfig { name, .. } in configs {
-        let mut image = host.export_disk(name).await?;
+/// Call it before the nodes start. The token counts as seen only once every stored node has its
+/// anchors, so the next start repeats one that fails or is killed.
+pub(crate) async fn trust_new_token(host: &Host, token: Option<&str>) -> anyhow::Result<()> {
+    let token: Option<EnrollmentToken> = token.and_then(|text| text.parse().ok());
+    let path = host.data_directory().join(FILE_NAME);
+    let line = token.as_ref().map(|it| format!("{}\n", blake3::hash(it.to_string().as_bytes())));
+    let line = line.unwrap_or_default();
+    let seen_lines = match std::fs::read_to_string(&path) {
+        // Releases before 0.4.0 recorded no token, so this start cannot tell whether `token` is new.
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Ok(write_secret_file(&path, line.as_bytes())?);
+        }
+        result => result?,
+    };
+    let Some(token) = token.filter(|_| !seen_lines.contains(&line)) else { return Ok(()) };
+    for name in host.list_stored_names() {
+        let mut image = host.export_disk(&name).await?;
         if image.0.checkpoint.is_some()
             && let Some(cluster) = add_trust_anchors(&image.0.header.cluster, &token)
         {
             image.0.header.cluster = Arc::new(cluster);
-            host.import_disk(name, image).await?;
+            host.import_disk(&name, image).await?;
         }
     }
-    Ok(())
-}
-
-/// Returns whether `token` is known to be new. Releases before 0.4.0 recorded no token, so the
-/// start that creates the file cannot tell.
-fn record_token(data_directory: &Path, token: Option<&EnrollmentToken>) -> io::Result<bool> {
-    let path = data_directory.join(FILE_NAME);
-    let line = token.map(|it| format!("{}\n", blake3::hash(it.to_string().as_bytes())));
-    let line = line.unwrap_or_default();
-    match std::fs::read_to_string(&path) {
-        Ok(text) if text.contains(&line) => Ok(false),
-        Ok(text) => write_secret_file(&path, (text + &line).as_bytes()).map(|()| true),
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            write_secret_file(&path, line.as_bytes()).map(|()| false)
-        }
-        Err(error) => Err(error),
-    }
+    Ok(write_secret_file(&path, (seen_lines + &line).as_bytes())?)
 }
 
 /// Returns `None` if `cluster` has an anchor of `token`, or none of its controllers. Such a token
@@ -71,13 +64,20 @@ mod tests {
         EnrollmentToken { controllers, trust_anchors, secret: [anchor; 32] }
     }
 
-    #[test]
-    fn a_token_is_new_only_once_and_only_after_a_recorded_start() {
+    #[tokio::test]
+    async fn a_token_is_new_only_once_and_only_after_a_recorded_start() {
         let directory = tempfile::tempdir().unwrap();
-        let results = [1, 2, 2, 1].map(|anchor| {
-            record_token(directory.path(), Some(&build_token("one:7100", anchor))).unwrap()
-        });
-        assert_eq!(results, [false, true, false, false]);
+        let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/nodes-v2.redb");
+        std::fs::copy(sample, directory.path().join(crate::store::FILE_NAME)).unwrap();
+        let host = Host::open(directory.path()).unwrap();
+        let original = host.export_disk("gateway").await.unwrap();
+        for (anchor, is_new) in [(1, false), (2, true), (2, false), (1, false)] {
+            host.import_disk("gateway", original.clone()).await.unwrap();
+            let token = build_token("127.0.0.1:7100", anchor).to_string();
+            trust_new_token(&host, Some(&token)).await.unwrap();
+            let cluster = host.export_disk("gateway").await.unwrap().0.header.cluster;
+            assert_eq!(cluster.trust_anchors.contains(&vec![anchor]), is_new, "anchor={anchor}");
+        }
     }
 
     #[test]

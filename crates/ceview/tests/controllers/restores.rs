@@ -1,9 +1,12 @@
 //! Nodes return to a restored cluster whose lost history had excluded them.
 
+use std::process::{Command, Stdio};
+
 use serde_json::Value;
 
 use crate::administration::{Agent, wait_for_agent};
 use crate::cluster::{Cluster, wait_until};
+use crate::old_disks::spawn_agent;
 
 fn restore_backup(cluster: &mut Cluster) {
     cluster.kill(&[0]);
@@ -46,6 +49,51 @@ fn only_a_new_token_makes_a_node_trust_a_retired_authority_again() {
     });
     drop(agent);
     let _agent = Agent::enroll(&cluster);
+}
+
+#[test]
+fn a_start_that_cannot_store_the_anchors_of_a_new_token_does_not_use_it_up() {
+    let mut cluster = Cluster::start(1);
+    let agent = Agent::enroll(&cluster);
+    retire_authority_after_backup(&cluster);
+    drop(agent);
+    restore_backup(&mut cluster);
+    std::fs::write(cluster.get_path("agent/token"), cluster.run("token create --tag gateway"))
+        .unwrap();
+
+    // The limit admits the list of tokens, but no page of the database.
+    let script = r#"ulimit -f 1; exec "$0" agent --data-dir agent --name truck --listen "$1""#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_ceview"), &format!("{}:0", cluster.get_ip(7))]);
+    let agent =
+        Agent(command.current_dir(&cluster.directory).stderr(Stdio::null()).spawn().unwrap());
+    wait_for_json(&cluster, "status --data-dir agent", |status| {
+        status["error"].to_string().contains("not issued by this cluster's authority")
+    });
+    drop(agent);
+    let _agent = Agent::spawn(&cluster, "");
+    wait_for_agent(&cluster);
+}
+
+#[test]
+fn a_new_token_also_reaches_the_nodes_that_a_start_omits() {
+    let mut cluster = Cluster::start(1);
+    let start_nodes = |cluster: &Cluster, node_count: u64, token: &str| {
+        let agent = spawn_agent(cluster, "fleet", &format!("--nodes {node_count} --token {token}"));
+        wait_for_json(cluster, "status --data-dir fleet", |statuses| {
+            let statuses = statuses.as_array().into_iter().flatten();
+            statuses.filter(|it| it["stop_reason"].is_null()).count() as u64 == node_count
+        });
+        agent
+    };
+    let agent = start_nodes(&cluster, 3, &cluster.run("token create --reusable --tag gateway"));
+    retire_authority_after_backup(&cluster);
+    drop(agent);
+    restore_backup(&mut cluster);
+    let token = cluster.run("token create --tag gateway");
+    for node_count in [2, 3] {
+        start_nodes(&cluster, node_count, &token);
+    }
 }
 
 #[test]
