@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use ceview_node::Node;
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use tokio::task::JoinSet;
 
 use crate::apps::{Apps, PingRequest};
 use crate::descriptors::reserve_descriptor;
-use crate::doctor::Check;
+use crate::doctor::{Check, Verdict};
 use crate::{Host, NodeHandle, StatusReport};
 
 const SOCKET_NAME: &str = "agent.sock";
@@ -45,7 +46,8 @@ pub enum Request {
     Status { name: Option<String> },
     /// Answered with a `Result<PingReply, String>`.
     Ping(PingRequest),
-    /// Answered with the [`Check`]s of the named node, or of the first.
+    /// Answered with the [`Check`]s of the named node, or else of the first that does not forward,
+    /// or else of the first.
     Doctor { name: Option<String> },
 }
 
@@ -174,26 +176,39 @@ async fn list_statuses(
     nodes: &[NodeHandle],
     name: Option<String>,
 ) -> Result<Vec<StatusReport>, String> {
-    let (mut reports, mut last_error) = (Vec::new(), None);
-    for node in select_nodes(nodes, name)? {
-        match node.get_status().await {
-            Ok(report) => reports.push(report),
-            // A node that a restored cluster lacks stops while the others run.
-            Err(error) => last_error = Some(error.to_string()),
-        }
+    let mut reports = Vec::new();
+    for node in select_nodes(nodes, name).await? {
+        // A node that a restored cluster lacks stops while the others run.
+        let report = node.get_status().await;
+        reports.push(report.unwrap_or_else(|error| StatusReport::from_stopped_node(node, &error)));
     }
-    last_error.filter(|_| reports.is_empty()).map_or(Ok(reports), Err)
+    Ok(reports)
 }
 
 async fn run_checks(services: &Services, name: Option<String>) -> Result<Vec<Check>, String> {
-    let node = select_nodes(&services.nodes, name)?.first().ok_or("this agent runs no node")?;
+    let nodes = select_nodes(&services.nodes, name).await?;
+    let stopped = nodes.iter().find(|node| node.get_state().forwarding.is_err());
+    let node = stopped.or(nodes.first()).ok_or("this agent runs no node")?;
     let has_tun = services.apps.as_ref().is_some_and(Apps::has_tun);
-    Box::pin(node.run_checks(has_tun)).await.map_err(|error| error.to_string())
+    let mut checks = Box::pin(node.run_checks(has_tun)).await.map_err(|error| error.to_string())?;
+    if nodes.len() > 1 {
+        for check in checks.iter_mut().filter(|check| check.verdict == Verdict::Failed) {
+            check.finding.insert_str(0, &format!("name={}: ", node.name()));
+        }
+    }
+    Ok(checks)
 }
 
-/// Returns the node with `name`, or all nodes.
-fn select_nodes(nodes: &[NodeHandle], name: Option<String>) -> Result<&[NodeHandle], String> {
-    let Some(name) = name else { return Ok(nodes) };
-    let node = nodes.iter().find(|node| *node.name() == name);
-    node.map(std::slice::from_ref).ok_or(format!("this agent runs no node with name={name:?}"))
+/// Returns all nodes, or the one that now has `name`, or else the one that enrolled with it.
+async fn select_nodes(nodes: &[NodeHandle], name: Option<String>) -> Result<&[NodeHandle], String> {
+    let Some(name) = name.map(|name| name.to_ascii_lowercase()) else { return Ok(nodes) };
+    let enrolled = nodes.iter().find(|node| *node.name() == name);
+    // Asking that one first spares the others a turn, unless it was renamed.
+    for node in enrolled.into_iter().chain(nodes) {
+        let read_name = |it: &Node| Some(it.client().view()?.local.identity.name.clone());
+        if node.read_node(read_name).await.flatten().is_some_and(|current| current == name) {
+            return Ok(std::slice::from_ref(node));
+        }
+    }
+    enrolled.map(std::slice::from_ref).ok_or(format!("this agent runs no node with name={name:?}"))
 }

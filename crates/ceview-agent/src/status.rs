@@ -8,6 +8,8 @@ use ceview_node::StopReason;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::{AgentError, NodeHandle};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatusReport {
     pub name: SmolStr,
@@ -52,6 +54,41 @@ pub struct StatusReport {
     /// Dropped packets by reason.
     pub drops: BTreeMap<String, u64>,
     pub control: ControlCounters,
+}
+
+impl StatusReport {
+    /// Describes `node` after its task has ended with `error`.
+    pub(crate) fn from_stopped_node(node: &NodeHandle, error: &AgentError) -> Self {
+        let state = node.get_state();
+        let is_rejected = matches!(error, AgentError::Rejected { .. });
+        Self {
+            name: node.name().clone(),
+            node_id: state.node_id,
+            tags: Vec::new(),
+            addresses: Vec::new(),
+            public_keys: Vec::new(),
+            generation: Generation::default(),
+            persisted_generation: Generation::default(),
+            stop_reason: Some(if is_rejected { StopReason::NoLease } else { StopReason::ShutDown }),
+            lease_remaining_ms: None,
+            controller: None,
+            proxy: None,
+            proxy_name: None,
+            offered_proxies: Vec::new(),
+            proxied_session_count: None,
+            proxy_error: None,
+            error: Some(error.to_string()),
+            network_error: None,
+            listen: node.listen_address(),
+            endpoints: Vec::new(),
+            relay: None,
+            rule_count: 0,
+            peers: Vec::new(),
+            tunnel_count: 0,
+            drops: BTreeMap::new(),
+            control: ControlCounters::default(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

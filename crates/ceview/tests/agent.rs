@@ -117,6 +117,50 @@ fn doctor_passes_while_a_peer_is_offline_and_names_the_cause_of_a_failure() {
 }
 
 #[test]
+fn doctor_of_many_nodes_examines_one_that_does_not_forward() {
+    let cluster = Cluster::start(1);
+    let token = cluster.create_token("tag:fleet");
+    let host = cluster.spawn_agent("fleet", &["--nodes", "2", "--token", &token]);
+    host.wait_for_status(|it| (0..2).all(|index| it[index]["stop_reason"].is_null()));
+    cluster.submit_change(&["node", "revoke", "fleet-2"], "complete");
+    host.wait_for_status(|statuses| statuses[1]["stop_reason"] == "revoked");
+    let doctor = ["doctor", "--data-dir", host.data_directory.to_str().unwrap()];
+    let output = cluster.run_command(&doctor);
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && error.contains("revoked"), "error={error}");
+    assert!(String::from_utf8(output.stdout).unwrap().contains("fleet-2"));
+    cluster.run_ok(&[&doctor[..], &["--name", "fleet-1"]].concat());
+}
+
+#[test]
+fn status_selects_a_renamed_node_by_the_name_that_it_lists() {
+    let cluster = Cluster::start(1);
+    let token = cluster.create_token("tag:fleet");
+    let host = cluster.spawn_agent("fleet", &["--nodes", "2", "--token", &token]);
+    host.wait_for_status(|it| (0..2).all(|index| it[index]["stop_reason"].is_null()));
+    cluster.submit_change(&["node", "rename", "fleet-1", "spare"], "complete");
+    cluster.submit_change(&["node", "rename", "fleet-2", "fleet-1"], "complete");
+    host.wait_for_status(|it| it[0]["name"] == "spare" && it[1]["name"] == "fleet-1");
+    let data_directory = host.data_directory.to_str().unwrap();
+    for (name, expected) in [("fleet-1", "fleet-1"), ("Spare", "spare"), ("fleet-2", "fleet-1")] {
+        let status = cluster.run_json(&["status", "--data-dir", data_directory, "--name", name]);
+        assert_eq!(status["name"], expected, "name={name}");
+    }
+}
+
+#[test]
+fn node_show_does_not_call_a_suspected_old_disk_a_duplicate() {
+    let cluster = Cluster::start(1);
+    cluster.run_ok(&["settings", "set", "offline_start_tags=tag:server"]);
+    let _agent = cluster.start_agent("server", &[]);
+    cluster.apply_policy(ALLOW_ALL, "enforced");
+    let show_node = || cluster.run_ok(&["node", "show", "server"]);
+    let text = wait_until(show_node, |text| text.contains("server~earlier"));
+    assert!(!text.contains("duplicate"), "{text}");
+    assert!(text.contains("`ceview node confirm-down server~earlier`"), "{text}");
+}
+
+#[test]
 fn doctor_and_status_time_out_on_a_hung_agent() {
     let cluster = Cluster::start(1);
     let agent = cluster.start_agent("node", &[]);

@@ -85,9 +85,21 @@ fn nodes_resync_beside_one_of_the_same_agent_that_the_backup_lacks() {
     let agent = cluster.spawn_agent("fleet", &["--nodes", "3", "--token", &token]);
     wait_for_live_count(&cluster, 3);
     let _restored = restore_backup(&cluster, &host, controller);
-    agent.wait_for_status(|status| status.as_array().is_some_and(|nodes| nodes.len() == 2));
+    wait_until(
+        || agent.read_log(),
+        |log| log.contains("name=fleet-3: the controllers were restored"),
+    );
     wait_for_live_count(&cluster, 2);
     cluster.submit_change(&["key", "rotate", "--all"], "complete");
+
+    let statuses = agent.get_status();
+    assert_eq!([&statuses[2]["name"], &statuses[2]["stop_reason"]], ["fleet-3", "no_lease"]);
+    assert!(statuses[2]["error"].to_string().contains("lacks this node"), "{statuses}");
+    let data_directory = agent.data_directory.to_str().unwrap();
+    assert!(cluster.run_ok(&["status", "--data-dir", data_directory]).contains("lacks this node"));
+    let output = cluster.run_command(&["doctor", "--data-dir", data_directory]);
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && error.contains("fleet-3"), "error={error}");
 }
 
 #[test]

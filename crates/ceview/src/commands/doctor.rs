@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The data directory of a running agent
     #[arg(long = "data-dir", env = "CEVIEW_DATA_DIR", value_name = "DIR")]
     data_directory: PathBuf,
-    /// One node of an agent that runs many [default: the first]
+    /// One node of an agent that runs many [default: one that does not forward, or else the first]
     #[arg(long)]
     name: Option<String>,
 }

@@ -203,9 +203,13 @@ fn render_detail(detail: &NodeDetail) -> String {
         ("as a proxy", service),
         ("agent version", node.agent_version.clone()),
         (
-            "duplicate",
+            "earlier run",
             detail.earlier_lease_expires_unix_ms.map(|it| {
-                format!("{}{EARLIER_SUFFIX}, whose lease ends {}", node.name, format_time(it))
+                let (name, time) = (&node.name, format_time(it));
+                format!(
+                    "a copy or an old disk may forward until {time}; if none does, run \
+                     `ceview node confirm-down {name}{EARLIER_SUFFIX}`"
+                )
             }),
         ),
         ("lease ends", detail.lease_expires_unix_ms.map(format_time)),

@@ -48,9 +48,10 @@ fn format_summary(reports: &[StatusReport]) -> String {
             report.generation.to_string(),
             report.tunnel_count.to_string(),
             format_state(report),
+            format_list(&report.error),
         ]
     });
-    format_table(["NAME", "ADDRESSES", "GENERATION", "TUNNELS", "STATE"], rows)
+    format_table(["NAME", "ADDRESSES", "GENERATION", "TUNNELS", "STATE", "ERROR"], rows)
 }
 
 fn format_report(report: &StatusReport) -> String {
